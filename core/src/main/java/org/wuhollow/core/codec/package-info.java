@@ -1,0 +1,2 @@
+/** Primitives of the compact binary encoding. */
+package org.wuhollow.core.codec;
