@@ -19,6 +19,7 @@
     <module>protocol</module>
     <module>core</module>
     <module>storage</module>
+    <module>test-support</module>
     <module>transport</module>
     <module>node</module>
     <module>orderer</module>
@@ -90,6 +91,12 @@
         <groupId>org.wuhollow</groupId>
         <artifactId>wuhollow-storage</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.wuhollow</groupId>
+        <artifactId>wuhollow-test-support</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>org.wuhollow</groupId>

@@ -1,0 +1,92 @@
+package org.wuhollow.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/** A small checksummed file. After a crash it holds the old or the new payload. Has one writer. */
+public final class AtomicFile {
+  private static final int MAGIC = 0x57484146; // "WHAF"
+  private static final int VERSION = 1;
+  private static final int HEADER_BYTES = 12;
+
+  private final FileSystem fileSystem;
+  private final Path file;
+  private final Path directory;
+
+  public AtomicFile(FileSystem fileSystem, Path file) {
+    this.fileSystem = fileSystem;
+    this.file = file;
+    this.directory = Objects.requireNonNullElse(file.getParent(), Path.of("."));
+  }
+
+  /** Replaces the payload durably, with two fsyncs. Creates missing parent directories. */
+  public void write(byte[] payload) {
+    ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + payload.length);
+    content.putInt(MAGIC).putInt(VERSION).putInt(computeChecksum(payload)).put(payload).flip();
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    try {
+      fileSystem.createDirectories(directory);
+      try (FileHandle handle = fileSystem.openForWriting(temporaryFile)) {
+        handle.truncate(0);
+        handle.write(0, content);
+        handle.sync();
+      }
+      fileSystem.rename(temporaryFile, file);
+      fileSystem.syncDirectory(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Returns the payload, or nothing if the file is absent.
+   *
+   * @throws DamagedFileException if the header or the checksum is wrong
+   */
+  public Optional<byte[]> read() {
+    if (!fileSystem.exists(file)) {
+      return Optional.empty();
+    }
+    try (FileHandle handle = fileSystem.openForReading(file)) {
+      return Optional.of(decodePayload(handle.readBytes(0, Math.toIntExact(handle.getSize()))));
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Deletes the file durably, if it exists. */
+  public void delete() {
+    try {
+      if (fileSystem.exists(file)) {
+        fileSystem.deleteIfExists(file);
+        fileSystem.syncDirectory(directory);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot delete " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private byte[] decodePayload(byte[] content) {
+    ByteBuffer header = ByteBuffer.wrap(content);
+    if (content.length < HEADER_BYTES || header.getInt() != MAGIC || header.getInt() != VERSION) {
+      throw new DamagedFileException(file, "expected the header WHAF, version " + VERSION);
+    }
+    byte[] payload = Arrays.copyOfRange(content, HEADER_BYTES, content.length);
+    if (header.getInt() != computeChecksum(payload)) {
+      throw new DamagedFileException(file, "the checksum does not match");
+    }
+    return payload;
+  }
+
+  private static int computeChecksum(byte[] payload) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(payload);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,34 @@
+package org.wuhollow.storage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The file operations that storage code uses. Implementations are thread-safe.
+ *
+ * <p>File content survives a power loss only after {@link FileHandle#sync}; a creation, rename or
+ * deletion only after {@link #syncDirectory} of the parent directory.
+ */
+public interface FileSystem {
+  /** Opens an existing file, or throws {@link java.nio.file.NoSuchFileException}. */
+  FileHandle openForReading(Path file) throws IOException;
+
+  /** Opens a file for reading and writing. Creates it if absent, and never truncates it. */
+  FileHandle openForWriting(Path file) throws IOException;
+
+  boolean exists(Path path);
+
+  /** Returns the names of the directory's entries in ascending order. */
+  List<String> listNames(Path directory) throws IOException;
+
+  /** Creates the directory and its missing parents durably. */
+  void createDirectories(Path directory) throws IOException;
+
+  /** Renames atomically within one directory, replacing {@code target} if it exists. */
+  void rename(Path source, Path target) throws IOException;
+
+  void deleteIfExists(Path file) throws IOException;
+
+  void syncDirectory(Path directory) throws IOException;
+}

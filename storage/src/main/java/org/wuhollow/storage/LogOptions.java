@@ -1,0 +1,33 @@
+package org.wuhollow.storage;
+
+/**
+ * Settings of a {@link SegmentedLog}.
+ *
+ * @param initialIndex the index of the first record, if the directory holds no log yet
+ * @param segmentBytes a segment is sealed once it has at least this size
+ * @param truncateDamagedTail whether opening drops a damaged synced record of the last segment and
+ *     all records after it, instead of throwing. For callers that can fetch those records again.
+ */
+public record LogOptions(long initialIndex, long segmentBytes, boolean truncateDamagedTail) {
+  public static final long DEFAULT_SEGMENT_BYTES = 64L << 20;
+
+  public LogOptions {
+    if (initialIndex < 0 || segmentBytes < 1) {
+      throw new IllegalArgumentException(
+          "Expected initialIndex >= 0 and segmentBytes >= 1, got %d and %d"
+              .formatted(initialIndex, segmentBytes));
+    }
+  }
+
+  public static LogOptions startingAt(long initialIndex) {
+    return new LogOptions(initialIndex, DEFAULT_SEGMENT_BYTES, false);
+  }
+
+  public LogOptions withSegmentBytes(long newSegmentBytes) {
+    return new LogOptions(initialIndex, newSegmentBytes, truncateDamagedTail);
+  }
+
+  public LogOptions withDamagedTailTruncation() {
+    return new LogOptions(initialIndex, segmentBytes, true);
+  }
+}
