@@ -1,0 +1,44 @@
+package org.wuhollow.orderer.consensus;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+
+/**
+ * One orderer's part in the agreement of one epoch. An unchecked exception from any method, timer
+ * or task stops the node, so a malformed message must be dropped without one.
+ */
+public interface Consensus extends AutoCloseable {
+  /** Recovers from disk and begins the rejoin. Called once, before any other method. */
+  void start() throws IOException;
+
+  /** Handles a message from {@code senderId}, an authenticated orderer of this epoch. */
+  void onMessage(int senderId, ByteString message);
+
+  /**
+   * Signals that {@link ConsensusApplication#createValue} may now return a value. Called on leaders
+   * and followers alike, and possibly without cause.
+   */
+  void onWorkPending();
+
+  /**
+   * Signals that the blocks of all decisions up to {@code position} are final and on this node's
+   * disk. The plugin may prune them; it should keep a margin for orderers that lag slightly.
+   */
+  void onBlocksDurable(DecisionPosition position);
+
+  /**
+   * Continues after {@code position}, which the application took from a final header that is on
+   * this node's disk. Has no effect if the plugin has already delivered that decision.
+   */
+  void skipTo(DecisionPosition position);
+
+  /** Called often, so it must be cheap. */
+  ConsensusStatus getStatus();
+
+  /** Records the operator's statement that this node's disk is not older than its last run. */
+  void vouchForDisk();
+
+  /** Releases files and threads. Timers and completions of its scheduler no longer run. */
+  @Override
+  void close() throws IOException;
+}
