@@ -3,6 +3,7 @@ package org.wuhollow.orderer.consensus;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.wuhollow.storage.FileSystem;
 
 /**
  * Everything that a plugin may use during one epoch.
@@ -27,6 +28,7 @@ public record ConsensusContext(
     int quorumSize,
     int selfId,
     MessageSigner signer,
+    FileSystem fileSystem,
     Path directory,
     Scheduler scheduler,
     ConsensusNetwork network,
