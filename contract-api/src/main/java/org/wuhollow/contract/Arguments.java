@@ -1,0 +1,114 @@
+package org.wuhollow.contract;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The named text arguments of an invocation. Accessors reject a bad value with its name. */
+public final class Arguments {
+  private static final int MAX_NUMBER_LENGTH = 40;
+  private static final Pattern DECIMAL = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
+
+  private final List<String> parameterNames;
+  private final List<? extends @Nullable String> values;
+
+  /** Takes {@code values} in parameter order. A null or a missing trailing value is omitted. */
+  public Arguments(List<String> parameterNames, List<? extends @Nullable String> values) {
+    if (values.size() > parameterNames.size()) {
+      throw new ContractRejection(
+          "got %d arguments, but the parameters are %s".formatted(values.size(), parameterNames));
+    }
+    this.parameterNames = parameterNames;
+    this.values = values;
+  }
+
+  public boolean isPresent(String name) {
+    return findText(name).isPresent();
+  }
+
+  public Optional<String> findText(String name) {
+    int index = parameterNames.indexOf(name);
+    if (index < 0) {
+      throw new IllegalArgumentException(name + " is not among the parameters " + parameterNames);
+    }
+    return Optional.ofNullable(index < values.size() ? values.get(index) : null);
+  }
+
+  public String getText(String name) {
+    return findText(name)
+        .orElseThrow(() -> new ContractRejection("argument " + name + " is required"));
+  }
+
+  /** Returns a required argument of at most {@code maxBytes} bytes of UTF-8. */
+  public String getText(String name, int maxBytes) {
+    String text = getText(name);
+    int length = text.getBytes(UTF_8).length;
+    if (length > maxBytes) {
+      throw new ContractRejection(
+          "argument " + name + " has " + length + " bytes, but the limit is " + maxBytes);
+    }
+    return text;
+  }
+
+  public long getLong(String name, long minimum, long maximum) {
+    return getDecimal(name, 0, minimum, maximum);
+  }
+
+  /**
+   * Returns a decimal number times 10^{@code scale}, and never rounds: "12.5" at scale 2 is 1250.
+   * The inclusive bounds apply to the scaled value.
+   */
+  public long getDecimal(String name, int scale, long minimum, long maximum) {
+    String text = getText(name, MAX_NUMBER_LENGTH);
+    if (!DECIMAL.matcher(text).matches()) {
+      throw rejectNumber(name, scale, minimum, maximum);
+    }
+    long value;
+    try {
+      value = new BigDecimal(text).movePointRight(scale).longValueExact();
+    } catch (ArithmeticException e) {
+      throw rejectNumber(name, scale, minimum, maximum);
+    }
+    if (value < minimum || value > maximum) {
+      throw rejectNumber(name, scale, minimum, maximum);
+    }
+    return value;
+  }
+
+  /** Returns a time given as milliseconds since 1970, or in ISO 8601 with an offset. */
+  public long getTimeMs(String name) {
+    String text = getText(name, MAX_NUMBER_LENGTH);
+    if (DECIMAL.matcher(text).matches()) {
+      return getLong(name, 0, Long.MAX_VALUE);
+    }
+    try {
+      return Instant.parse(text).toEpochMilli();
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw new ContractRejection(
+          "argument "
+              + name
+              + " is '"
+              + text
+              + "', but must be a time such as 2030-11-30T17:00:00Z, or milliseconds since 1970");
+    }
+  }
+
+  private ContractRejection rejectNumber(String name, int scale, long minimum, long maximum) {
+    return new ContractRejection(
+        "argument %s is '%s', but must be %s from %s to %s"
+            .formatted(
+                name,
+                getText(name),
+                scale == 0
+                    ? "an integer"
+                    : "a number with at most " + scale + " decimals after a '.',",
+                BigDecimal.valueOf(minimum, scale).toPlainString(),
+                BigDecimal.valueOf(maximum, scale).toPlainString()));
+  }
+}

@@ -1,0 +1,61 @@
+package org.wuhollow.contract;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One invocation's view of the ledger: a snapshot plus the invocation's own changes.
+ *
+ * <p>Keys have 1 to 512 bytes of UTF-8 and are ordered by those bytes. A transaction is valid only
+ * if everything that it read is unchanged when it commits. A query may not call the methods that
+ * change state, require an organization or emit an event.
+ */
+public interface ContractContext {
+  Caller getCaller();
+
+  Arguments getArguments();
+
+  Optional<Organization> findOrganization(String name);
+
+  Optional<Organization> findOrganization(int id);
+
+  /** Returns the time that the caller states. Endorsers accept a skew of five minutes. */
+  long getTimestampMs();
+
+  byte[] getTransactionId();
+
+  Optional<StateEntry> get(String key);
+
+  /**
+   * Returns the first {@code rowLimit} entries from {@code startKey} up to but excluding {@code
+   * endKey}. An empty {@code endKey} is the end of the contract's keys.
+   */
+  List<StateEntry> scan(String startKey, String endKey, int rowLimit);
+
+  /** Writes a value and keeps the key's stored guards. */
+  void put(String key, byte[] value);
+
+  /** Writes a value and replaces the key's stored guards. Old and new guards must endorse. */
+  void put(String key, byte[] value, Collection<Integer> guards);
+
+  /** Deletes a value and its stored guards. */
+  void delete(String key);
+
+  /**
+   * Adds to an {@linkplain IntegerValues integer value} without reading it, so concurrent additions
+   * do not conflict. The transaction is invalid if, when it commits, the key is absent or the sum
+   * is outside the inclusive bounds.
+   *
+   * @throws DeltaRejection if that is already so in the snapshot
+   */
+  void add(String key, long amount, long minimum, long maximum);
+
+  /** Makes the transaction valid only with this organization's endorsement. */
+  void requireOrganization(int organizationId);
+
+  void emitEvent(String name, byte[] payload);
+
+  /** Sets what the caller receives. A query returns UTF-8 JSON; a transaction's value is stored. */
+  void setReturnValue(byte[] value);
+}

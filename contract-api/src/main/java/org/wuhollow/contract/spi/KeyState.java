@@ -1,0 +1,123 @@
+package org.wuhollow.contract.spi;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.DeltaRejection;
+import org.wuhollow.contract.IntegerValues;
+import org.wuhollow.contract.StateEntry;
+
+/** One key within a simulation: its row in the snapshot and the transaction's change so far. */
+final class KeyState {
+  private final String key;
+  private final StateReader.@Nullable Row row;
+  private boolean isRead;
+  private @Nullable Change change;
+  private byte @Nullable [] value;
+  private List<Integer> guards;
+
+  KeyState(String key, StateReader.@Nullable Row row) {
+    this.key = key;
+    this.row = row;
+    this.value = row == null ? null : row.value();
+    this.guards = row == null ? List.of() : row.guards();
+  }
+
+  /** Returns the entry after the change so far, without recording a read. */
+  Optional<StateEntry> peekEntry() {
+    return value == null ? Optional.empty() : Optional.of(new StateEntry(key, value, guards));
+  }
+
+  Optional<StateEntry> readEntry() {
+    isRead |= !isIndependentOfSnapshot();
+    return peekEntry();
+  }
+
+  boolean isDeleted() {
+    return change instanceof Change.Delete;
+  }
+
+  boolean isChanged() {
+    return change != null;
+  }
+
+  void write(byte[] newValue, @Nullable List<Integer> newGuards) {
+    if (newGuards != null) {
+      guards = newGuards;
+    }
+    boolean replacesGuards = newGuards != null || isIndependentOfSnapshot();
+    replaceChange(new Change.Write(newValue, replacesGuards ? guards : null));
+    value = newValue;
+  }
+
+  void delete() {
+    replaceChange(new Change.Delete());
+    value = null;
+    guards = List.of();
+  }
+
+  void add(Change.Delta delta) {
+    byte[] sum = IntegerValues.encode(computeSum(delta));
+    if (change instanceof Change.Write write) {
+      change = new Change.Write(sum, write.guards());
+    } else {
+      List<Change.Delta> deltas = new ArrayList<>();
+      if (change instanceof Change.Add earlier) {
+        deltas.addAll(earlier.deltas());
+      }
+      deltas.add(delta);
+      change = new Change.Add(deltas);
+    }
+    value = sum;
+  }
+
+  /** Adds the old and new stored guards to {@code organizationIds} if the key is changed. */
+  void collectGuards(Set<Integer> organizationIds) {
+    if (change != null) {
+      organizationIds.addAll(guards);
+      if (row != null) {
+        organizationIds.addAll(row.guards());
+      }
+    }
+  }
+
+  SimulationResult.KeyAccess toAccess(byte[] encodedKey) {
+    long version = row == null ? 0 : row.version();
+    return new SimulationResult.KeyAccess(
+        encodedKey, isRead ? version : SimulationResult.NOT_READ, change);
+  }
+
+  private boolean isIndependentOfSnapshot() {
+    return isDeleted() || (change instanceof Change.Write write && write.guards() != null);
+  }
+
+  private void replaceChange(Change newChange) {
+    // Validators will not see the replaced deltas; a read keeps their bounds checks true.
+    isRead |= change instanceof Change.Add;
+    change = newChange;
+  }
+
+  private long computeSum(Change.Delta delta) {
+    if (value == null || value.length != Long.BYTES) {
+      throw rejectDelta(value == null ? "does not exist" : "is not an integer", null);
+    }
+    long current = IntegerValues.decode(value);
+    long sum = current + delta.amount();
+    boolean overflows = ((current ^ sum) & (delta.amount() ^ sum)) < 0;
+    if (overflows || sum < delta.minimum() || sum > delta.maximum()) {
+      throw rejectDelta(
+          "is %d, and adding %d leaves the range %d to %d"
+              .formatted(current, delta.amount(), delta.minimum(), delta.maximum()),
+          current);
+    }
+    return sum;
+  }
+
+  private DeltaRejection rejectDelta(String reason, @Nullable Long current) {
+    // A function that catches the rejection has learned something about the value.
+    isRead |= !isIndependentOfSnapshot();
+    return new DeltaRejection("key " + key + " " + reason, current);
+  }
+}

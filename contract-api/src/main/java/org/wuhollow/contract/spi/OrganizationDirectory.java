@@ -1,0 +1,28 @@
+package org.wuhollow.contract.spi;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.wuhollow.contract.Organization;
+
+/** The organizations of the configuration in force. */
+public final class OrganizationDirectory {
+  private final Map<Integer, Organization> organizationsById = new HashMap<>();
+  private final Map<String, Organization> organizationsByName = new HashMap<>();
+
+  public OrganizationDirectory(Collection<Organization> organizations) {
+    for (Organization organization : organizations) {
+      organizationsById.put(organization.id(), organization);
+      organizationsByName.put(organization.name(), organization);
+    }
+  }
+
+  public Optional<Organization> findById(int id) {
+    return Optional.ofNullable(organizationsById.get(id));
+  }
+
+  public Optional<Organization> findByName(String name) {
+    return Optional.ofNullable(organizationsByName.get(name));
+  }
+}

@@ -1,0 +1,226 @@
+package org.wuhollow.contract.spi;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.wuhollow.contract.Arguments;
+import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.ContractContext;
+import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.StateEntry;
+
+/** Runs one function against a snapshot and records what it reads and would change. */
+public final class Simulation implements ContractContext {
+  private static final int MAX_KEY_BYTES = 512;
+
+  private final ContractFunction function;
+  private final Invocation invocation;
+  private final StateReader state;
+  private final Arguments arguments;
+  private final NavigableMap<byte[], KeyState> keyStates = new TreeMap<>(Arrays::compareUnsigned);
+  private final List<SimulationResult.RangeRead> ranges = new ArrayList<>();
+  private final List<SimulationResult.Event> events = new ArrayList<>();
+  private final Set<Integer> requiredOrganizations = new TreeSet<>();
+  private long rangeRowCount;
+  private byte[] returnValue = new byte[0];
+
+  private Simulation(ContractFunction function, Invocation invocation, StateReader state) {
+    this.function = function;
+    this.invocation = invocation;
+    this.state = state;
+    this.arguments = new Arguments(function.parameterNames(), invocation.arguments());
+  }
+
+  /**
+   * Runs {@code function} on the calling thread. Any exception other than a rejection is a failure
+   * of the contract or of {@code state}.
+   *
+   * @throws ContractRejection if the function refuses
+   */
+  public static SimulationResult run(
+      ContractFunction function, Invocation invocation, StateReader state) {
+    Simulation simulation = new Simulation(function, invocation, state);
+    function.handler().invoke(simulation);
+    return simulation.buildResult();
+  }
+
+  @Override
+  public Caller getCaller() {
+    return invocation.caller();
+  }
+
+  @Override
+  public Arguments getArguments() {
+    return arguments;
+  }
+
+  @Override
+  public Optional<Organization> findOrganization(String name) {
+    return invocation.organizations().findByName(name);
+  }
+
+  @Override
+  public Optional<Organization> findOrganization(int id) {
+    return invocation.organizations().findById(id);
+  }
+
+  @Override
+  public long getTimestampMs() {
+    return invocation.timestampMs();
+  }
+
+  @Override
+  public byte[] getTransactionId() {
+    return invocation.transactionId().clone();
+  }
+
+  @Override
+  public Optional<StateEntry> get(String key) {
+    return loadKeyState(key).readEntry();
+  }
+
+  @Override
+  public List<StateEntry> scan(String startKey, String endKey, int rowLimit) {
+    if (rowLimit < 1) {
+      throw new IllegalArgumentException("rowLimit must be at least 1, but is " + rowLimit);
+    }
+    byte[] start = encodeKey(startKey, 0);
+    byte[] end = encodeKey(endKey, 0);
+    if (end.length > 0 && Arrays.compareUnsigned(start, end) >= 0) {
+      return List.of();
+    }
+    SortedMap<byte[], KeyState> ownKeys =
+        end.length == 0 ? keyStates.tailMap(start) : keyStates.subMap(start, end);
+    // Each key that this transaction deleted can hide one row of the snapshot.
+    long snapshotLimit = rowLimit + ownKeys.values().stream().filter(KeyState::isDeleted).count();
+    rangeRowCount += snapshotLimit;
+    if (rangeRowCount > invocation.maxRangeRows()) {
+      throw new ContractRejection(
+          "scans ask for %d rows, but the limit is %d"
+              .formatted(rangeRowCount, invocation.maxRangeRows()));
+    }
+    List<StateReader.Row> rows = state.scan(start, end, (int) snapshotLimit);
+    if (!function.isQuery()) {
+      ranges.add(new SimulationResult.RangeRead(start, end, (int) snapshotLimit, rows));
+    }
+    return ownKeys.isEmpty()
+        ? rows.stream().map(Simulation::toEntry).toList()
+        : mergeRows(rows, ownKeys, rowLimit);
+  }
+
+  @Override
+  public void put(String key, byte[] value) {
+    requireTransaction();
+    loadKeyState(key).write(value.clone(), null);
+  }
+
+  @Override
+  public void put(String key, byte[] value, Collection<Integer> guards) {
+    requireTransaction();
+    guards.forEach(Simulation::checkOrganizationId);
+    loadKeyState(key).write(value.clone(), List.copyOf(new TreeSet<>(guards)));
+  }
+
+  @Override
+  public void delete(String key) {
+    requireTransaction();
+    loadKeyState(key).delete();
+  }
+
+  @Override
+  public void add(String key, long amount, long minimum, long maximum) {
+    requireTransaction();
+    loadKeyState(key).add(new Change.Delta(amount, minimum, maximum));
+  }
+
+  @Override
+  public void requireOrganization(int organizationId) {
+    requireTransaction();
+    checkOrganizationId(organizationId);
+    requiredOrganizations.add(organizationId);
+  }
+
+  @Override
+  public void emitEvent(String name, byte[] payload) {
+    requireTransaction();
+    events.add(new SimulationResult.Event(name, payload.clone()));
+  }
+
+  @Override
+  public void setReturnValue(byte[] value) {
+    returnValue = value;
+  }
+
+  private SimulationResult buildResult() {
+    if (function.isQuery()) {
+      return new SimulationResult(List.of(), List.of(), List.of(), List.of(), returnValue);
+    }
+    requiredOrganizations.add(invocation.caller().organization().id());
+    List<SimulationResult.KeyAccess> keys = new ArrayList<>(keyStates.size());
+    keyStates.forEach(
+        (key, keyState) -> {
+          keys.add(keyState.toAccess(key));
+          keyState.collectGuards(requiredOrganizations);
+        });
+    return new SimulationResult(
+        keys, ranges, events, List.copyOf(requiredOrganizations), returnValue);
+  }
+
+  private KeyState loadKeyState(String key) {
+    return keyStates.computeIfAbsent(
+        encodeKey(key, 1), encoded -> new KeyState(key, state.get(encoded)));
+  }
+
+  private void requireTransaction() {
+    if (function.isQuery()) {
+      throw new IllegalStateException("query " + function.name() + " may only read");
+    }
+  }
+
+  private static List<StateEntry> mergeRows(
+      List<StateReader.Row> rows, SortedMap<byte[], KeyState> ownKeys, int rowLimit) {
+    SortedMap<byte[], StateEntry> merged = new TreeMap<>(Arrays::compareUnsigned);
+    rows.forEach(row -> merged.put(row.key(), toEntry(row)));
+    ownKeys.forEach(
+        (key, keyState) -> {
+          if (keyState.isChanged()) {
+            keyState
+                .peekEntry()
+                .ifPresentOrElse(entry -> merged.put(key, entry), () -> merged.remove(key));
+          }
+        });
+    return merged.values().stream().limit(rowLimit).toList();
+  }
+
+  private static StateEntry toEntry(StateReader.Row row) {
+    return new StateEntry(new String(row.key(), UTF_8), row.value(), row.guards());
+  }
+
+  private static byte[] encodeKey(String key, int minBytes) {
+    byte[] encoded = key.getBytes(UTF_8);
+    if (encoded.length < minBytes || encoded.length > MAX_KEY_BYTES) {
+      throw new ContractRejection(
+          "a key has %d bytes, but must have %d to %d"
+              .formatted(encoded.length, minBytes, MAX_KEY_BYTES));
+    }
+    return encoded;
+  }
+
+  private static void checkOrganizationId(int organizationId) {
+    if (organizationId < 1) {
+      throw new IllegalArgumentException(
+          "organizationId must be at least 1, but is " + organizationId);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package org.wuhollow.contract.spi;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a function read and would change. A query's result has only a return value.
+ *
+ * @param keys ascending as unsigned bytes
+ * @param requiredOrganizations ascending IDs: the caller's organization, those that the function
+ *     required, and the old and new stored guards of changed keys. Derived guards are not included.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record SimulationResult(
+    List<KeyAccess> keys,
+    List<RangeRead> ranges,
+    List<Event> events,
+    List<Integer> requiredOrganizations,
+    byte[] returnValue) {
+
+  /** The {@code readVersion} of a key that is changed without being read. */
+  public static final long NOT_READ = -1;
+
+  /**
+   * One key's read, change, or both.
+   *
+   * @param readVersion 0 for an absent key, or {@link #NOT_READ}
+   * @param change null for a key that is only read
+   */
+  public record KeyAccess(byte[] key, long readVersion, @Nullable Change change) {}
+
+  /** A scan, with the snapshot's rows, which exclude the transaction's own changes. */
+  public record RangeRead(
+      byte[] startKey, byte[] endKey, int rowLimit, List<StateReader.Row> rows) {}
+
+  /** A notification that is published if the transaction is valid. */
+  public record Event(String name, byte[] payload) {}
+}

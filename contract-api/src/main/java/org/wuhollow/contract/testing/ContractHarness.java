@@ -1,0 +1,180 @@
+package org.wuhollow.contract.testing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.Contract;
+import org.wuhollow.contract.ContractDescriptor;
+import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.GuardRule;
+import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.StateEntry;
+import org.wuhollow.contract.spi.Change;
+import org.wuhollow.contract.spi.Invocation;
+import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.contract.spi.Simulation;
+import org.wuhollow.contract.spi.SimulationResult;
+
+/**
+ * Runs a contract in memory, one transaction at a time, with the peer's simulation semantics.
+ * Arguments are written as on the command line: {@code "name=value"}. Not thread-safe.
+ */
+public final class ContractHarness {
+  private static final int MAX_RANGE_ROWS = 10_000;
+  private static final int TRANSACTION_ID_BYTES = 32;
+  private static final Pattern ORGANIZATION_ID = Pattern.compile("[1-9][0-9]{0,8}");
+
+  /**
+   * A committed transaction.
+   *
+   * @param requiredEndorsers names of the organizations that must endorse it; the contract's policy
+   *     can ask for more
+   */
+  public record Outcome(Set<String> requiredEndorsers, SimulationResult result) {}
+
+  private final ContractDescriptor descriptor;
+  private final MemoryState state = new MemoryState();
+  private final List<Organization> organizations = new ArrayList<>();
+  private Instant time = Instant.parse("2030-01-01T00:00:00Z");
+  private long invocationCount;
+
+  public ContractHarness(Contract contract) {
+    this.descriptor = contract.getDescriptor();
+  }
+
+  /** Adds an organization with the next ID, starting at 1, and returns its admin. */
+  public Caller addOrganization(String name, String... roles) {
+    Organization organization = new Organization(organizations.size() + 1, name, Set.of(roles));
+    organizations.add(organization);
+    return new Caller(organization, Caller.ADMIN_IDENTITY, Set.of());
+  }
+
+  /** Sets the timestamp of later invocations. It starts at 2030-01-01T00:00:00Z. */
+  public void setTime(Instant time) {
+    this.time = time;
+  }
+
+  /**
+   * Simulates and commits a transaction.
+   *
+   * @throws ContractRejection if the contract refuses, in which case nothing changes
+   * @throws IllegalStateException if a changed key matches no guard rule
+   */
+  public Outcome invoke(Caller caller, String functionName, String... arguments) {
+    SimulationResult result = simulate(caller, functionName, false, arguments);
+    Set<Integer> required = new TreeSet<>(result.requiredOrganizations());
+    for (SimulationResult.KeyAccess access : result.keys()) {
+      if (access.change() != null) {
+        required.addAll(deriveGuards(new String(access.key(), UTF_8)));
+      }
+    }
+    Outcome outcome = new Outcome(toNames(required), result);
+    for (SimulationResult.KeyAccess access : result.keys()) {
+      if (access.change() != null) {
+        state.apply(access.key(), access.change());
+      }
+    }
+    return outcome;
+  }
+
+  /** Returns a query's result as text. */
+  public String query(Caller caller, String functionName, String... arguments) {
+    return new String(simulate(caller, functionName, true, arguments).returnValue(), UTF_8);
+  }
+
+  /** Sets a key directly, as an initial state file does. */
+  public void putEntry(StateEntry entry) {
+    state.apply(entry.key().getBytes(UTF_8), new Change.Write(entry.value(), entry.guards()));
+  }
+
+  public Optional<StateEntry> findEntry(String key) {
+    return Optional.ofNullable(state.get(key.getBytes(UTF_8)))
+        .map(row -> new StateEntry(key, row.value(), row.guards()));
+  }
+
+  /** Returns the names of the organizations without which nobody can change {@code key} now. */
+  public Set<String> getGuards(String key) {
+    Set<Integer> guards = new TreeSet<>(deriveGuards(key));
+    findEntry(key).ifPresent(entry -> guards.addAll(entry.guards()));
+    return toNames(guards);
+  }
+
+  private SimulationResult simulate(
+      Caller caller, String functionName, boolean isQuery, String[] arguments) {
+    ContractFunction function =
+        descriptor
+            .findFunction(functionName)
+            .filter(candidate -> candidate.isQuery() == isQuery)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "contract %s has no %s named %s"
+                            .formatted(
+                                descriptor.name(),
+                                isQuery ? "query" : "transaction",
+                                functionName)));
+    byte[] transactionId =
+        ByteBuffer.allocate(TRANSACTION_ID_BYTES).putLong(++invocationCount).array();
+    Invocation invocation =
+        new Invocation(
+            caller,
+            orderArguments(function, arguments),
+            time.toEpochMilli(),
+            transactionId,
+            new OrganizationDirectory(organizations),
+            MAX_RANGE_ROWS);
+    return Simulation.run(function, invocation, state);
+  }
+
+  private static List<String> orderArguments(ContractFunction function, String[] arguments) {
+    String[] values = new String[function.parameterNames().size()];
+    for (String argument : arguments) {
+      String[] parts = argument.split("=", 2);
+      int index = function.parameterNames().indexOf(parts[0]);
+      if (parts.length < 2 || index < 0) {
+        throw new IllegalArgumentException(
+            "argument '%s' must be name=value, with a name among %s"
+                .formatted(argument, function.parameterNames()));
+      }
+      values[index] = parts[1];
+    }
+    return Arrays.asList(values);
+  }
+
+  private List<Integer> deriveGuards(String key) {
+    String[] segments = key.split("/", -1);
+    for (GuardRule rule : descriptor.guardRules()) {
+      if (rule.keyType().equals(segments[0])
+          && rule.organizationSegments().stream()
+              .allMatch(
+                  index ->
+                      index < segments.length
+                          && ORGANIZATION_ID.matcher(segments[index]).matches())) {
+        return rule.organizationSegments().stream()
+            .map(index -> Integer.valueOf(segments[index]))
+            .toList();
+      }
+    }
+    throw new IllegalStateException("key " + key + " matches no guard rule, so it is unwritable");
+  }
+
+  private Set<String> toNames(Set<Integer> organizationIds) {
+    Set<String> names = new TreeSet<>();
+    for (int id : organizationIds) {
+      if (id > organizations.size()) {
+        throw new IllegalStateException("organization " + id + " must endorse, but does not exist");
+      }
+      names.add(organizations.get(id - 1).name());
+    }
+    return names;
+  }
+}
