@@ -32,6 +32,15 @@ public interface Consensus extends AutoCloseable {
    */
   void skipTo(DecisionPosition position);
 
+  /**
+   * Returns whether the decision at {@code position}, which ends the epoch, is known to have been
+   * made after this process started. If so, the process cannot have forgotten a vote of the next
+   * epoch. False is always safe, and costs a rejoin.
+   */
+  default boolean isFreshDecision(DecisionPosition position) {
+    return false;
+  }
+
   /** Called often, so it must be cheap. */
   ConsensusStatus getStatus();
 
