@@ -1,0 +1,132 @@
+package org.wuhollow.core.codec;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Decodes the compact encoding. Every method throws {@link MalformedDataException} on bad input.
+ */
+public final class ByteReader {
+  private final ByteString input;
+  private final int limit;
+  private int position;
+
+  public ByteReader(ByteString input) {
+    this.input = input;
+    this.limit = input.size();
+  }
+
+  /** The caller must not modify {@code input} afterwards. */
+  public ByteReader(byte[] input) {
+    this(UnsafeByteOperations.unsafeWrap(input));
+  }
+
+  public int getPosition() {
+    return position;
+  }
+
+  public int getRemaining() {
+    return limit - position;
+  }
+
+  public int readByte() {
+    return input.byteAt(advance(1)) & 0xff;
+  }
+
+  public long readUvarint() {
+    long value = readBase128();
+    if (value < 0) {
+      throw new MalformedDataException("uvarint before offset " + position + " exceeds 2^63-1");
+    }
+    return value;
+  }
+
+  public long readSvarint() {
+    long zigzag = readBase128();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  public int readInt() {
+    return readInt("integer", 0, Integer.MAX_VALUE);
+  }
+
+  public int readInt(String fieldName, int minimum, int maximum) {
+    long value = readUvarint();
+    if (value < minimum || value > maximum) {
+      throw new MalformedDataException(
+          fieldName + " is " + value + ", outside " + minimum + " to " + maximum);
+    }
+    return (int) value;
+  }
+
+  /** Reads a list's count, bounded by the remaining bytes so that it is safe to allocate by. */
+  public int readCount() {
+    return readInt("list count", 0, getRemaining());
+  }
+
+  /** Returns a view, which keeps the whole input reachable. */
+  public ByteString readRaw(int length) {
+    int start = advance(length);
+    return input.substring(start, start + length);
+  }
+
+  public void readRaw(byte[] target, int targetOffset, int length) {
+    readRaw(length).copyTo(ByteBuffer.wrap(target, targetOffset, length));
+  }
+
+  /** Returns a view, which keeps the whole input reachable. */
+  public ByteString readBytes() {
+    return readRaw(readInt());
+  }
+
+  /** Returns a copy, for values that outlive the input. */
+  public ByteString readBytesCopy() {
+    return UnsafeByteOperations.unsafeWrap(readBytes().toByteArray());
+  }
+
+  public <T> List<T> readList(Function<ByteReader, T> itemDecoder) {
+    int count = readCount();
+    if (count == 0) {
+      return List.of();
+    }
+    List<T> items = new ArrayList<>(Math.min(count, 1024));
+    for (int i = 0; i < count; i++) {
+      items.add(itemDecoder.apply(this));
+    }
+    return items;
+  }
+
+  public void requireEnd() {
+    if (position != limit) {
+      throw new MalformedDataException(getRemaining() + " unexpected bytes at offset " + position);
+    }
+  }
+
+  private long readBase128() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int group = readByte();
+      value |= (long) (group & 0x7f) << shift;
+      if (group < 0x80) {
+        if ((group == 0 && shift > 0) || (shift == 63 && group > 1)) {
+          break;
+        }
+        return value;
+      }
+    }
+    throw new MalformedDataException("varint before offset " + position + " is not canonical");
+  }
+
+  private int advance(int length) {
+    if (length < 0 || length > limit - position) {
+      throw new MalformedDataException(
+          "expected " + length + " bytes at offset " + position + " of " + limit);
+    }
+    position += length;
+    return position - length;
+  }
+}

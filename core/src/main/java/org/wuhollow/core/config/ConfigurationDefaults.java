@@ -1,0 +1,57 @@
+package org.wuhollow.core.config;
+
+import java.util.List;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.FunctionDefinition;
+import org.wuhollow.protocol.GuardRule;
+import org.wuhollow.protocol.Limits;
+
+/** The parts of a new network's configuration that its founders need not choose. */
+public final class ConfigurationDefaults {
+  public static final Limits LIMITS =
+      Limits.newBuilder()
+          .setMaxBlockTransactions(2_000)
+          .setMaxBlockBytes(4 << 20)
+          .setMaxBundleTransactions(250)
+          .setMaxBundleBytes(1 << 20)
+          .setMaxTransactionBytes(256 << 10)
+          .setMaxRangeRows(10_000)
+          .setExpiryWindowBlocks(4_000)
+          .setBlockTimeoutMs(25)
+          .build();
+
+  public static final ContractDefinition IDENTITY_CONTRACT =
+      ContractDefinition.newBuilder()
+          .setId(0)
+          .setName("identity")
+          .setVersion(1)
+          .setPolicy(Policies.requireAny(1))
+          .addGuardRules(GuardRule.newBuilder().setKeyType("client").addOrganizationSegments(1))
+          .addFunctions(defineFunction("enroll", false, "name", "public_key", "roles"))
+          .addFunctions(defineFunction("revoke", false, "name"))
+          .addFunctions(defineFunction("get_identity", true, "name", "organization"))
+          .addFunctions(defineFunction("list_identities", true, "organization", "after", "limit"))
+          .build();
+
+  private ConfigurationDefaults() {}
+
+  /** Returns configuration 0 without organizations, nodes, next IDs and application contracts. */
+  public static Configuration.Builder createBuilder(String orderingPlugin) {
+    return Configuration.newBuilder()
+        .setRulesVersion(NetworkConfiguration.RULES_VERSION)
+        .setOrderingPlugin(orderingPlugin)
+        .setLimits(LIMITS)
+        .setGovernancePolicy(Policies.requireMajority())
+        .addContracts(IDENTITY_CONTRACT);
+  }
+
+  private static FunctionDefinition defineFunction(
+      String name, boolean isQuery, String... parameterNames) {
+    return FunctionDefinition.newBuilder()
+        .setName(name)
+        .setIsQuery(isQuery)
+        .addAllParameterNames(List.of(parameterNames))
+        .build();
+  }
+}

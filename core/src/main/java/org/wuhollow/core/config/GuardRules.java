@@ -1,0 +1,67 @@
+package org.wuhollow.core.config;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.protocol.GuardRule;
+
+/** Derives a key's guards from its segments. */
+public final class GuardRules {
+  private static final byte SEPARATOR = '/';
+  private static final int MAX_ID_DIGITS = 10;
+
+  private final Map<ByteString, List<Integer>> segmentsByKeyType = new HashMap<>();
+
+  public GuardRules(List<GuardRule> rules) {
+    rules.forEach(
+        rule -> segmentsByKeyType.put(rule.getKeyTypeBytes(), rule.getOrganizationSegmentsList()));
+  }
+
+  /** Returns the derived guards of a state key, or null if it matches no rule and is unwritable. */
+  public @Nullable OrganizationSet deriveGuards(ByteString stateKey) {
+    List<Integer> segments =
+        segmentsByKeyType.get(stateKey.substring(1, findSegmentEnd(stateKey, 1)));
+    if (segments == null) {
+      return null;
+    }
+    int[] ids = new int[segments.size()];
+    for (int i = 0; i < ids.length; i++) {
+      ids[i] = parseOrganizationId(stateKey, segments.get(i));
+      if (ids[i] == 0) {
+        return null;
+      }
+    }
+    return OrganizationSet.of(ids);
+  }
+
+  /** Returns 0 if the segment is missing or is no canonical organization ID. */
+  private static int parseOrganizationId(ByteString stateKey, int segmentIndex) {
+    int start = 1;
+    for (int i = 0; i < segmentIndex && start <= stateKey.size(); i++) {
+      start = findSegmentEnd(stateKey, start) + 1;
+    }
+    int end = findSegmentEnd(stateKey, start);
+    if (end == start || end - start > MAX_ID_DIGITS || stateKey.byteAt(start) == '0') {
+      return 0;
+    }
+    long id = 0;
+    for (int i = start; i < end; i++) {
+      int digit = stateKey.byteAt(i) - '0';
+      if (digit < 0 || digit > 9) {
+        return 0;
+      }
+      id = id * 10 + digit;
+    }
+    return id > Integer.MAX_VALUE ? 0 : (int) id;
+  }
+
+  private static int findSegmentEnd(ByteString stateKey, int start) {
+    int end = start;
+    while (end < stateKey.size() && stateKey.byteAt(end) != SEPARATOR) {
+      end++;
+    }
+    return end;
+  }
+}

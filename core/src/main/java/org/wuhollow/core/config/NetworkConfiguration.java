@@ -1,0 +1,254 @@
+package org.wuhollow.core.config;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.HashDomain;
+import org.wuhollow.core.crypto.VerifyingKey;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.Genesis;
+import org.wuhollow.protocol.Limits;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.Policy;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+
+/** A validated configuration of one network, indexed for look-up. Immutable. */
+public final class NetworkConfiguration {
+  public static final int GENESIS_FORMAT_VERSION = 1;
+  public static final int RULES_VERSION = 1;
+  public static final String RAFT = "raft";
+  public static final String BFT = "bft";
+
+  private final Genesis genesis;
+  private final Hash networkId;
+  private final Hash hash;
+  private final Configuration message;
+  private final Map<Integer, Organization> organizationsById = new HashMap<>();
+  private final Map<String, Organization> organizationsByName = new HashMap<>();
+  private final Map<Integer, NodeDefinition> peersById = new HashMap<>();
+  private final Map<Integer, NodeDefinition> orderersById = new HashMap<>();
+  private final Map<String, NodeDefinition> nodesByName = new HashMap<>();
+  private final Map<Integer, List<NodeDefinition>> peersByOrganization;
+  private final Map<Integer, VerifyingKey> nodeKeys = new HashMap<>();
+  private final Map<Integer, ContractDefinition> contractsById = new HashMap<>();
+  private final Map<String, ContractDefinition> contractsByName = new HashMap<>();
+  private final Map<Integer, GuardRules> guardRules = new HashMap<>();
+
+  private NetworkConfiguration(Genesis genesis, Hash networkId, Hash hash, Configuration message) {
+    this.genesis = genesis;
+    this.networkId = networkId;
+    this.hash = hash;
+    this.message = message;
+    for (Organization organization : message.getOrganizationsList()) {
+      organizationsById.put(organization.getId(), organization);
+      organizationsByName.put(organization.getName(), organization);
+    }
+    message.getPeersList().forEach(peer -> indexNode(peer, peersById));
+    message.getOrderersList().forEach(orderer -> indexNode(orderer, orderersById));
+    peersByOrganization =
+        message.getPeersList().stream()
+            .collect(
+                Collectors.groupingBy(
+                    NodeDefinition::getOrganizationId, Collectors.toUnmodifiableList()));
+    for (ContractDefinition contract : message.getContractsList()) {
+      contractsById.put(contract.getId(), contract);
+      contractsByName.put(contract.getName(), contract);
+      guardRules.put(contract.getId(), new GuardRules(contract.getGuardRulesList()));
+    }
+  }
+
+  /** Throws {@link ConfigurationException} or {@link UnsupportedVersionException}. */
+  public static NetworkConfiguration fromGenesis(ByteString genesisBytes) {
+    Genesis genesis;
+    try {
+      genesis = Genesis.parseFrom(genesisBytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new ConfigurationException(
+          "the genesis is damaged or is not a genesis: " + e.getMessage());
+    }
+    ConfigurationException.require(
+        genesis.getFormatVersion() != 0, "the genesis is empty or is not a genesis");
+    if (genesis.getFormatVersion() != GENESIS_FORMAT_VERSION) {
+      throw new UnsupportedVersionException(
+          "the genesis format_version", genesis.getFormatVersion(), GENESIS_FORMAT_VERSION);
+    }
+    Configuration configuration = genesis.getConfiguration();
+    requireSupportedRules(configuration);
+    ConfigurationException.require(
+        configuration.getNumber() == 0,
+        "the genesis has configuration number %d, not 0",
+        configuration.getNumber());
+    ConfigurationValidator.validate(configuration);
+    Hash networkId = Hash.compute(HashDomain.GENESIS, genesisBytes);
+    return new NetworkConfiguration(genesis, networkId, networkId, configuration);
+  }
+
+  /**
+   * Returns the configuration that {@code update} installs. Orderers, peers and clients all use
+   * this function.
+   *
+   * @throws ConfigurationException if the update is refused
+   * @throws UnsupportedVersionException if it is approved but needs a later release
+   */
+  public NetworkConfiguration applyUpdate(SignedConfigurationUpdate update) {
+    Configuration next = UpdateRules.check(this, update);
+    return new NetworkConfiguration(
+        genesis, networkId, Hash.compute(HashDomain.CONFIGURATION, update.getUpdate()), next);
+  }
+
+  /** As {@link #applyUpdate(SignedConfigurationUpdate)}, for a configuration block's payload. */
+  public NetworkConfiguration applyUpdate(ByteString signedUpdateBytes) {
+    try {
+      return applyUpdate(SignedConfigurationUpdate.parseFrom(signedUpdateBytes));
+    } catch (InvalidProtocolBufferException e) {
+      throw new ConfigurationException("the signed update is malformed: " + e.getMessage());
+    }
+  }
+
+  static void requireSupportedRules(Configuration configuration) {
+    if (configuration.getRulesVersion() != RULES_VERSION) {
+      throw new UnsupportedVersionException(
+          "rules_version of configuration " + configuration.getNumber(),
+          configuration.getRulesVersion(),
+          RULES_VERSION);
+    }
+  }
+
+  public Genesis getGenesis() {
+    return genesis;
+  }
+
+  public Hash getNetworkId() {
+    return networkId;
+  }
+
+  public Hash getHash() {
+    return hash;
+  }
+
+  public long getNumber() {
+    return message.getNumber();
+  }
+
+  public Configuration getMessage() {
+    return message;
+  }
+
+  public Limits getLimits() {
+    return message.getLimits();
+  }
+
+  public List<Organization> getOrganizations() {
+    return message.getOrganizationsList();
+  }
+
+  public @Nullable Organization findOrganization(int id) {
+    return organizationsById.get(id);
+  }
+
+  public @Nullable Organization findOrganization(String name) {
+    return organizationsByName.get(name);
+  }
+
+  /** Returns the name, or a description by ID of an organization that is not a member. */
+  public String getOrganizationName(int id) {
+    Organization organization = findOrganization(id);
+    return organization == null ? "organization #" + id : organization.getName();
+  }
+
+  public List<NodeDefinition> getOrderers() {
+    return message.getOrderersList();
+  }
+
+  public List<NodeDefinition> getPeers() {
+    return message.getPeersList();
+  }
+
+  public List<NodeDefinition> getPeers(int organizationId) {
+    return peersByOrganization.getOrDefault(organizationId, List.of());
+  }
+
+  public @Nullable NodeDefinition findPeer(int nodeId) {
+    return peersById.get(nodeId);
+  }
+
+  public @Nullable NodeDefinition findOrderer(int nodeId) {
+    return orderersById.get(nodeId);
+  }
+
+  public @Nullable NodeDefinition findNode(String name) {
+    return nodesByName.get(name);
+  }
+
+  /** Returns the key of a peer or orderer of this configuration. */
+  public VerifyingKey getNodeKey(int nodeId) {
+    return Objects.requireNonNull(nodeKeys.get(nodeId), "nodeId is not in the configuration");
+  }
+
+  public List<ContractDefinition> getContracts() {
+    return message.getContractsList();
+  }
+
+  public @Nullable ContractDefinition findContract(int id) {
+    return contractsById.get(id);
+  }
+
+  public @Nullable ContractDefinition findContract(String name) {
+    return contractsByName.get(name);
+  }
+
+  public GuardRules getGuardRules(int contractId) {
+    return Objects.requireNonNull(
+        guardRules.get(contractId), "contractId is not in the configuration");
+  }
+
+  public boolean isSatisfied(Policy policy, OrganizationSet signers) {
+    return Policies.isSatisfied(policy, signers, message.getOrganizationsCount());
+  }
+
+  public boolean isByzantine() {
+    return message.getOrderingPlugin().equals(BFT);
+  }
+
+  /** Returns f, the number of orderers that may fail. */
+  public int getMaxFaultyOrderers() {
+    return getMaxFaultyOrderers(message);
+  }
+
+  static int getMaxFaultyOrderers(Configuration configuration) {
+    return (configuration.getOrderersCount() - 1)
+        / (configuration.getOrderingPlugin().equals(BFT) ? 3 : 2);
+  }
+
+  /** Returns the least size at which any two sets of orderers share a truthful one. */
+  public int getOrdererQuorum() {
+    return getOrdererQuorum(message);
+  }
+
+  static int getOrdererQuorum(Configuration configuration) {
+    return (configuration.getOrderersCount() + getMaxLyingOrderers(configuration)) / 2 + 1;
+  }
+
+  /** Returns how many distinct orderers' signatures make a header final. */
+  public int getHeaderSignatureThreshold() {
+    return getMaxLyingOrderers(message) + 1;
+  }
+
+  private static int getMaxLyingOrderers(Configuration configuration) {
+    return configuration.getOrderingPlugin().equals(BFT) ? getMaxFaultyOrderers(configuration) : 0;
+  }
+
+  private void indexNode(NodeDefinition node, Map<Integer, NodeDefinition> nodesById) {
+    nodesById.put(node.getId(), node);
+    nodesByName.put(node.getName(), node);
+    nodeKeys.put(node.getId(), VerifyingKey.fromValidatedBytes(node.getSigningKey()));
+  }
+}

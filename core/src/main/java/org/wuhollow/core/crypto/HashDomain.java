@@ -1,0 +1,25 @@
+package org.wuhollow.core.crypto;
+
+/** First byte of every hash input, so that no input of one kind is also one of another kind. */
+public enum HashDomain {
+  SUBSET(0x00),
+  MERKLE_INNER(0x01),
+  NONCE(0x02),
+  TRANSACTION_ID(0x03),
+  TRANSACTION_LEAF(0x04),
+  PAYLOAD(0x05),
+  BLOCK(0x06),
+  GENESIS(0x07),
+  CONFIGURATION(0x08),
+  RANGE(0x09),
+  COMMIT(0x0a),
+  STATE_CHUNK(0x0b),
+  STATE_FILE(0x0c),
+  CONSENSUS(0x0d);
+
+  final byte code;
+
+  HashDomain(int code) {
+    this.code = (byte) code;
+  }
+}

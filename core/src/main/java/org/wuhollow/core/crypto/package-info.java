@@ -1,0 +1,2 @@
+/** Domain-separated hashes, Ed25519 signatures and Merkle trees. */
+package org.wuhollow.core.crypto;

@@ -1,0 +1,70 @@
+package org.wuhollow.core.transaction;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.HashDomain;
+import org.wuhollow.core.crypto.Hasher;
+import org.wuhollow.core.crypto.MerkleProof;
+import org.wuhollow.core.crypto.VerifyingKey;
+import org.wuhollow.protocol.RootSignature;
+
+/**
+ * One peer's signature over a subset of a bundle's entries.
+ *
+ * @param subset indexes of the covered entries; never modified
+ */
+public record Endorsement(int peerId, BitSet subset, MerkleProof proof, ByteString signature) {
+  /** Throws {@link MalformedDataException} if {@code signed} has an impossible shape. */
+  public static Endorsement fromRootSignature(RootSignature signed, BitSet subset) {
+    if (signed.getSignature().size() != VerifyingKey.SIGNATURE_BYTES) {
+      throw new MalformedDataException(
+          "a signature has 64 bytes, not " + signed.getSignature().size());
+    }
+    return new Endorsement(
+        signed.getPeerId(),
+        subset,
+        new MerkleProof(signed.getLeafIndex(), signed.getLeafCount(), signed.getPath()),
+        signed.getSignature());
+  }
+
+  public static Hash computeSubsetDigest(List<Hash> subsetLeafHashes) {
+    Hasher hasher = new Hasher(HashDomain.SUBSET);
+    subsetLeafHashes.forEach(hasher::update);
+    return hasher.finish();
+  }
+
+  /** Returns the root that {@code signature} must sign, given the leaf hashes of all entries. */
+  public Hash computeRoot(List<Hash> leafHashes) {
+    List<Hash> covered = new ArrayList<>(subset.cardinality());
+    for (int i = subset.nextSetBit(0); i >= 0; i = subset.nextSetBit(i + 1)) {
+      covered.add(leafHashes.get(i));
+    }
+    return proof.computeRoot(computeSubsetDigest(covered));
+  }
+
+  static Endorsement decode(int entryCount, ByteReader reader) {
+    int peerId = reader.readInt();
+    BitSet subset = BitSet.valueOf(reader.readRaw(Math.ceilDiv(entryCount, 8)).toByteArray());
+    if (subset.isEmpty() || subset.length() > entryCount) {
+      throw new MalformedDataException(
+          "the subset of peer " + peerId + " is empty or exceeds " + entryCount + " entries");
+    }
+    return new Endorsement(
+        peerId, subset, MerkleProof.decode(reader), reader.readRaw(VerifyingKey.SIGNATURE_BYTES));
+  }
+
+  void encode(int entryCount, ByteWriter writer) {
+    writer
+        .writeUvarint(peerId)
+        .writeRaw(Arrays.copyOf(subset.toByteArray(), Math.ceilDiv(entryCount, 8)));
+    proof.encode(writer);
+    writer.writeRaw(signature);
+  }
+}

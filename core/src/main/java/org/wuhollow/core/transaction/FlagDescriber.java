@@ -1,0 +1,76 @@
+package org.wuhollow.core.transaction;
+
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.protocol.ValidityFlag;
+
+/** Explains a validity flag in a user's terms. */
+public final class FlagDescriber {
+  private FlagDescriber() {}
+
+  /** Without the transaction's {@code result}, keys and ranges are named by index. */
+  public static String describe(
+      ValidityFlag flag,
+      int subject,
+      @Nullable TransactionResult result,
+      NetworkConfiguration configuration) {
+    KeyEntry entry =
+        result != null && subject >= 0 && subject < result.keys().size()
+            ? result.keys().get(subject)
+            : null;
+    String key =
+        "key "
+            + (entry == null
+                ? "#" + subject
+                : StateKeys.getContractKey(entry.stateKey()).toStringUtf8());
+    return switch (flag) {
+      case VALID -> "the transaction is valid";
+      case CANCELLED -> "its creator cancelled the transaction";
+      case IDENTITY_CHANGED ->
+          "the creator's identity was revoked or changed before the transaction was ordered";
+      case REFERENCE_USED -> "an earlier valid transaction has the same reference";
+      case GUARD_MISSING -> key + " has a guard that is not among the required organizations";
+      case READ_CONFLICT -> "an earlier transaction changed " + key + " after it was read";
+      case RANGE_CONFLICT ->
+          "an earlier transaction changed "
+              + describeRange(subject, result)
+              + " after it was scanned";
+      case DELTA_NOT_INTEGER -> key + " is absent or not an integer";
+      case DELTA_OUT_OF_BOUNDS -> key + " would leave its bounds" + describeDeltas(entry);
+      case DUPLICATE -> "an earlier copy of the transaction has the verdict";
+      case MALFORMED -> "the transaction or its bundle is malformed or over a limit";
+      case BAD_ENDORSEMENT ->
+          "its bundle has an endorsement with an unknown peer or a wrong signature";
+      case OUTSIDE_WINDOW -> "the transaction was ordered outside its expiry window";
+      case CONTRACT_MISMATCH -> "the contract is unknown or was upgraded after the endorsement";
+      case ENDORSEMENT_MISSING ->
+          "the endorsement of " + configuration.getOrganizationName(subject) + " is missing";
+      case POLICY_UNSATISFIED -> "the endorsements do not satisfy the contract's policy";
+      case KEY_UNWRITABLE -> key + " matches no guard rule of the contract";
+      case VALIDITY_FLAG_UNSPECIFIED, UNRECOGNIZED -> "the flag is unknown to this release";
+    };
+  }
+
+  private static String describeRange(int index, @Nullable TransactionResult result) {
+    if (result == null || index < 0 || index >= result.ranges().size()) {
+      return "range #" + index;
+    }
+    return "the range from " + result.ranges().get(index).startKey().toStringUtf8();
+  }
+
+  private static String describeDeltas(@Nullable KeyEntry entry) {
+    if (entry == null || !(entry.change() instanceof Change.Add add)) {
+      return "";
+    }
+    return add.deltas().stream()
+        .map(
+            delta ->
+                "adding "
+                    + delta.amount()
+                    + " must give at least "
+                    + delta.minimum()
+                    + (delta.maximum() == Long.MAX_VALUE ? "" : " and at most " + delta.maximum()))
+        .collect(Collectors.joining("; ", ": ", ""));
+  }
+}

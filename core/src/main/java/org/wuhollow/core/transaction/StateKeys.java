@@ -1,0 +1,56 @@
+package org.wuhollow.core.transaction;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
+import org.wuhollow.core.codec.ByteReader;
+
+/** A state key is the contract ID's byte followed by the contract's own key. */
+public final class StateKeys {
+  public static final int IDENTITY_CONTRACT_ID = 0;
+  public static final int MAX_KEY_BYTES = 512;
+
+  private StateKeys() {}
+
+  public static ByteString create(int contractId, ByteString key) {
+    byte[] stateKey = new byte[1 + key.size()];
+    stateKey[0] = (byte) contractId;
+    key.copyTo(stateKey, 1);
+    return UnsafeByteOperations.unsafeWrap(stateKey);
+  }
+
+  public static ByteString create(int contractId, String key) {
+    return create(contractId, ByteString.copyFromUtf8(key));
+  }
+
+  public static ByteString createIdentityKey(int organizationId, String identity) {
+    return create(IDENTITY_CONTRACT_ID, "client/" + organizationId + "/" + identity);
+  }
+
+  public static ByteString createReferenceKey(int organizationId, ByteString reference) {
+    return create(
+        IDENTITY_CONTRACT_ID,
+        ByteString.copyFromUtf8("reference/" + organizationId + "/").concat(reference));
+  }
+
+  /**
+   * Returns an exclusive bound above every key of the contract, since keys have a maximum length.
+   */
+  public static ByteString createUpperBound(int contractId) {
+    byte[] key = new byte[MAX_KEY_BYTES + 1];
+    Arrays.fill(key, (byte) 0xff);
+    return create(contractId, UnsafeByteOperations.unsafeWrap(key));
+  }
+
+  public static ByteString getContractKey(ByteString stateKey) {
+    return stateKey.substring(1);
+  }
+
+  public static int compare(ByteString left, ByteString right) {
+    return ByteString.unsignedLexicographicalComparator().compare(left, right);
+  }
+
+  static ByteString readKey(ByteReader reader, int minimumBytes) {
+    return reader.readRaw(reader.readInt("key length", minimumBytes, MAX_KEY_BYTES));
+  }
+}
