@@ -1,0 +1,180 @@
+package org.wuhollow.node;
+
+import io.grpc.BindableService;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.transport.RpcServer;
+import org.wuhollow.transport.Transport;
+
+/**
+ * Everything that a peer or orderer takes from its process and directory. An open context holds the
+ * directory's lock and serves the monitoring port. Close the node first, then its context.
+ */
+public final class NodeContext implements AutoCloseable {
+  private final NodeDirectory directory;
+  private final NodeSettings settings;
+  private final NetworkConfiguration genesisConfiguration;
+  private final SigningKey signingKey;
+  private final Clock clock;
+  private final FatalErrorHandler fatalErrorHandler;
+  private final Transport transport;
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+  private volatile NetworkConfiguration configuration;
+  private volatile Supplier<NodeStatus> statusSupplier = () -> NodeStatus.STARTING;
+
+  private NodeContext(NodeDirectory directory, Clock clock, FatalErrorHandler fatalErrorHandler)
+      throws IOException {
+    this.directory = directory;
+    this.clock = clock;
+    this.fatalErrorHandler = fatalErrorHandler;
+    this.settings = directory.loadSettings();
+    this.genesisConfiguration = directory.loadGenesisConfiguration();
+    this.signingKey = directory.loadSigningKey();
+    this.configuration = genesisConfiguration;
+    this.transport = new Transport(directory.getCredentialFile(), this::getConfiguration, clock);
+  }
+
+  /** Opens a context with the system clock, in which a fatal error halts the process. */
+  public static NodeContext open(NodeDirectory directory) throws IOException {
+    return open(directory, Clock.systemUTC(), FatalErrorHandler.HALT);
+  }
+
+  public static NodeContext open(
+      NodeDirectory directory, Clock clock, FatalErrorHandler fatalErrorHandler)
+      throws IOException {
+    var context = new NodeContext(directory, clock, fatalErrorHandler);
+    try {
+      context.acquireResources();
+    } catch (IOException | RuntimeException e) {
+      context.close();
+      throw e;
+    }
+    return context;
+  }
+
+  private void acquireResources() throws IOException {
+    resources.push(DirectoryLock.acquire(directory.path()));
+    Files.createDirectories(directory.getDataDirectory());
+    resources.push(registry::close);
+    registerMetrics();
+    resources.push(new MonitoringServer(settings, registry, this::getStatus));
+    resources.push(transport);
+  }
+
+  private void registerMetrics() {
+    JvmGcMetrics gcMetrics = new JvmGcMetrics();
+    resources.push(gcMetrics);
+    List.of(
+            gcMetrics,
+            new JvmMemoryMetrics(),
+            new ProcessorMetrics(),
+            new UptimeMetrics(),
+            new FileDescriptorMetrics(),
+            new DiskSpaceMetrics(directory.getDataDirectory().toFile()))
+        .forEach(binder -> binder.bindTo(registry));
+    Gauge.builder("wuhollow.node.ready", () -> getStatus().isReady() ? 1 : 0).register(registry);
+    Gauge.builder("wuhollow.node.height", () -> getStatus().height()).register(registry);
+    Gauge.builder(
+            "wuhollow.tls.certificate.expiry.seconds",
+            () -> transport.getCertificateExpiry().getEpochSecond())
+        .description("Unix time at which the node's TLS certificate expires")
+        .register(registry);
+  }
+
+  public int getNodeId() {
+    return settings.nodeId();
+  }
+
+  public NodeDirectory getDirectory() {
+    return directory;
+  }
+
+  public Path getDataDirectory() {
+    return directory.getDataDirectory();
+  }
+
+  public NodeSettings getSettings() {
+    return settings;
+  }
+
+  public NetworkConfiguration getGenesisConfiguration() {
+    return genesisConfiguration;
+  }
+
+  public SigningKey getSigningKey() {
+    return signingKey;
+  }
+
+  public Clock getClock() {
+    return clock;
+  }
+
+  public MeterRegistry getMeterRegistry() {
+    return registry;
+  }
+
+  public Transport getTransport() {
+    return transport;
+  }
+
+  /** Returns the genesis configuration, or the one last passed to {@link #setConfiguration}. */
+  public NetworkConfiguration getConfiguration() {
+    return configuration;
+  }
+
+  /** Changes whom the transport trusts and where it finds nodes. */
+  public void setConfiguration(NetworkConfiguration configuration) {
+    this.configuration = configuration;
+  }
+
+  /** Opens the node's gRPC port. */
+  public RpcServer startServer(List<? extends BindableService> services) throws IOException {
+    return transport.startServer(settings.listenHost(), settings.listenPort(), services);
+  }
+
+  public NodeStatus getStatus() {
+    return statusSupplier.get();
+  }
+
+  /** Sets the source of the status. It is called from monitoring threads. */
+  public void setStatusSupplier(Supplier<NodeStatus> statusSupplier) {
+    this.statusSupplier = statusSupplier;
+  }
+
+  /** Stops the node because of {@code cause}. Returns only if a test has replaced the handler. */
+  public void reportFatalError(Throwable cause) {
+    fatalErrorHandler.handleFatalError(cause);
+  }
+
+  @Override
+  public void close() {
+    for (AutoCloseable resource = resources.poll(); resource != null; resource = resources.poll()) {
+      try {
+        resource.close();
+      } catch (Exception e) {
+        LoggerFactory.getLogger(NodeContext.class).warn("Cannot close {}", resource, e);
+      }
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package org.wuhollow.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads and writes {@code node.yaml}. */
+final class NodeSettingsFile {
+  private static final YAMLMapper MAPPER =
+      YAMLMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .build();
+
+  private NodeSettingsFile() {}
+
+  static NodeSettings read(Path file) throws IOException {
+    try {
+      ObjectNode settings = mergeWithDefaults(MAPPER.readTree(Files.readString(file)), file);
+      return MAPPER.treeToValue(settings, NodeSettings.class);
+    } catch (ValueInstantiationException e) {
+      throw new IOException(
+          file + ": " + Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+    } catch (JsonMappingException e) {
+      String setting = e.getPath().isEmpty() ? "" : e.getPath().getLast().getFieldName();
+      throw new IOException(file + ": bad value for " + setting + ": " + e.getOriginalMessage(), e);
+    } catch (JsonProcessingException e) {
+      throw new IOException(file + " is not valid YAML: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  /** Writes the commented template, with {@code values} in place of the defaults. */
+  static void write(Path file, Map<String, Object> values) throws IOException {
+    String text = readTemplate();
+    for (Map.Entry<String, Object> entry : values.entrySet()) {
+      Matcher line =
+          Pattern.compile("(?m)^" + Pattern.quote(entry.getKey()) + ":.*$").matcher(text);
+      if (!line.find()) {
+        throw new IllegalArgumentException("unknown node setting '" + entry.getKey() + "'");
+      }
+      // JSON is valid YAML, and fits on one line.
+      JsonNode value = MAPPER.valueToTree(entry.getValue());
+      text = line.replaceFirst(Matcher.quoteReplacement(entry.getKey() + ": " + value));
+    }
+    Files.writeString(file, text);
+  }
+
+  private static ObjectNode mergeWithDefaults(JsonNode values, Path file) throws IOException {
+    ObjectNode settings = (ObjectNode) MAPPER.readTree(readTemplate());
+    for (Map.Entry<String, JsonNode> entry : values.properties()) {
+      if (!settings.has(entry.getKey())) {
+        List<String> knownNames = settings.propertyStream().map(Map.Entry::getKey).toList();
+        throw new IOException(
+            "%s: unknown setting '%s'; the settings are %s"
+                .formatted(file, entry.getKey(), String.join(", ", knownNames)));
+      }
+      settings.set(entry.getKey(), entry.getValue());
+    }
+    for (Map.Entry<String, JsonNode> entry : settings.properties()) {
+      if (entry.getValue().isNull()) {
+        throw new IOException(file + ": setting '" + entry.getKey() + "' needs a value");
+      }
+    }
+    return settings;
+  }
+
+  private static String readTemplate() throws IOException {
+    try (InputStream template =
+        Objects.requireNonNull(NodeSettingsFile.class.getResourceAsStream("node.yaml"))) {
+      return new String(template.readAllBytes(), UTF_8);
+    }
+  }
+}

@@ -1,0 +1,19 @@
+# Settings of one Wuhollow Ledger node, read at start. An unknown setting is an error.
+# No setting here affects which transactions are valid.
+
+# The node's name, ID and role (peer or orderer) in the network configuration.
+name:
+node_id:
+role:
+
+# Local address of the gRPC port. Other members use the address in the network configuration.
+listen_host: 127.0.0.1
+listen_port:
+
+# Local address of /metrics, /health/live, /health/ready and /status. They are read-only and have
+# no authentication, so expose them to your own monitoring only.
+monitoring_host: 127.0.0.1
+monitoring_port:
+
+# Memory that the node plans for, Java heap included, in MiB. 0 means 75% of the machine's memory.
+memory_budget_mib: 0

@@ -1,0 +1,83 @@
+package org.wuhollow.transport;
+
+import com.google.protobuf.ByteString;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
+import java.time.Clock;
+import java.util.Date;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
+
+/** Maps a certificate to a member of the current configuration. */
+final class CertificateVerifier {
+  private final Supplier<NetworkConfiguration> configurationSupplier;
+  private final Clock clock;
+
+  CertificateVerifier(Supplier<NetworkConfiguration> configurationSupplier, Clock clock) {
+    this.configurationSupplier = configurationSupplier;
+    this.clock = clock;
+  }
+
+  NetworkConfiguration getConfiguration() {
+    return configurationSupplier.get();
+  }
+
+  /**
+   * Verifies {@code certificate} against the roots of the organization that it names. No other
+   * roots count, so an organization that lists a rival's root gains none of the rival's callers.
+   */
+  CallerIdentity verifyCertificate(X509Certificate certificate) throws CertificateException {
+    NetworkConfiguration configuration = getConfiguration();
+    CertificateSubject subject = CertificateSubject.parse(certificate);
+    Organization organization = configuration.findOrganization(subject.organizationName());
+    if (organization == null) {
+      throw new CertificateException(
+          "the certificate's organization '%s' is not a member of the network"
+              .formatted(subject.organizationName()));
+    }
+    verifyIssuer(certificate, organization);
+    NodeDefinition node = configuration.findNode(subject.commonName());
+    if (node != null
+        && node.getOrganizationId() == organization.getId()
+        && subject.unit().equals(CertificateSubject.NODE_UNIT)) {
+      return new CallerIdentity(organization.getId(), node.getId());
+    }
+    return new CallerIdentity(organization.getId(), 0);
+  }
+
+  private void verifyIssuer(X509Certificate certificate, Organization organization)
+      throws CertificateException {
+    try {
+      Set<TrustAnchor> anchors = new HashSet<>();
+      for (ByteString root : organization.getTlsRootsList()) {
+        anchors.add(new TrustAnchor(TlsCredential.parseCertificate(root.toByteArray()), null));
+      }
+      PKIXParameters parameters = new PKIXParameters(anchors);
+      parameters.setRevocationEnabled(false);
+      parameters.setDate(Date.from(clock.instant()));
+      CertPathValidator.getInstance("PKIX")
+          .validate(
+              CertificateFactory.getInstance("X.509").generateCertPath(List.of(certificate)),
+              parameters);
+    } catch (GeneralSecurityException e) {
+      throw new CertificateException(
+          "certificate %s (valid until %s) is not accepted for organization %s: %s"
+              .formatted(
+                  certificate.getSubjectX500Principal(),
+                  certificate.getNotAfter().toInstant(),
+                  organization.getName(),
+                  e.getMessage()),
+          e);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package org.wuhollow.transport;
+
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
+import io.grpc.netty.shaded.io.netty.channel.epoll.Epoll;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollServerSocketChannel;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollSocketChannel;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.socket.SocketChannel;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+
+/**
+ * The daemon threads that run all connections of the process, with their handlers and callbacks.
+ * Each starts at its first use.
+ */
+final class EventLoops {
+  private static final int THREAD_COUNT =
+      Integer.getInteger(
+          "wuhollow.eventLoopThreads",
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
+
+  static final EventLoopGroup GROUP =
+      new MultiThreadIoEventLoopGroup(
+          THREAD_COUNT,
+          new DefaultThreadFactory("event-loop", true),
+          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+
+  private EventLoops() {}
+
+  static SocketChannel createSocketChannel() {
+    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  static Class<? extends ServerChannel> getServerChannelType() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+}

@@ -1,0 +1,166 @@
+package org.wuhollow.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.Empty;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.socket.SocketChannel;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import io.grpc.netty.shaded.io.netty.handler.timeout.IdleStateEvent;
+import io.grpc.netty.shaded.io.netty.handler.timeout.IdleStateHandler;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.ClientCalls;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.wuhollow.protocol.NodeDefinition;
+
+/**
+ * A connection to one node. It detects failure and reconnects faster than gRPC's settings allow:
+ * gRPC pings at most every 10 s and backs off for up to 2 minutes.
+ */
+final class NodeChannel extends ManagedChannel {
+  /** No server implements this method; its UNIMPLEMENTED response shows that the server runs. */
+  private static final MethodDescriptor<Empty, Empty> PROBE =
+      MethodDescriptor.newBuilder(
+              ProtoUtils.marshaller(Empty.getDefaultInstance()),
+              ProtoUtils.marshaller(Empty.getDefaultInstance()))
+          .setType(MethodDescriptor.MethodType.UNARY)
+          .setFullMethodName("wuhollow.Transport/Probe")
+          .build();
+
+  private final NodeDefinition node;
+  private final ManagedChannel delegate;
+  private final Consumer<NodeChannel> onShutdown;
+
+  NodeChannel(NodeDefinition node, SslContext sslContext, Consumer<NodeChannel> onShutdown) {
+    this.node = node;
+    this.onShutdown = onShutdown;
+    this.delegate =
+        NettyChannelBuilder.forAddress(node.getHost(), node.getPort())
+            .proxyDetector(address -> null)
+            .disableServiceConfigLookUp()
+            .sslContext(sslContext)
+            .eventLoopGroup(EventLoops.GROUP)
+            .channelFactory(this::createSocketChannel)
+            .withOption(
+                ChannelOption.CONNECT_TIMEOUT_MILLIS,
+                (int) TransportLimits.CONNECT_TIMEOUT.toMillis())
+            .directExecutor()
+            .disableRetry()
+            .flowControlWindow(TransportLimits.FLOW_CONTROL_WINDOW_BYTES)
+            .maxInboundMessageSize(TransportLimits.MAX_RESPONSE_BYTES)
+            .build();
+    watchState(TransportLimits.MIN_RECONNECT_DELAY.toMillis());
+  }
+
+  boolean hasAddressOf(NodeDefinition other) {
+    return node.getHost().equals(other.getHost()) && node.getPort() == other.getPort();
+  }
+
+  private void watchState(long reconnectDelayMs) {
+    ConnectivityState state = delegate.getState(false);
+    if (state == ConnectivityState.TRANSIENT_FAILURE) {
+      long nextDelayMs =
+          Math.min(2 * reconnectDelayMs, TransportLimits.MAX_RECONNECT_DELAY.toMillis());
+      Runnable reconnect =
+          () -> {
+            delegate.resetConnectBackoff();
+            watchState(nextDelayMs);
+          };
+      var _ = EventLoops.GROUP.schedule(reconnect, reconnectDelayMs, MILLISECONDS);
+    } else if (state != ConnectivityState.SHUTDOWN) {
+      long nextDelayMs =
+          state == ConnectivityState.READY
+              ? TransportLimits.MIN_RECONNECT_DELAY.toMillis()
+              : reconnectDelayMs;
+      delegate.notifyWhenStateChanged(state, () -> watchState(nextDelayMs));
+    }
+  }
+
+  private SocketChannel createSocketChannel() {
+    SocketChannel socket = EventLoops.createSocketChannel();
+    socket.pipeline().addFirst(new SilenceDetector());
+    return socket;
+  }
+
+  @Override
+  public <I, O> ClientCall<I, O> newCall(MethodDescriptor<I, O> method, CallOptions options) {
+    return delegate.newCall(
+        method, options.withOnReadyThreshold(TransportLimits.READY_THRESHOLD_BYTES));
+  }
+
+  @Override
+  public String authority() {
+    return delegate.authority();
+  }
+
+  @Override
+  public ConnectivityState getState(boolean requestConnection) {
+    return delegate.getState(requestConnection);
+  }
+
+  @Override
+  public void notifyWhenStateChanged(ConnectivityState source, Runnable callback) {
+    delegate.notifyWhenStateChanged(source, callback);
+  }
+
+  @Override
+  public void resetConnectBackoff() {
+    delegate.resetConnectBackoff();
+  }
+
+  @Override
+  public ManagedChannel shutdown() {
+    delegate.shutdown();
+    onShutdown.accept(this);
+    return this;
+  }
+
+  @Override
+  public ManagedChannel shutdownNow() {
+    delegate.shutdownNow();
+    onShutdown.accept(this);
+    return this;
+  }
+
+  @Override
+  public boolean isShutdown() {
+    return delegate.isShutdown();
+  }
+
+  @Override
+  public boolean isTerminated() {
+    return delegate.isTerminated();
+  }
+
+  @Override
+  public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
+    return delegate.awaitTermination(timeout, unit);
+  }
+
+  /** The server pings only a silent client, so a client that only sends must ask for a response. */
+  private final class SilenceDetector extends IdleStateHandler {
+    SilenceDetector() {
+      super(TransportLimits.PROBE_INTERVAL.toMillis(), 0, 0, MILLISECONDS);
+    }
+
+    @Override
+    protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
+      if (event.isFirst()) {
+        CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(TransportLimits.PROBE_INTERVAL);
+        var _ =
+            ClientCalls.futureUnaryCall(
+                delegate.newCall(PROBE, options), Empty.getDefaultInstance());
+      } else {
+        var _ = context.close();
+      }
+    }
+  }
+}

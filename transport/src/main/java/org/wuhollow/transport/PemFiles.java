@@ -1,0 +1,79 @@
+package org.wuhollow.transport;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.bouncycastle.util.encoders.DecoderException;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemReader;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/** Reads and writes PEM files that hold private keys. */
+final class PemFiles {
+  static final String PRIVATE_KEY = "PRIVATE KEY";
+  static final String CERTIFICATE = "CERTIFICATE";
+
+  private PemFiles() {}
+
+  /** Returns the contents of one section per entry of {@code expectedTypes}, in that order. */
+  static List<byte[]> readSections(Path file, String... expectedTypes) throws IOException {
+    List<byte[]> sections = new ArrayList<>();
+    try (PemReader reader = new PemReader(new StringReader(Files.readString(file, US_ASCII)))) {
+      for (String type : expectedTypes) {
+        PemObject section = reader.readPemObject();
+        if (section == null || !section.getType().equals(type)) {
+          throw new IOException(file + " lacks a PEM section of type " + type);
+        }
+        sections.add(section.getContent());
+      }
+    } catch (DecoderException e) {
+      throw new IOException(file + " is not valid PEM: " + e.getMessage(), e);
+    }
+    return sections;
+  }
+
+  /**
+   * Writes {@code file} atomically and durably, with mode 0600.
+   *
+   * @param mayReplace if false, an existing file causes a {@code FileAlreadyExistsException}
+   */
+  static void writeSections(Path file, boolean mayReplace, PemObject... sections)
+      throws IOException {
+    StringWriter text = new StringWriter();
+    try (PemWriter writer = new PemWriter(text)) {
+      for (PemObject section : sections) {
+        writer.writeObject(section);
+      }
+    }
+    Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+    // A temporary file is created with mode 0600.
+    Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
+    try {
+      Files.writeString(temporaryFile, text.toString(), US_ASCII);
+      forceToDisk(temporaryFile);
+      if (mayReplace) {
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        Files.createLink(file, temporaryFile);
+      }
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    forceToDisk(directory);
+  }
+
+  private static void forceToDisk(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package org.wuhollow.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.BindableService;
+import io.grpc.Server;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+
+/** A listening gRPC port. Handlers run on the event loops and must not block. */
+public final class RpcServer implements AutoCloseable {
+  private static final int TIMEOUT_SECONDS = 10;
+
+  private final Server server;
+
+  RpcServer(
+      InetSocketAddress address,
+      SslContext sslContext,
+      CertificateVerifier verifier,
+      List<? extends BindableService> services)
+      throws IOException {
+    var authentication = new AuthenticationInterceptor(verifier);
+    NettyServerBuilder builder =
+        NettyServerBuilder.forAddress(address)
+            .sslContext(sslContext)
+            .channelType(EventLoops.getServerChannelType())
+            .bossEventLoopGroup(EventLoops.GROUP)
+            .workerEventLoopGroup(EventLoops.GROUP)
+            .withOption(ChannelOption.SO_REUSEADDR, true)
+            .directExecutor()
+            .handshakeTimeout(TIMEOUT_SECONDS, SECONDS)
+            .flowControlWindow(TransportLimits.FLOW_CONTROL_WINDOW_BYTES)
+            .maxInboundMessageSize(TransportLimits.MAX_REQUEST_BYTES)
+            .maxConcurrentCallsPerConnection(TransportLimits.MAX_STREAMS_PER_CONNECTION)
+            .keepAliveTime(TransportLimits.PING_INTERVAL.toMillis(), MILLISECONDS)
+            .keepAliveTimeout(TransportLimits.PING_TIMEOUT.toMillis(), MILLISECONDS)
+            .addTransportFilter(authentication)
+            .intercept(authentication);
+    services.forEach(builder::addService);
+    server = builder.build();
+    try {
+      server.start();
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot listen on %s:%d (%s); stop the process that uses the port, or choose another port"
+              .formatted(
+                  address.getHostString(),
+                  address.getPort(),
+                  Objects.requireNonNullElse(e.getCause(), e).getMessage()),
+          e);
+    }
+  }
+
+  public int getPort() {
+    return server.getPort();
+  }
+
+  /** Cancels all calls and releases the port. Must not be called on an event loop. */
+  @Override
+  public void close() {
+    try {
+      server.shutdownNow().awaitTermination(TIMEOUT_SECONDS, SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package org.wuhollow.transport;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateEncodingException;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.List;
+import org.bouncycastle.util.io.pem.PemObject;
+
+/** An ECDSA key and its certificate. They share one file, so that a renewal is atomic. */
+public record TlsCredential(PrivateKey privateKey, X509Certificate certificate) {
+  public static TlsCredential read(Path file) throws IOException {
+    List<byte[]> sections = PemFiles.readSections(file, PemFiles.PRIVATE_KEY, PemFiles.CERTIFICATE);
+    try {
+      return new TlsCredential(
+          KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(sections.get(0))),
+          parseCertificate(sections.get(1)));
+    } catch (GeneralSecurityException e) {
+      throw new IOException(file + " holds no valid EC key and certificate: " + e.getMessage(), e);
+    }
+  }
+
+  /** Creates or replaces {@code file}, with mode 0600. */
+  public void write(Path file) throws IOException {
+    PemFiles.writeSections(
+        file,
+        true,
+        new PemObject(PemFiles.PRIVATE_KEY, privateKey.getEncoded()),
+        new PemObject(PemFiles.CERTIFICATE, encodeCertificate()));
+  }
+
+  /** Returns the certificate in DER. */
+  public byte[] encodeCertificate() {
+    try {
+      return certificate.getEncoded();
+    } catch (CertificateEncodingException e) {
+      throw new IllegalStateException("a parsed certificate cannot be encoded", e);
+    }
+  }
+
+  static X509Certificate parseCertificate(byte[] der) throws CertificateException {
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(der));
+  }
+
+  @Override
+  public String toString() {
+    return "TlsCredential[" + certificate.getSubjectX500Principal() + "]";
+  }
+}

@@ -1,0 +1,139 @@
+package org.wuhollow.transport;
+
+import io.grpc.BindableService;
+import io.grpc.ManagedChannel;
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.protocol.NodeDefinition;
+
+/**
+ * The servers and channels of one node or client, all with mutual TLS 1.3. Thread-safe.
+ *
+ * <p>Handlers and response callbacks run on event loops that the whole process shares, and must not
+ * block.
+ */
+public final class Transport implements AutoCloseable {
+  private final CertificateVerifier verifier;
+  private final ReloadingKeyManager keyManager;
+  private final Map<Integer, NodeChannel> sharedChannels = new HashMap<>();
+  private final Set<NodeChannel> openChannels = ConcurrentHashMap.newKeySet();
+  private final List<RpcServer> servers = new ArrayList<>();
+  private volatile boolean isClosed;
+
+  /**
+   * Creates a transport without connections.
+   *
+   * @param credentialFile a {@link TlsCredential}, read again at every handshake
+   * @param configurationSupplier returns the current configuration; called for every message
+   * @param clock decides whether a certificate has expired
+   */
+  public Transport(
+      Path credentialFile, Supplier<NetworkConfiguration> configurationSupplier, Clock clock)
+      throws IOException {
+    this.keyManager = new ReloadingKeyManager(credentialFile);
+    this.verifier = new CertificateVerifier(configurationSupplier, clock);
+  }
+
+  public synchronized RpcServer startServer(
+      String host, int port, List<? extends BindableService> services) throws IOException {
+    SslContext sslContext =
+        buildSslContext(SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE), 0);
+    var server = new RpcServer(new InetSocketAddress(host, port), sslContext, verifier, services);
+    servers.add(server);
+    return server;
+  }
+
+  /**
+   * Returns the channel to {@code nodeId} that all callers share. Ask again for each new call or
+   * stream: the channel is replaced when the node's address changes.
+   *
+   * @throws IllegalArgumentException if the current configuration has no such node
+   */
+  public ManagedChannel getChannel(int nodeId) {
+    NodeDefinition node = getNode(nodeId);
+    NodeChannel replaced;
+    NodeChannel channel;
+    synchronized (this) {
+      replaced = sharedChannels.get(nodeId);
+      if (replaced != null && replaced.hasAddressOf(node) && !replaced.isShutdown()) {
+        return replaced;
+      }
+      channel = openChannel(node);
+      sharedChannels.put(nodeId, channel);
+    }
+    if (replaced != null) {
+      replaced.shutdownNow();
+    }
+    return channel;
+  }
+
+  /** Opens a separate connection, for traffic that must not queue behind the shared channel's. */
+  public ManagedChannel createChannel(int nodeId) {
+    return openChannel(getNode(nodeId));
+  }
+
+  public Instant getCertificateExpiry() {
+    return keyManager.reloadCredential().certificate().getNotAfter().toInstant();
+  }
+
+  /** Closes all servers and channels. Calls on channels that are opened later fail. */
+  @Override
+  public void close() {
+    List<RpcServer> startedServers;
+    synchronized (this) {
+      isClosed = true;
+      startedServers = List.copyOf(servers);
+    }
+    openChannels.forEach(NodeChannel::shutdownNow);
+    startedServers.forEach(RpcServer::close);
+  }
+
+  private NodeDefinition getNode(int nodeId) {
+    NetworkConfiguration configuration = verifier.getConfiguration();
+    NodeDefinition peer = configuration.findPeer(nodeId);
+    NodeDefinition node = peer != null ? peer : configuration.findOrderer(nodeId);
+    if (node == null) {
+      throw new IllegalArgumentException("the configuration has no node " + nodeId);
+    }
+    return node;
+  }
+
+  private NodeChannel openChannel(NodeDefinition node) {
+    SslContext sslContext =
+        buildSslContext(SslContextBuilder.forClient().keyManager(keyManager), node.getId());
+    var channel = new NodeChannel(node, sslContext, openChannels::remove);
+    openChannels.add(channel);
+    if (isClosed) {
+      channel.shutdownNow();
+    }
+    return channel;
+  }
+
+  private SslContext buildSslContext(SslContextBuilder builder, int expectedServerId) {
+    try {
+      return GrpcSslContexts.configure(builder)
+          .protocols("TLSv1.3")
+          .trustManager(new MemberTrustManager(verifier, expectedServerId))
+          .build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException("cannot initialize TLS", e);
+    }
+  }
+}

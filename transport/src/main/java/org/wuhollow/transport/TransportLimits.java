@@ -1,0 +1,34 @@
+package org.wuhollow.transport;
+
+import java.time.Duration;
+
+/** The sizes and timeouts of every connection. */
+public final class TransportLimits {
+  /** Largest response. It must exceed the largest block with its signatures. */
+  public static final int MAX_RESPONSE_BYTES = 64 << 20;
+
+  /** Largest request. A server buffers up to this much for each stream. */
+  public static final int MAX_REQUEST_BYTES = 16 << 20;
+
+  public static final int MAX_STREAMS_PER_CONNECTION = 256;
+
+  /** Covers 1 Gbit/s over a round trip of 60 ms. */
+  static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+
+  /** A stream is ready while fewer bytes than this wait for the socket. */
+  static final int READY_THRESHOLD_BYTES = 512 << 10;
+
+  /** A server pings a connection that is silent for this long. */
+  static final Duration PING_INTERVAL = Duration.ofSeconds(2);
+
+  static final Duration PING_TIMEOUT = Duration.ofSeconds(6);
+
+  /** A client probes a server that is silent for this long, and disconnects after twice that. */
+  static final Duration PROBE_INTERVAL = Duration.ofSeconds(3);
+
+  static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
+  static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(1);
+
+  private TransportLimits() {}
+}
