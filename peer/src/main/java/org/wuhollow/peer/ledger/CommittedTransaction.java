@@ -1,0 +1,21 @@
+package org.wuhollow.peer.ledger;
+
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.protocol.ValidityFlag;
+
+/**
+ * A transaction that reached stage 2. Every flag but {@code DUPLICATE} is the verdict of its ID.
+ *
+ * @param subject 0 if the flag has none
+ * @param result null for a cancellation
+ */
+public record CommittedTransaction(
+    Hash id,
+    int index,
+    ValidityFlag flag,
+    int subject,
+    Proposal proposal,
+    @Nullable TransactionResult result) {}

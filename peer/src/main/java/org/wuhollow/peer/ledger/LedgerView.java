@@ -1,0 +1,43 @@
+package org.wuhollow.peer.ledger;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.protocol.TransactionStatus;
+
+/**
+ * The committed ledger. Every method is thread-safe and none blocks a commit. A local I/O error is
+ * an {@link java.io.UncheckedIOException}, never an answer.
+ */
+public interface LedgerView {
+  /** Returns the highest published height. It never decreases. */
+  long getHeight();
+
+  /** Returns the configuration in force after {@link #getHeight}. */
+  NetworkConfiguration getConfiguration();
+
+  /** Pins the highest published height, at the cost of one atomic increment. */
+  LedgerSnapshot acquireSnapshot();
+
+  /**
+   * Returns a transaction's status as of {@code height}. A verdict from a later block is ignored.
+   * Reads from disk only if {@code expiryHeight} is 0 or at most {@link #getHeight}.
+   *
+   * @param expiryHeight the proposal's expiry height, or 0 if the caller does not know it
+   * @param height a height that {@link #getHeight} or a snapshot has reported
+   */
+  TransactionStatus getTransactionStatus(Hash transactionId, long expiryHeight, long height);
+
+  /**
+   * Returns, in order, at most {@code maxCount} serialized SignedConfigurationUpdate messages that
+   * follow the configuration numbered {@code knownNumber}.
+   */
+  List<ByteString> getConfigurationUpdates(long knownNumber, int maxCount);
+
+  /** Returns whether the peer has caught up with the network, and so may answer and endorse. */
+  boolean isReady();
+
+  /** Registers a listener for all blocks that are published from now on. */
+  void addCommitListener(CommitListener listener);
+}
