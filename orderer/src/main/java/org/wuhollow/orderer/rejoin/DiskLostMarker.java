@@ -1,11 +1,8 @@
 package org.wuhollow.orderer.rejoin;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.stream.Stream;
+import org.wuhollow.storage.FileSystem;
 
 /**
  * The file that records that a consensus directory was found empty. Without it, a second restart
@@ -14,10 +11,12 @@ import java.util.stream.Stream;
 public final class DiskLostMarker {
   private static final String FILE_NAME = "disk_lost";
 
+  private final FileSystem fileSystem;
   private final Path directory;
   private boolean isSet;
 
-  private DiskLostMarker(Path directory, boolean isSet) {
+  private DiskLostMarker(FileSystem fileSystem, Path directory, boolean isSet) {
+    this.fileSystem = fileSystem;
     this.directory = directory;
     this.isSet = isSet;
   }
@@ -26,15 +25,14 @@ public final class DiskLostMarker {
    * Reads the marker, and durably sets it if {@code directory} is absent or empty. Call this before
    * writing anything else to {@code directory}.
    */
-  public static DiskLostMarker open(Path directory) throws IOException {
-    Files.createDirectories(directory);
-    try (Stream<Path> entries = Files.list(directory)) {
-      if (entries.findAny().isEmpty()) {
-        Files.createFile(directory.resolve(FILE_NAME));
-        syncDirectory(directory);
-      }
+  public static DiskLostMarker open(FileSystem fileSystem, Path directory) throws IOException {
+    fileSystem.createDirectories(directory);
+    Path file = directory.resolve(FILE_NAME);
+    if (fileSystem.listNames(directory).isEmpty()) {
+      fileSystem.openForWriting(file).close();
+      fileSystem.syncDirectory(directory);
     }
-    return new DiskLostMarker(directory, Files.exists(directory.resolve(FILE_NAME)));
+    return new DiskLostMarker(fileSystem, directory, fileSystem.exists(file));
   }
 
   /** Returns the standing of an orderer that has not yet completed the rule and caught up. */
@@ -45,15 +43,9 @@ public final class DiskLostMarker {
   /** Durably removes the marker, once the orderer has caught up or an operator has vouched. */
   public void clear() throws IOException {
     if (isSet) {
-      Files.deleteIfExists(directory.resolve(FILE_NAME));
-      syncDirectory(directory);
+      fileSystem.deleteIfExists(directory.resolve(FILE_NAME));
+      fileSystem.syncDirectory(directory);
       isSet = false;
-    }
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-      channel.force(true);
     }
   }
 }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.storage.LocalFileSystem;
 
 final class RejoinRoundTest {
   private static final List<Integer> ORDERER_IDS = List.of(1, 2, 3, 4, 5, 6, 7);
@@ -77,12 +78,14 @@ final class RejoinRoundTest {
 
   @Test
   void diskLostMarkerSurvivesRestartsUntilCleared(@TempDir Path directory) throws IOException {
-    assertThat(DiskLostMarker.open(directory).getInitialStanding()).isEqualTo(DISK_LOST);
+    assertThat(DiskLostMarker.open(LocalFileSystem.INSTANCE, directory).getInitialStanding())
+        .isEqualTo(DISK_LOST);
     Files.createFile(directory.resolve("log"));
-    DiskLostMarker reopened = DiskLostMarker.open(directory);
+    DiskLostMarker reopened = DiskLostMarker.open(LocalFileSystem.INSTANCE, directory);
     assertThat(reopened.getInitialStanding()).isEqualTo(DISK_LOST);
     reopened.clear();
-    assertThat(DiskLostMarker.open(directory).getInitialStanding()).isEqualTo(REJOINING);
+    assertThat(DiskLostMarker.open(LocalFileSystem.INSTANCE, directory).getInitialStanding())
+        .isEqualTo(REJOINING);
   }
 
   private void addAnswers(Standing standing, boolean provesDecision, int... senderIds) {
