@@ -1,0 +1,19 @@
+package org.wuhollow.client;
+
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.protocol.TransactionStatus;
+
+/**
+ * Observes the transactions of one operation. Methods run on the client's event loop, so they must
+ * not block. They can be called after {@link Outcome.Unresolved}, while the client goes on
+ * cancelling the transaction.
+ */
+public interface AttemptListener {
+  AttemptListener NONE = new AttemptListener() {};
+
+  /** Called once per transaction, before it first leaves in a bundle. */
+  default void onSubmit(Hash transactionId, long expiryHeight) {}
+
+  /** Called with each status that a peer reports for such a transaction, up to a final one. */
+  default void onStatus(TransactionStatus status) {}
+}

@@ -1,0 +1,21 @@
+package org.wuhollow.client;
+
+/** Why a call did not succeed. */
+public enum ErrorCode {
+  /** The contract refused a query, or the orderers refused a configuration update. */
+  REJECTED,
+  /** An unknown contract, function or argument, or a value over a limit. */
+  INVALID_REQUEST,
+  /** The identity is unknown or revoked, or its key is wrong. */
+  UNAUTHORIZED,
+  /** The contract threw an unexpected exception, or exceeded its time or memory. */
+  CONTRACT_FAILED,
+  /** Other transactions kept changing the keys until the retry budget or the timeout ran out. */
+  CONFLICT,
+  /** The network or this client has more work than it can finish in time. */
+  OVERLOADED,
+  /** A node or organization that the call needs did not answer before the timeout. */
+  UNAVAILABLE,
+  /** The client was closed. */
+  CLOSED
+}

@@ -1,0 +1,45 @@
+package org.wuhollow.client;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.wuhollow.core.crypto.VerifyingKey;
+
+/** Manages an organization's client identities through the identity contract. */
+public final class IdentityAdministration {
+  private static final String CONTRACT = "identity";
+
+  private final LedgerClient client;
+  private final ClientIdentity admin;
+
+  public IdentityAdministration(LedgerClient client, ClientIdentity admin) {
+    this.client = client;
+    this.admin = admin;
+  }
+
+  public CompletableFuture<Outcome> enrollIdentity(
+      String name, VerifyingKey publicKey, Collection<String> roles) {
+    Map<String, String> arguments =
+        Map.of("name", name, "public_key", publicKey.toHex(), "roles", String.join(",", roles));
+    return client.submit(Operation.of(admin, CONTRACT, "enroll", arguments));
+  }
+
+  /** Also invalidates the identity's transactions that are ordered after the revocation. */
+  public CompletableFuture<Outcome> revokeIdentity(String name) {
+    return client.submit(Operation.of(admin, CONTRACT, "revoke", Map.of("name", name)));
+  }
+
+  public CompletableFuture<QueryResult> getIdentity(String name) {
+    return client.evaluate(Query.of(admin, CONTRACT, "get_identity", Map.of("name", name)));
+  }
+
+  /** Returns the first page of identities, by name. */
+  public CompletableFuture<QueryResult> listIdentities() {
+    return client.evaluate(Query.of(admin, CONTRACT, "list_identities", Map.of()));
+  }
+
+  /** Returns the page of identities that follows {@code lastName}. */
+  public CompletableFuture<QueryResult> listIdentitiesAfter(String lastName) {
+    return client.evaluate(Query.of(admin, CONTRACT, "list_identities", Map.of("after", lastName)));
+  }
+}

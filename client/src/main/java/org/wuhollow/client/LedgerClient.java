@@ -1,0 +1,57 @@
+package org.wuhollow.client;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.wuhollow.client.grpc.ClientFactory;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.TransactionStatus;
+
+/**
+ * One organization's connection to a network. It is thread-safe, and no method waits for the
+ * network. All instances in a JVM share their threads; each connects to a node on first use.
+ *
+ * <p>A call that starts after another has completed sees at least that call's height, so a client
+ * reads its own writes. Futures other than that of {@link #submit} fail with {@link
+ * LedgerException}.
+ */
+public interface LedgerClient extends AutoCloseable {
+  /** Opens a client with the genesis and TLS keys in {@code organizationDirectory}. */
+  static LedgerClient open(Path organizationDirectory) throws IOException {
+    return ClientFactory.openClient(organizationDirectory);
+  }
+
+  /** Endorses and orders {@code operation}, with retries, and applies it at most once. */
+  CompletableFuture<Outcome> submit(Operation operation);
+
+  /** Runs {@code query} at a peer of this organization. */
+  CompletableFuture<QueryResult> evaluate(Query query);
+
+  /**
+   * Asks a peer of this organization for the status of a transaction.
+   *
+   * @param expiryHeight from {@link Outcome.Unresolved}, or 0 if unknown; without it a peer cannot
+   *     answer {@code EXPIRED}
+   */
+  CompletableFuture<TransactionStatus> getStatus(Hash transactionId, long expiryHeight);
+
+  /** Orders {@code update}, and completes with the height of its block. */
+  CompletableFuture<Long> submitConfigurationUpdate(SignedConfigurationUpdate update);
+
+  /** Returns the latest configuration verified so far: that of the genesis at first. */
+  NetworkConfiguration getConfiguration();
+
+  /** Fetches and verifies the updates that a peer of this organization has committed. */
+  CompletableFuture<NetworkConfiguration> refreshConfiguration();
+
+  int getOrganizationId();
+
+  /** Returns the highest height that a peer of this organization has reported to this client. */
+  long getHeight();
+
+  /** Ends open operations as {@link Outcome.Refused} or {@link Outcome.Unresolved}. */
+  @Override
+  void close();
+}

@@ -1,0 +1,46 @@
+package org.wuhollow.client.grpc;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.engine.DefaultLedgerClient;
+import org.wuhollow.client.runtime.SharedEventLoop;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.transport.OrganizationDirectory;
+
+/** Opens clients from organization directories. */
+public final class ClientFactory {
+  private ClientFactory() {}
+
+  public static LedgerClient openClient(Path organizationDirectory) throws IOException {
+    OrganizationDirectory directory = OrganizationDirectory.load(organizationDirectory);
+    NetworkConfiguration genesis = directory.loadGenesisConfiguration();
+    LedgerClient client =
+        new DefaultLedgerClient(
+            SharedEventLoop.selectNext(),
+            new GrpcConnector(directory, genesis),
+            genesis,
+            directory.getName(),
+            new SplittableRandom());
+    if (client.getOrganizationId() == 0) {
+      discoverMembership(client, directory.getName());
+    }
+    return client;
+  }
+
+  /** An organization that joined after the genesis learns its ID from the founders' peers. */
+  private static void discoverMembership(LedgerClient client, String name) throws IOException {
+    String reason = "no later configuration lists it";
+    try {
+      client.refreshConfiguration().join();
+    } catch (CompletionException e) {
+      reason = "later configurations could not be fetched: " + e.getMessage();
+    }
+    if (client.getOrganizationId() == 0) {
+      client.close();
+      throw new IOException("organization " + name + " is not in the genesis, and " + reason);
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package org.wuhollow.client.routing;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.ConfigurationException;
+import org.wuhollow.core.config.UnsupportedVersionException;
+import org.wuhollow.protocol.ConfigurationRequest;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+
+/**
+ * Follows the configuration from the genesis. Each update is verified against the one before, so
+ * any organization can supply it: that is how a client finds its own peers if they have all moved.
+ */
+public final class ConfigurationFollower implements Peer.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(ConfigurationFollower.class);
+  private static final long BACKGROUND_INTERVAL_MS = 2_000;
+
+  private final EventLoop loop;
+  private final Topology topology;
+  private long backgroundTimeMs;
+  private int fallbackIndex;
+
+  public ConfigurationFollower(Topology topology) {
+    this.loop = topology.getLoop();
+    this.topology = topology;
+  }
+
+  /** Fetches updates, with retries while {@code isNeeded}, and then runs {@code callback}. */
+  public void refresh(BooleanSupplier isNeeded, Runnable callback) {
+    new Fetch(isNeeded, callback).start();
+  }
+
+  /** Starts a refresh unless one started recently. */
+  public void refreshInBackground() {
+    if (loop.getTimeMs() >= backgroundTimeMs) {
+      long endTimeMs = loop.getTimeMs() + BACKGROUND_INTERVAL_MS;
+      backgroundTimeMs = endTimeMs;
+      refresh(() -> loop.getTimeMs() < endTimeMs, () -> {});
+    }
+  }
+
+  @Override
+  public void onMessage(SessionResponse response) {
+    if (response.getConfigurationNumber() > getNumber()) {
+      refreshInBackground();
+    }
+  }
+
+  private long getNumber() {
+    return topology.getConfiguration().getNumber();
+  }
+
+  private final class Fetch extends RetryingCall {
+    private final BooleanSupplier isNeeded;
+    private final Runnable callback;
+    private long knownNumber;
+    private boolean hasFailed;
+
+    Fetch(BooleanSupplier isNeeded, Runnable callback) {
+      super(loop);
+      this.isNeeded = isNeeded;
+      this.callback = callback;
+    }
+
+    @Override
+    protected @Nullable SessionRequest createRequest() {
+      if (!isNeeded.getAsBoolean()) {
+        return null;
+      }
+      knownNumber = getNumber();
+      return topology
+          .createRequest()
+          .setConfiguration(ConfigurationRequest.newBuilder().setKnownNumber(knownNumber))
+          .build();
+    }
+
+    @Override
+    protected PeerCall.Route createRoute() {
+      if (!hasFailed || topology.getOwnGroup().checkAvailability()) {
+        return topology.createReadRoute(0);
+      }
+      List<Organization> organizations = topology.getConfiguration().getOrganizations();
+      int id = organizations.get(Math.floorMod(fallbackIndex++, organizations.size())).getId();
+      return new PeerCall.Route(topology.getGroup(id), new LatencyEstimator(), 0, true);
+    }
+
+    @Override
+    protected void onRetry(Failure failure) {
+      hasFailed = true;
+    }
+
+    @Override
+    public boolean isValid(Peer peer, SessionResponse response) {
+      List<ByteString> updates = response.getConfiguration().getUpdatesList();
+      try {
+        // A concurrent fetch can have applied some of them.
+        for (long index = getNumber() - knownNumber; index < updates.size(); index++) {
+          topology.updateConfiguration(
+              topology.getConfiguration().applyUpdate(updates.get((int) index)));
+        }
+      } catch (ConfigurationException | MalformedDataException | UnsupportedVersionException e) {
+        LOG.warn(
+            "Refused configuration {} from peer {}: {}",
+            getNumber() + 1,
+            peer.getDefinition().getName(),
+            e.getMessage());
+        return false;
+      }
+      return !updates.isEmpty() || response.getConfigurationNumber() <= getNumber();
+    }
+
+    @Override
+    public void onSuccess(Peer peer, SessionResponse response) {
+      if (response.getConfigurationNumber() > getNumber()) {
+        start();
+      } else {
+        callback.run();
+      }
+    }
+  }
+}

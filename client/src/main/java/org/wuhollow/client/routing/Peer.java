@@ -1,0 +1,89 @@
+package org.wuhollow.client.routing;
+
+import java.util.function.Consumer;
+import org.wuhollow.client.connection.Connector;
+import org.wuhollow.client.connection.PeerConnection;
+import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.protocol.ConfigurationRequest;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+
+/** A peer's connection and health. */
+public final class Peer {
+  /** Observes everything that a peer sends, and the loss of its session. */
+  public interface Listener {
+    void onMessage(SessionResponse response);
+
+    default void onDisconnect(Peer peer) {}
+  }
+
+  private final EventLoop loop;
+  private final NodeDefinition definition;
+  private final NodeHealth health = new NodeHealth();
+  private final PeerConnection connection;
+  private boolean isProbeOpen;
+
+  Peer(EventLoop loop, Connector connector, NodeDefinition definition, Listener listener) {
+    this.loop = loop;
+    this.definition = definition;
+    this.connection =
+        new PeerConnection(
+            loop,
+            connector,
+            definition,
+            listener::onMessage,
+            () -> {
+              suspend();
+              listener.onDisconnect(this);
+            });
+  }
+
+  public NodeDefinition getDefinition() {
+    return definition;
+  }
+
+  /** Sends requests elsewhere until this peer answers a probe. */
+  public void suspend() {
+    health.recordFailure(loop.getTimeMs());
+  }
+
+  public boolean isSuspended() {
+    return health.isSuspended();
+  }
+
+  NodeHealth getHealth() {
+    return health;
+  }
+
+  PeerConnection getConnection() {
+    return connection;
+  }
+
+  /** Ends the suspension if the peer is serving at {@code minHeight}. */
+  void sendProbe(long minHeight, long configurationNumber) {
+    if (isProbeOpen) {
+      return;
+    }
+    isProbeOpen = true;
+    requestHeight(
+        minHeight,
+        configurationNumber,
+        response -> {
+          isProbeOpen = false;
+          if (!response.hasFailure()) {
+            health.recordSuccess();
+          }
+        });
+  }
+
+  /** Sends the cheapest request that makes the peer wait for {@code minHeight}. */
+  void requestHeight(long minHeight, long configurationNumber, Consumer<SessionResponse> handler) {
+    connection.send(
+        SessionRequest.newBuilder()
+            .setMinHeight(minHeight)
+            .setConfiguration(ConfigurationRequest.newBuilder().setKnownNumber(configurationNumber))
+            .build(),
+        handler);
+  }
+}

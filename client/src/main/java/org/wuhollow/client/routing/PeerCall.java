@@ -1,0 +1,155 @@
+package org.wuhollow.client.routing;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+
+/**
+ * One request to an organization. It goes to the next healthy peer when a peer fails or is slow,
+ * and the first valid response wins. Such peers are suspended, so when all are slow, hedging stops
+ * and adds no load.
+ */
+public final class PeerCall {
+  private static final long MIN_HEDGE_DELAY_MS = 250;
+  private static final long MAX_HEDGE_DELAY_MS = 2_000;
+  // Allows for a TLS handshake.
+  private static final long FIRST_HEDGE_DELAY_MS = 1_000;
+
+  /** Gets one call of onSuccess or onFailure, unless the call is cancelled. */
+  public interface Listener {
+    /** A response that is not valid counts as a failure of its peer. */
+    default boolean isValid(Peer peer, SessionResponse response) {
+      return true;
+    }
+
+    void onSuccess(Peer peer, SessionResponse response);
+
+    /** The failure is that of the last peer, and its message names that peer. */
+    void onFailure(Failure failure);
+
+    /** A hedge delay has passed, and no other peer may be asked. */
+    default void onSlow() {}
+  }
+
+  /**
+   * Which peers to ask.
+   *
+   * @param latency the history of this kind of request, which sets the hedge delay
+   * @param startIndex where to start in the group's order; taken modulo the peer count
+   * @param allowsFailover false confines the request to one peer
+   */
+  public record Route(
+      PeerGroup group, LatencyEstimator latency, int startIndex, boolean allowsFailover) {}
+
+  private final EventLoop loop;
+  private final Route route;
+  private final SessionRequest request;
+  private final Listener listener;
+  private final List<Peer> askedPeers = new ArrayList<>(2);
+  private EventLoop.Timer hedgeTimer = EventLoop.Timer.NONE;
+  private int openRequestCount;
+  private boolean isDone;
+
+  private PeerCall(EventLoop loop, Route route, SessionRequest request, Listener listener) {
+    this.loop = loop;
+    this.route = route;
+    this.request = request;
+    this.listener = listener;
+  }
+
+  /** Never calls {@code listener} before it returns. */
+  public static PeerCall start(
+      EventLoop loop, Route route, SessionRequest request, Listener listener) {
+    PeerCall call = new PeerCall(loop, route, request, listener);
+    Peer peer = route.group().selectPeer(route.startIndex());
+    if (peer == null) {
+      loop.execute(() -> call.fail(createUnavailable("the configuration lists no peer of it")));
+    } else {
+      call.sendTo(peer);
+    }
+    return call;
+  }
+
+  public void cancel() {
+    isDone = true;
+    hedgeTimer.cancel();
+  }
+
+  private void sendTo(Peer peer) {
+    askedPeers.add(peer);
+    openRequestCount++;
+    long sendTimeMs = loop.getTimeMs();
+    peer.getConnection().send(request, response -> onResponse(peer, sendTimeMs, response));
+    scheduleHedge();
+  }
+
+  private void scheduleHedge() {
+    LatencyEstimator latency = route.latency();
+    long delayMs =
+        latency.hasSample()
+            ? Math.clamp(latency.getUpperBoundMs(), MIN_HEDGE_DELAY_MS, MAX_HEDGE_DELAY_MS)
+            : FIRST_HEDGE_DELAY_MS;
+    hedgeTimer.cancel();
+    hedgeTimer = loop.schedule(delayMs, this::onHedgeDelay);
+  }
+
+  private void onHedgeDelay() {
+    askedPeers.getLast().suspend();
+    Peer nextPeer = selectNextPeer();
+    if (nextPeer != null) {
+      sendTo(nextPeer);
+    } else {
+      scheduleHedge();
+      listener.onSlow();
+    }
+  }
+
+  private void onResponse(Peer peer, long sendTimeMs, SessionResponse response) {
+    openRequestCount--;
+    if (isDone) {
+      return;
+    }
+    if (response.hasFailure()) {
+      onPeerFailure(peer, response.getFailure());
+    } else if (!listener.isValid(peer, response)) {
+      onPeerFailure(peer, createUnavailable("the response is malformed or wrongly signed"));
+    } else {
+      cancel();
+      peer.getHealth().recordSuccess();
+      route.latency().recordSample(loop.getTimeMs() - sendTimeMs);
+      listener.onSuccess(peer, response);
+    }
+  }
+
+  private void onPeerFailure(Peer peer, Failure failure) {
+    peer.suspend();
+    Peer nextPeer = selectNextPeer();
+    if (nextPeer != null) {
+      sendTo(nextPeer);
+    } else if (openRequestCount == 0) {
+      String message = "peer " + peer.getDefinition().getName() + ": " + failure.getMessage();
+      fail(failure.toBuilder().setMessage(message).build());
+    }
+  }
+
+  private @Nullable Peer selectNextPeer() {
+    return route.allowsFailover()
+        ? route.group().selectHealthyPeer(route.startIndex(), askedPeers)
+        : null;
+  }
+
+  private void fail(Failure failure) {
+    if (!isDone) {
+      cancel();
+      listener.onFailure(failure);
+    }
+  }
+
+  private static Failure createUnavailable(String message) {
+    return Failure.newBuilder().setCode(Failure.Code.UNAVAILABLE).setMessage(message).build();
+  }
+}

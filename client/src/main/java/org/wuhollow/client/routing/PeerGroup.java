@@ -1,0 +1,81 @@
+package org.wuhollow.client.routing;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.runtime.EventLoop;
+
+/**
+ * The peers of one organization, by ascending node ID. Every client uses that order, so holds on
+ * hot keys meet at one peer and few peers sign Merkle roots.
+ */
+public final class PeerGroup {
+  private static final long OUTAGE_PROBE_INTERVAL_MS = 250;
+
+  private final EventLoop loop;
+  private final String name;
+  private final List<Peer> peers;
+  private final Consumer<Peer> prober;
+  private final LatencyEstimator endorsementLatency = new LatencyEstimator();
+  private long outageProbeTimeMs;
+
+  PeerGroup(EventLoop loop, String name, List<Peer> peers, Consumer<Peer> prober) {
+    this.loop = loop;
+    this.name = name;
+    this.peers = peers;
+    this.prober = prober;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public LatencyEstimator getEndorsementLatency() {
+    return endorsementLatency;
+  }
+
+  /** Returns the site of the most preferred peer, or "" if there is no peer. */
+  public String getSite() {
+    return peers.isEmpty() ? "" : peers.getFirst().getDefinition().getSite();
+  }
+
+  /** Returns whether some peer is not suspended. If none is, probes them all at a bounded rate. */
+  public boolean checkAvailability() {
+    for (Peer peer : peers) {
+      if (!peer.isSuspended()) {
+        return true;
+      }
+    }
+    if (loop.getTimeMs() >= outageProbeTimeMs) {
+      outageProbeTimeMs = loop.getTimeMs() + OUTAGE_PROBE_INTERVAL_MS;
+      peers.forEach(prober);
+    }
+    return false;
+  }
+
+  /** Returns the first healthy peer from {@code startIndex} on, and probes those that it skips. */
+  @Nullable Peer selectHealthyPeer(int startIndex, Collection<Peer> excludedPeers) {
+    for (int offset = 0; offset < peers.size(); offset++) {
+      Peer peer = peers.get(Math.floorMod((long) startIndex + offset, peers.size()));
+      if (peer.getHealth().tryStartProbe(loop.getTimeMs())) {
+        prober.accept(peer);
+      }
+      if (!peer.isSuspended() && !excludedPeers.contains(peer)) {
+        return peer;
+      }
+    }
+    return null;
+  }
+
+  /** Falls back on the peer whose last failure is the oldest. Null only if there is no peer. */
+  @Nullable Peer selectPeer(int startIndex) {
+    Peer healthyPeer = selectHealthyPeer(startIndex, List.of());
+    return healthyPeer != null
+        ? healthyPeer
+        : peers.stream()
+            .min(Comparator.comparingLong(peer -> peer.getHealth().getLastFailureMs()))
+            .orElse(null);
+  }
+}

@@ -1,0 +1,52 @@
+package org.wuhollow.client.submission;
+
+import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.client.AttemptListener;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.TransactionResult;
+
+/** One transaction of an operation, with the result that the client's own organization endorsed. */
+final class Attempt {
+  private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
+
+  final OpenOperation operation;
+  final SaltedProposal proposal;
+  final ByteString resultBytes;
+  final TransactionResult result;
+  final Hash leafHash;
+
+  /**
+   * While the attempt is pending: the bundle that is resubmitted for it, or for its cancellation.
+   */
+  @Nullable PendingBundle bundle;
+
+  /** Time spent waiting for other organizations, which says nothing about this client's load. */
+  long foreignWaitMs;
+
+  boolean isAwaitingCancellationEndorsement;
+
+  /** Throws {@link MalformedDataException} if {@code resultBytes} is not a result. */
+  Attempt(OpenOperation operation, SaltedProposal proposal, ByteString resultBytes) {
+    this.operation = operation;
+    this.proposal = proposal;
+    this.resultBytes = resultBytes;
+    this.result = TransactionResult.decode(operation.call.contractId(), resultBytes);
+    this.leafHash = proposal.computeLeafHash(resultBytes);
+  }
+
+  boolean isPending() {
+    return bundle != null;
+  }
+
+  void notifyListener(Consumer<AttemptListener> notification) {
+    try {
+      notification.accept(operation.request.listener());
+    } catch (RuntimeException e) {
+      LOG.error("The AttemptListener of transaction {} failed", proposal.transactionId(), e);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package org.wuhollow.client.submission;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.wuhollow.client.routing.LatencyEstimator;
+import org.wuhollow.client.routing.Topology;
+
+/** Sends bundles to orderers, and holds what all bundles in flight share. */
+final class BundleSubmitter {
+  private static final long MIN_COMMIT_TIMEOUT_MS = 1_000;
+  private static final long MAX_COMMIT_TIMEOUT_MS = 4_000;
+  private static final long STALL_PROBE_INTERVAL_MS = 250;
+
+  final Topology topology;
+  final StatusTracker tracker;
+  final AdmissionController admission;
+  final RandomGenerator random;
+  private final LatencyEstimator commitLatency = new LatencyEstimator();
+  private long stallProbeTimeMs;
+
+  BundleSubmitter(
+      Topology topology,
+      StatusTracker tracker,
+      AdmissionController admission,
+      RandomGenerator random) {
+    this.topology = topology;
+    this.tracker = tracker;
+    this.admission = admission;
+    this.random = random;
+  }
+
+  /** Submits transactions for the first time. From here on, only a final status ends them. */
+  void submitTransactions(ByteString bytes, List<Attempt> attempts, long configurationNumber) {
+    for (Attempt attempt : attempts) {
+      SaltedProposal proposal = attempt.proposal;
+      attempt.notifyListener(
+          listener -> listener.onSubmit(proposal.transactionId(), proposal.expiryHeight()));
+    }
+    PendingBundle bundle = new PendingBundle(this, bytes, attempts, configurationNumber);
+    bundle.submit();
+    tracker.track(attempts);
+    if (attempts.stream().anyMatch(attempt -> attempt.operation.request.isDuplicated())) {
+      bundle.submitDuplicate();
+    }
+  }
+
+  /** Orders cancellations. Whichever copy of a transaction is ordered first decides it. */
+  void cancelTransactions(List<Attempt> attempts) {
+    new CancellationCall(this, attempts).start();
+  }
+
+  long getCommitTimeoutMs() {
+    return Math.clamp(
+        commitLatency.getUpperBoundMs(), MIN_COMMIT_TIMEOUT_MS, MAX_COMMIT_TIMEOUT_MS);
+  }
+
+  void recordCommitLatency(long latencyMs) {
+    commitLatency.recordSample(latencyMs);
+  }
+
+  /**
+   * Rations resubmissions while no block arrives. One is enough to tell a censoring orderer from a
+   * stalled network, and more would double the backlog.
+   */
+  boolean tryStartStallProbe() {
+    long nowMs = topology.getLoop().getTimeMs();
+    if (nowMs < stallProbeTimeMs) {
+      return false;
+    }
+    stallProbeTimeMs = nowMs + STALL_PROBE_INTERVAL_MS;
+    return true;
+  }
+}

@@ -1,0 +1,172 @@
+package org.wuhollow.client.submission;
+
+import com.google.errorprone.annotations.FormatMethod;
+import com.google.protobuf.ByteString;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.Operation;
+import org.wuhollow.client.Query;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.FunctionDefinition;
+import org.wuhollow.protocol.Limits;
+
+/** A function call with its names replaced by IDs. An upgrade of the contract keeps those IDs. */
+public record ContractCall(
+    ClientIdentity identity,
+    int contractId,
+    int functionId,
+    List<Optional<ByteString>> arguments,
+    ByteString reference) {
+  // The identity, the numeric fields and the length prefixes, rounded up.
+  private static final int FIXED_PROPOSAL_BYTES = 128;
+
+  /**
+   * Looks the names up in {@code configuration}.
+   *
+   * @throws LedgerException if a name is unknown or a value is over a limit
+   */
+  public static ContractCall resolve(NetworkConfiguration configuration, Operation operation) {
+    return resolve(
+        configuration,
+        new Names(operation.contract(), operation.function(), operation.arguments(), false),
+        operation.identity(),
+        encodeText("reference", operation.reference()));
+  }
+
+  /** As for an operation. */
+  public static ContractCall resolve(NetworkConfiguration configuration, Query query) {
+    return resolve(
+        configuration,
+        new Names(query.contract(), query.function(), query.arguments(), true),
+        query.identity(),
+        ByteString.EMPTY);
+  }
+
+  private record Names(
+      String contract, String function, Map<String, String> arguments, boolean isQuery) {}
+
+  private static ContractCall resolve(
+      NetworkConfiguration configuration,
+      Names names,
+      ClientIdentity identity,
+      ByteString reference) {
+    ContractDefinition contract = configuration.findContract(names.contract());
+    if (contract == null) {
+      throw createError(
+          "unknown contract \"%s\"; the network has %s",
+          names.contract(),
+          configuration.getContracts().stream().map(ContractDefinition::getName).toList());
+    }
+    int functionId = findFunctionId(contract, names);
+    List<Optional<ByteString>> arguments =
+        encodeArguments(contract.getFunctions(functionId), names.arguments());
+    ContractCall call =
+        new ContractCall(identity, contract.getId(), functionId, arguments, reference);
+    call.checkLimits(configuration.getLimits());
+    return call;
+  }
+
+  public ByteString encodeProposal(int organizationId, long timestampMs, long expiryHeight) {
+    return new Proposal(
+            organizationId,
+            identity.name(),
+            contractId,
+            functionId,
+            arguments,
+            reference,
+            timestampMs,
+            expiryHeight)
+        .encode();
+  }
+
+  public long estimateProposalBytes() {
+    return FIXED_PROPOSAL_BYTES + countValueBytes();
+  }
+
+  private long countValueBytes() {
+    long byteCount = reference.size();
+    for (Optional<ByteString> argument : arguments) {
+      byteCount += argument.orElse(ByteString.EMPTY).size();
+    }
+    return byteCount;
+  }
+
+  private void checkLimits(Limits limits) {
+    if (reference.size() > Proposal.MAX_REFERENCE_BYTES) {
+      throw createError(
+          "the reference has %d bytes; the limit is %d",
+          reference.size(), Proposal.MAX_REFERENCE_BYTES);
+    }
+    if (countValueBytes() > limits.getMaxTransactionBytes()) {
+      throw createError(
+          "the arguments have %d bytes; max_transaction_bytes is %d",
+          countValueBytes(), limits.getMaxTransactionBytes());
+    }
+  }
+
+  private static int findFunctionId(ContractDefinition contract, Names names) {
+    for (int id = 0; id < contract.getFunctionsCount(); id++) {
+      FunctionDefinition function = contract.getFunctions(id);
+      if (function.getName().equals(names.function())) {
+        if (function.getIsQuery() != names.isQuery()) {
+          throw createError(
+              "%s %s",
+              function.getName(),
+              function.getIsQuery()
+                  ? "is a query, so it cannot be submitted as a transaction"
+                  : "changes the state, so it cannot be run as a query");
+        }
+        return id;
+      }
+    }
+    throw createError(
+        "contract %s has no function \"%s\"; it has %s",
+        contract.getName(),
+        names.function(),
+        contract.getFunctionsList().stream().map(FunctionDefinition::getName).toList());
+  }
+
+  private static List<Optional<ByteString>> encodeArguments(
+      FunctionDefinition function, Map<String, String> namedArguments) {
+    List<String> parameterNames = function.getParameterNamesList();
+    List<Optional<ByteString>> arguments = new ArrayList<>(parameterNames.size());
+    namedArguments.forEach(
+        (name, value) -> {
+          int index = parameterNames.indexOf(name);
+          if (index < 0) {
+            throw createError(
+                "%s has no parameter \"%s\"; it has %s", function.getName(), name, parameterNames);
+          }
+          // Omitted arguments after the last present one take no bytes.
+          while (arguments.size() <= index) {
+            arguments.add(Optional.empty());
+          }
+          arguments.set(index, Optional.of(encodeText(name, value)));
+        });
+    return arguments;
+  }
+
+  private static ByteString encodeText(String name, String text) {
+    try {
+      return ByteString.copyFrom(
+          StandardCharsets.UTF_8.newEncoder().encode(CharBuffer.wrap(text.toCharArray())));
+    } catch (CharacterCodingException e) {
+      throw createError("%s is not valid Unicode: it has an unpaired surrogate", name);
+    }
+  }
+
+  @FormatMethod
+  private static LedgerException createError(String format, Object... values) {
+    return new LedgerException(ErrorCode.INVALID_REQUEST, String.format(format, values));
+  }
+}

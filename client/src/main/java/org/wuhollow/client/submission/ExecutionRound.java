@@ -1,0 +1,186 @@
+package org.wuhollow.client.submission;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.Outcome;
+import org.wuhollow.client.routing.ConfigurationFollower;
+import org.wuhollow.client.routing.Failures;
+import org.wuhollow.client.routing.Peer;
+import org.wuhollow.client.routing.PeerCall;
+import org.wuhollow.client.routing.PeerGroup;
+import org.wuhollow.client.routing.Topology;
+import org.wuhollow.client.runtime.ParallelMapper;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Endorsement;
+import org.wuhollow.protocol.EndorseRequest;
+import org.wuhollow.protocol.EndorseResponse;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.ProposalOutcome;
+import org.wuhollow.protocol.SessionResponse;
+import org.wuhollow.protocol.TransactionStatus;
+
+/**
+ * Signs a group of operations and has one peer of the client's organization execute them. No second
+ * peer sees these proposals, so a transaction ID has only one result.
+ */
+final class ExecutionRound implements PeerCall.Listener {
+  private final Topology topology;
+  private final ConfigurationFollower follower;
+  private final EndorsementListener listener;
+  private final List<OpenOperation> operations;
+  private final NetworkConfiguration configuration;
+  private final PeerGroup group;
+  private final long expiryHeight;
+  private List<SaltedProposal> proposals = List.of();
+  private List<Attempt> attempts = List.of();
+  private @Nullable Endorsement endorsement;
+  private @Nullable PeerCall call;
+
+  ExecutionRound(
+      Topology topology,
+      ConfigurationFollower follower,
+      EndorsementListener listener,
+      List<OpenOperation> operations) {
+    this.topology = topology;
+    this.follower = follower;
+    this.listener = listener;
+    this.operations = operations;
+    this.configuration = topology.getConfiguration();
+    this.group = topology.getOwnGroup();
+    this.expiryHeight = topology.getHeight() + configuration.getLimits().getExpiryWindowBlocks();
+  }
+
+  void start() {
+    Hash networkId = configuration.getNetworkId();
+    int organizationId = topology.getOrganizationId();
+    long timestampMs = topology.getLoop().getWallClockMs();
+    ParallelMapper.map(
+        topology.getLoop(),
+        operations,
+        operation ->
+            SaltedProposal.sign(
+                operation.call, networkId, organizationId, timestampMs, expiryHeight),
+        this::sendProposals);
+  }
+
+  private void sendProposals(List<SaltedProposal> signedProposals) {
+    proposals = signedProposals;
+    EndorseRequest.Builder request = EndorseRequest.newBuilder();
+    proposals.forEach(proposal -> request.addProposals(proposal.message()));
+    call =
+        PeerCall.start(
+            topology.getLoop(),
+            new PeerCall.Route(group, group.getEndorsementLatency(), 0, false),
+            topology.createRequest().setEndorse(request).build(),
+            this);
+  }
+
+  @Override
+  public boolean isValid(Peer peer, SessionResponse response) {
+    EndorseResponse endorse = response.getEndorse();
+    if (endorse.getOutcomesCount() != proposals.size()) {
+      return false;
+    }
+    attempts = new ArrayList<>(proposals.size());
+    try {
+      for (int index = 0; index < proposals.size(); index++) {
+        ProposalOutcome outcome = endorse.getOutcomes(index);
+        if (!outcome.hasFailure()) {
+          attempts.add(
+              new Attempt(operations.get(index), proposals.get(index), outcome.getResult()));
+        }
+      }
+    } catch (MalformedDataException e) {
+      return false;
+    }
+    if (attempts.isEmpty()) {
+      return true;
+    }
+    List<Hash> leafHashes = attempts.stream().map(attempt -> attempt.leafHash).toList();
+    endorsement =
+        EndorsementChecker.verifyFullEndorsement(
+            configuration, peer, endorse.getRootSignature(), leafHashes);
+    return endorsement != null;
+  }
+
+  @Override
+  public void onSuccess(Peer peer, SessionResponse response) {
+    if (response.getConfigurationNumber() > configuration.getNumber()) {
+      follower.refresh(
+          () -> operations.stream().anyMatch(operation -> !operation.isDone),
+          () -> listener.regroup(operations));
+      return;
+    }
+    // A new or idle client signs with an old height, and learns the current one here.
+    if (expiryHeight - response.getHeight()
+        <= configuration.getLimits().getExpiryWindowBlocks() / 4) {
+      retryAll(RetryCause.createUnavailable("the expiry height was too low", 0).toReroute());
+      return;
+    }
+    for (int index = 0; index < operations.size(); index++) {
+      ProposalOutcome outcome = response.getEndorse().getOutcomes(index);
+      if (outcome.hasFailure()) {
+        handleFailure(operations.get(index), outcome.getFailure(), response.getHeight(), peer);
+      }
+    }
+    if (endorsement != null) {
+      EndorsedSet endorsedSet = new EndorsedSet(attempts, endorsement);
+      new EndorsementCollector(topology, configuration, listener, endorsedSet)
+          .start(response.getHeight());
+    }
+  }
+
+  @Override
+  public void onFailure(Failure failure) {
+    follower.refreshInBackground();
+    operations.forEach(operation -> handleFailure(operation, failure, topology.getHeight(), null));
+  }
+
+  @Override
+  public void onSlow() {
+    RetryCause cause = RetryCause.fromSilence(topology.getOrganizationId(), group);
+    if (call != null && group.checkAvailability()) {
+      call.cancel();
+      retryAll(cause.toReroute());
+    } else {
+      operations.forEach(operation -> operation.lastCause = cause);
+    }
+  }
+
+  private void retryAll(RetryCause cause) {
+    operations.forEach(operation -> listener.retry(operation, cause));
+  }
+
+  private void handleFailure(
+      OpenOperation operation, Failure failure, long height, @Nullable Peer peer) {
+    int attemptCount = operation.orderedAttemptCount;
+    String message = failure.getMessage();
+    switch (failure.getCode()) {
+      case REJECTED ->
+          listener.finish(operation, new Outcome.Rejected(message, height, attemptCount));
+      case INVALID_REQUEST, UNAUTHORIZED, CONTRACT_FAILED ->
+          listener.finish(
+              operation, new Outcome.Failed(Failures.toErrorCode(failure), message, attemptCount));
+      case REFERENCE_COMMITTED -> {
+        TransactionStatus holder = failure.getReferenceHolder();
+        Hash holderId = Hash.fromBytes(holder.getTransactionId());
+        listener.finish(
+            operation,
+            new Outcome.AlreadyCommitted(
+                holderId, holder.getHeight(), holder.getIndex(), attemptCount));
+      }
+      case KEY_BUSY, RESULT_MISMATCH ->
+          listener.retry(operation, new RetryCause(RetryCause.Kind.CONFLICT, message, 0));
+      case OVERLOADED, BEHIND, UNAVAILABLE, CODE_UNSPECIFIED, UNRECOGNIZED -> {
+        if (peer != null) {
+          peer.suspend();
+        }
+        RetryCause cause = RetryCause.fromPeerFailure(failure, topology.getOrganizationId(), group);
+        listener.retry(operation, group.checkAvailability() ? cause.toReroute() : cause);
+      }
+    }
+  }
+}

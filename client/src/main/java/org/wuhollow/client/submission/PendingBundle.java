@@ -1,0 +1,173 @@
+package org.wuhollow.client.submission;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.wuhollow.client.routing.Orderer;
+import org.wuhollow.client.routing.OrdererRouter;
+import org.wuhollow.client.routing.Topology;
+import org.wuhollow.client.runtime.Backoff;
+import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.protocol.SubmitResponse;
+
+/**
+ * A bundle that is resubmitted, unchanged, until its transactions have final statuses. No answer of
+ * an orderer ends it: a refused bundle can still be ordered, and an accepted one dropped.
+ */
+final class PendingBundle {
+  private static final Backoff REFUSAL_BACKOFF = new Backoff(10, 1_000);
+  private static final long MAX_RETRY_AFTER_MS = 1_000;
+  private static final long MAX_CHECK_INTERVAL_MS = 8_000;
+  // Two censoring orderers in a row cost two timeouts, and no backoff.
+  private static final int PROMPT_RESUBMISSION_COUNT = 2;
+
+  private final BundleSubmitter submitter;
+  private final Topology topology;
+  private final EventLoop loop;
+  private final OrdererRouter router;
+  private final ByteString bytes;
+  private final Set<Attempt> attempts;
+  private final long configurationNumber;
+  private final long firstSendTimeMs;
+  private Orderer orderer;
+  private EventLoop.Timer timer = EventLoop.Timer.NONE;
+  private String lastResponse = "has not answered";
+  private long sendTimeMs;
+  // Identifies the latest copy, so that an answer about an earlier one starts no second timer.
+  private int sendCount;
+  private int refusalCount;
+  private int timeoutCount;
+  private int checkCount;
+  private long heightAtLastCheck = -1;
+  private boolean isCommitRecorded;
+
+  /** Takes {@code attempts} over from the bundles that hold them now. */
+  PendingBundle(
+      BundleSubmitter submitter,
+      ByteString bytes,
+      List<Attempt> attempts,
+      long configurationNumber) {
+    this.submitter = submitter;
+    this.topology = submitter.topology;
+    this.loop = topology.getLoop();
+    this.router = topology.getOrdererRouter();
+    this.bytes = bytes;
+    this.attempts = new LinkedHashSet<>(attempts);
+    this.configurationNumber = configurationNumber;
+    this.firstSendTimeMs = loop.getTimeMs();
+    this.orderer = router.selectOrderer();
+    for (Attempt attempt : attempts) {
+      if (attempt.bundle != null) {
+        attempt.bundle.removeAttempt(attempt);
+      }
+      attempt.bundle = this;
+    }
+  }
+
+  void submit() {
+    int sendNumber = ++sendCount;
+    sendTimeMs = loop.getTimeMs();
+    heightAtLastCheck = -1;
+    lastResponse = "has not answered";
+    orderer.submitBundle(bytes, response -> handleResponse(sendNumber, response));
+    scheduleCheck();
+  }
+
+  void submitDuplicate() {
+    router.selectAlternative(orderer).submitBundle(bytes, _ -> {});
+  }
+
+  void removeAttempt(Attempt attempt) {
+    attempt.bundle = null;
+    attempts.remove(attempt);
+    if (attempts.isEmpty()) {
+      timer.cancel();
+    }
+  }
+
+  void recordCommit() {
+    if (!isCommitRecorded) {
+      isCommitRecorded = true;
+      submitter.recordCommitLatency(loop.getTimeMs() - firstSendTimeMs);
+      // After a timeout it is unknown which copy committed.
+      if (timeoutCount == 0) {
+        router.recordCommit(orderer, sendTimeMs);
+      }
+    }
+  }
+
+  String describeProgress() {
+    return "orderer " + orderer.getDefinition().getName() + " " + lastResponse;
+  }
+
+  private void handleResponse(int sendNumber, SubmitResponse response) {
+    if (sendNumber != sendCount || attempts.isEmpty()) {
+      return;
+    }
+    if (response.getStatus() == SubmitResponse.Status.ACCEPTED) {
+      lastResponse = "accepted the bundle, but no block holds it";
+      return;
+    }
+    lastResponse = "answered " + response.getStatus() + ": " + response.getMessage();
+    orderer.suspend();
+    // One orderer's word must not throttle the client.
+    if (response.getStatus() == SubmitResponse.Status.OVERLOADED && refusalCount > 0) {
+      submitter.admission.recordOverload();
+    }
+    long retryAfterMs =
+        refusalCount == 0 ? 0 : Math.clamp(response.getRetryAfterMs(), 0, MAX_RETRY_AFTER_MS);
+    long delayMs =
+        Math.max(retryAfterMs, REFUSAL_BACKOFF.drawDelayMs(refusalCount++, submitter.random));
+    sendCount++;
+    timer.cancel();
+    timer = loop.schedule(delayMs, this::resubmit);
+  }
+
+  private void scheduleCheck() {
+    Backoff backoff = new Backoff(submitter.getCommitTimeoutMs(), MAX_CHECK_INTERVAL_MS);
+    long delayMs = backoff.getDelayMs(Math.max(0, timeoutCount - PROMPT_RESUBMISSION_COUNT));
+    timer.cancel();
+    timer = loop.schedule(delayMs, this::checkStatus);
+  }
+
+  /** Asks another peer first, since the watching peer can be the one that is stuck. */
+  private void checkStatus() {
+    int sendNumber = sendCount;
+    submitter.tracker.watch(
+        List.copyOf(attempts),
+        ++checkCount,
+        () -> {
+          if (sendNumber == sendCount && !attempts.isEmpty()) {
+            handleTimeout();
+          }
+        });
+  }
+
+  private void handleTimeout() {
+    boolean areBlocksArriving =
+        heightAtLastCheck < 0
+            ? loop.getTimeMs() - topology.getHeightAdvanceTimeMs()
+                < (loop.getTimeMs() - sendTimeMs) / 2
+            : topology.getHeight() > heightAtLastCheck;
+    if (areBlocksArriving
+        || orderer.hasDisconnectedSince(sendTimeMs)
+        || submitter.tryStartStallProbe()) {
+      timeoutCount++;
+      orderer.suspend();
+      resubmit();
+    } else {
+      heightAtLastCheck = topology.getHeight();
+      scheduleCheck();
+    }
+  }
+
+  private void resubmit() {
+    if (topology.getConfiguration().getNumber() > configurationNumber) {
+      // The update can have voided the endorsements, and then no copy would ever get a verdict.
+      submitter.cancelTransactions(List.copyOf(attempts));
+    }
+    orderer = router.selectAlternative(orderer);
+    submit();
+  }
+}

@@ -1,0 +1,100 @@
+package org.wuhollow.client.submission;
+
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.Outcome;
+import org.wuhollow.client.routing.Topology;
+import org.wuhollow.client.runtime.Backoff;
+import org.wuhollow.client.runtime.EventLoop;
+
+/** Decides whether and when an operation gets another transaction. */
+final class RetryScheduler {
+  static final int MAX_ORDERED_ATTEMPT_COUNT = 10;
+  static final int MAX_CONFLICT_RETRY_COUNT = 100;
+  private static final int MAX_PROMPT_REROUTE_COUNT = 8;
+  // Leaves time for one more answer within the second in which overload must be reported.
+  private static final long MAX_OVERLOAD_RETRY_AGE_MS = 500;
+  private static final Backoff CONFLICT_BACKOFF = new Backoff(20, 250);
+  private static final Backoff OVERLOAD_BACKOFF = new Backoff(100, 200);
+  private static final Backoff OUTAGE_BACKOFF = new Backoff(100, 2_000);
+  private static final Backoff OUTAGE_POLL = new Backoff(500, 500);
+
+  private final EventLoop loop;
+  private final Topology topology;
+  private final AdmissionController admission;
+  private final RandomGenerator random;
+  private final Consumer<OpenOperation> executor;
+
+  RetryScheduler(
+      Topology topology,
+      AdmissionController admission,
+      RandomGenerator random,
+      Consumer<OpenOperation> executor) {
+    this.loop = topology.getLoop();
+    this.topology = topology;
+    this.admission = admission;
+    this.random = random;
+    this.executor = executor;
+  }
+
+  /** Schedules a retry and returns null, or returns the outcome with which the operation ends. */
+  @Nullable Outcome scheduleRetry(OpenOperation operation, RetryCause cause) {
+    operation.lastCause = cause;
+    int retryCount = operation.retryCount++;
+    int attemptCount = operation.orderedAttemptCount;
+    if (attemptCount >= MAX_ORDERED_ATTEMPT_COUNT) {
+      return cause.toOutcome("not applied in " + attemptCount + " ordered attempts", attemptCount);
+    }
+    switch (cause.kind()) {
+      case REROUTE -> {
+        if (retryCount < MAX_PROMPT_REROUTE_COUNT) {
+          executor.accept(operation);
+        } else {
+          executeAfter(operation, CONFLICT_BACKOFF, retryCount);
+        }
+      }
+      case CONFLICT -> {
+        if (retryCount >= MAX_CONFLICT_RETRY_COUNT) {
+          return cause.toOutcome("not applied after " + retryCount + " retries", attemptCount);
+        }
+        executeAfter(operation, CONFLICT_BACKOFF, retryCount);
+      }
+      case OVERLOADED -> {
+        // Another organization's word must not throttle the operations that do not need it.
+        if (cause.organizationId() == topology.getOrganizationId()) {
+          admission.recordOverload();
+        }
+        if (retryCount > 0
+            || loop.getTimeMs() - operation.startTimeMs > MAX_OVERLOAD_RETRY_AGE_MS) {
+          return cause.toOutcome("not applied", attemptCount);
+        }
+        executeAfter(operation, OVERLOAD_BACKOFF, retryCount);
+      }
+      case UNAVAILABLE -> {
+        admission.release(operation);
+        loop.schedule(
+            OUTAGE_BACKOFF.drawDelayMs(retryCount, random),
+            () -> resumeWhenAvailable(operation, cause.organizationId()));
+      }
+    }
+    return null;
+  }
+
+  private void executeAfter(OpenOperation operation, Backoff backoff, int retryCount) {
+    loop.schedule(backoff.drawDelayMs(retryCount, random), () -> executor.accept(operation));
+  }
+
+  /** Waiting for an organization costs no signature and takes no capacity from other operations. */
+  private void resumeWhenAvailable(OpenOperation operation, int organizationId) {
+    if (operation.isDone) {
+      return;
+    }
+    if (topology.getGroup(organizationId).checkAvailability()) {
+      admission.requestAdmission(operation);
+    } else {
+      loop.schedule(
+          OUTAGE_POLL.drawDelayMs(0, random), () -> resumeWhenAvailable(operation, organizationId));
+    }
+  }
+}
