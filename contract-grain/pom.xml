@@ -14,5 +14,9 @@
       <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-contract-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,256 @@
+package org.wuhollow.grain;
+
+import static org.wuhollow.grain.Request.defineQuery;
+import static org.wuhollow.grain.Request.defineTransaction;
+
+import java.util.List;
+import org.wuhollow.contract.Contract;
+import org.wuhollow.contract.ContractDescriptor;
+import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.GuardRule;
+
+/** The definition of the grain contract. docs/grain.md describes its functions. */
+public final class GrainContract implements Contract {
+  public static final String NAME = "grain";
+
+  private static final List<GuardRule> GUARD_RULES =
+      List.of(
+          GuardRule.of("site", 1),
+          GuardRule.of("balance", 1),
+          GuardRule.of("lot", 1),
+          GuardRule.of("receipt", 1),
+          GuardRule.of("account", 1, 2),
+          GuardRule.of("shipment", 1),
+          GuardRule.of("loan-terms", 1, 2),
+          GuardRule.of("loan", 1),
+          GuardRule.of("credit-terms", 1, 2, 3),
+          GuardRule.of("credit", 1));
+
+  // Ledgers store functions and arguments by index: only append.
+  private static final List<ContractFunction> FUNCTIONS =
+      List.of(
+          defineTransaction(
+              "register_site",
+              WarehouseOperations::registerSite,
+              "site",
+              "location",
+              "license",
+              "unit"),
+          defineTransaction(
+              "open_account", CashOperations::openAccount, "owner", "account", "currency"),
+          defineTransaction(
+              "deposit_cash",
+              CashOperations::depositCash,
+              "owner",
+              "account",
+              "amount",
+              "currency"),
+          defineTransaction(
+              "withdraw_cash",
+              CashOperations::withdrawCash,
+              "bank",
+              "account",
+              "amount",
+              "currency"),
+          defineTransaction(
+              "issue_receipt",
+              WarehouseOperations::issueReceipt,
+              "site",
+              "ticket",
+              "serial",
+              "owner",
+              "commodity",
+              "grade",
+              "gross",
+              "tare",
+              "moisture",
+              "crop_year",
+              "memo",
+              "base_moisture",
+              "shrink"),
+          defineTransaction(
+              "redeem_receipt",
+              WarehouseOperations::redeemReceipt,
+              "warehouse",
+              "serial",
+              "quantity",
+              "memo"),
+          defineTransaction(
+              "adjust_stock",
+              WarehouseOperations::adjustStock,
+              "site",
+              "commodity",
+              "measured",
+              "reason"),
+          defineTransaction(
+              "transfer_receipt",
+              TradeOperations::transferReceipt,
+              "warehouse",
+              "serial",
+              "to",
+              "memo",
+              "terms_hash"),
+          defineTransaction(
+              "offer_trade",
+              TradeOperations::offerTrade,
+              "warehouse",
+              "serial",
+              "buyer",
+              "price",
+              "bank",
+              "account",
+              "expires",
+              "memo",
+              "currency",
+              "price_per_bushel"),
+          defineTransaction("cancel_offer", TradeOperations::cancelOffer, "warehouse", "serial"),
+          defineTransaction(
+              "settle_trade",
+              TradeOperations::settleTrade,
+              "warehouse",
+              "serial",
+              "price",
+              "account",
+              "quantity",
+              "memo",
+              "currency"),
+          defineTransaction(
+              "split_receipt",
+              SplitOperations::splitReceipt,
+              "warehouse",
+              "serial",
+              "quantities",
+              "new_serials",
+              "memo"),
+          defineTransaction(
+              "pledge_receipt",
+              TradeOperations::pledgeReceipt,
+              "warehouse",
+              "serial",
+              "bank",
+              "memo"),
+          defineTransaction(
+              "release_pledge", TradeOperations::releasePledge, "warehouse", "serial", "memo"),
+          defineTransaction(
+              "merge_receipts",
+              SplitOperations::mergeReceipts,
+              "warehouse",
+              "serials",
+              "new_serial",
+              "memo"),
+          defineTransaction(
+              "ship_lot",
+              ShippingOperations::shipLot,
+              "warehouse",
+              "serial",
+              "shipper",
+              "shipment",
+              "destination",
+              "destination_site"),
+          defineTransaction(
+              "deliver_shipment",
+              ShippingOperations::deliverShipment,
+              "shipper",
+              "shipment",
+              "ticket",
+              "serial",
+              "gross",
+              "tare",
+              "moisture",
+              "grade",
+              "crop_year",
+              "memo",
+              "base_moisture",
+              "shrink"),
+          defineTransaction(
+              "request_loan",
+              LoanOperations::requestLoan,
+              "bank",
+              "loan",
+              "receipts",
+              "principal",
+              "maturity",
+              "account",
+              "interest",
+              "currency"),
+          defineTransaction(
+              "withdraw_loan_request", LoanOperations::withdrawRequest, "bank", "loan"),
+          defineTransaction(
+              "open_loan", LoanOperations::openLoan, "borrower", "loan", "bank_account"),
+          defineTransaction("repay_loan", LoanOperations::repayLoan, "bank", "loan", "account"),
+          defineTransaction("enforce_loan", LoanOperations::enforceLoan, "loan"),
+          defineTransaction(
+              "request_credit",
+              CreditOperations::requestCredit,
+              "bank",
+              "credit",
+              "beneficiary",
+              "amount",
+              "commodity",
+              "quantity",
+              "expires",
+              "account",
+              "tolerance",
+              "unit",
+              "currency"),
+          defineTransaction(
+              "withdraw_credit_request",
+              CreditOperations::withdrawRequest,
+              "bank",
+              "credit",
+              "beneficiary"),
+          defineTransaction(
+              "open_credit", CreditOperations::openCredit, "applicant", "beneficiary", "credit"),
+          defineTransaction(
+              "present_documents",
+              CreditOperations::presentDocuments,
+              "bank",
+              "credit",
+              "account",
+              "warehouse",
+              "serial",
+              "shipper",
+              "shipment"),
+          defineTransaction(
+              "decide_credit",
+              CreditOperations::decideCredit,
+              "credit",
+              "decision",
+              "discrepancies",
+              "bank_account"),
+          defineTransaction("close_credit", CreditOperations::closeCredit, "credit"),
+          defineQuery("get_receipt", RecordQueries::getReceipt, "warehouse", "serial"),
+          defineQuery(
+              "list_receipts", RecordQueries::listReceipts, "warehouse", "from_serial", "limit"),
+          defineQuery("get_balance", RecordQueries::getBalance, "warehouse", "site", "commodity"),
+          defineQuery("get_site", RecordQueries::getSite, "warehouse", "site"),
+          defineQuery("list_sites", RecordQueries::listSites, "warehouse", "from_site", "limit"),
+          defineQuery("get_lot", RecordQueries::getLot, "warehouse", "ticket"),
+          defineQuery(
+              "get_account", RecordQueries::getAccount, "bank", "owner", "account", "currency"),
+          defineQuery(
+              "list_accounts",
+              RecordQueries::listAccounts,
+              "bank",
+              "owner",
+              "currency",
+              "from_account",
+              "limit"),
+          defineQuery("get_shipment", RecordQueries::getShipment, "shipper", "shipment"),
+          defineQuery("get_loan", FinanceQueries::getLoan, "bank", "loan", "borrower"),
+          defineQuery(
+              "get_credit",
+              FinanceQueries::getCredit,
+              "bank",
+              "credit",
+              "applicant",
+              "beneficiary"));
+
+  private static final ContractDescriptor DESCRIPTOR =
+      new ContractDescriptor(NAME, 1, "AnyOf(3)", GUARD_RULES, FUNCTIONS);
+
+  @Override
+  public ContractDescriptor getDescriptor() {
+    return DESCRIPTOR;
+  }
+}

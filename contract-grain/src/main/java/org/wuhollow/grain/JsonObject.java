@@ -1,0 +1,104 @@
+package org.wuhollow.grain;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.wuhollow.grain.model.Weights;
+
+/**
+ * Streams the fields of a JSON object. Numbers are strings, since JSON parsers round 64-bit values.
+ */
+final class JsonObject {
+  private static final JsonFactory FACTORY = new JsonFactory();
+
+  private interface Output {
+    void write() throws IOException;
+  }
+
+  private final JsonGenerator generator;
+
+  private JsonObject(JsonGenerator generator) {
+    this.generator = generator;
+  }
+
+  static byte[] encode(Consumer<JsonObject> content) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    writeUnchecked(
+        () -> {
+          try (JsonGenerator generator = FACTORY.createGenerator(bytes)) {
+            new JsonObject(generator).writeObject(content);
+          }
+        });
+    return bytes.toByteArray();
+  }
+
+  void putText(String name, String text) {
+    writeUnchecked(() -> generator.writeStringField(name, text));
+  }
+
+  void putNonEmptyText(String name, String text) {
+    if (!text.isEmpty()) {
+      putText(name, text);
+    }
+  }
+
+  void putNumber(String name, long number, int scale) {
+    putText(name, BigDecimal.valueOf(number, scale).toPlainString());
+  }
+
+  void putWeight(String name, long weight) {
+    putText(name, Weights.formatWeight(weight));
+  }
+
+  void putConstant(String name, Enum<?> constant) {
+    putText(name, GrainState.formatConstant(constant));
+  }
+
+  void putTime(String name, long timeMs) {
+    putText(name, Instant.ofEpochMilli(timeMs).toString());
+  }
+
+  void putBoolean(String name, boolean value) {
+    writeUnchecked(() -> generator.writeBooleanField(name, value));
+  }
+
+  void putObject(String name, Consumer<JsonObject> content) {
+    writeUnchecked(() -> generator.writeFieldName(name));
+    writeObject(content);
+  }
+
+  void putTexts(String name, List<?> items) {
+    putArray(name, items, item -> writeUnchecked(() -> generator.writeString(item.toString())));
+  }
+
+  <T> void putObjects(String name, List<T> items, BiConsumer<T, JsonObject> content) {
+    putArray(name, items, item -> writeObject(json -> content.accept(item, json)));
+  }
+
+  private <T> void putArray(String name, List<T> items, Consumer<T> itemWriter) {
+    writeUnchecked(() -> generator.writeArrayFieldStart(name));
+    items.forEach(itemWriter);
+    writeUnchecked(generator::writeEndArray);
+  }
+
+  private void writeObject(Consumer<JsonObject> content) {
+    writeUnchecked(generator::writeStartObject);
+    content.accept(this);
+    writeUnchecked(generator::writeEndObject);
+  }
+
+  private static void writeUnchecked(Output output) {
+    try {
+      output.write();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

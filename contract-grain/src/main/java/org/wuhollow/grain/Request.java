@@ -1,0 +1,59 @@
+package org.wuhollow.grain;
+
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.wuhollow.contract.ContractContext;
+import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.ContractRejection;
+
+/** One invocation, with its arguments and state in the contract's terms. */
+record Request(ContractContext context, GrainArguments arguments, GrainState state) {
+
+  static ContractFunction defineTransaction(
+      String name, Consumer<Request> operation, String... parameterNames) {
+    return ContractFunction.ofTransaction(name, context -> run(operation, context), parameterNames);
+  }
+
+  static ContractFunction defineQuery(
+      String name, BiConsumer<Request, JsonObject> query, String... parameterNames) {
+    Consumer<Request> operation =
+        request -> request.returnJson(json -> query.accept(request, json));
+    return ContractFunction.ofQuery(name, context -> run(operation, context), parameterNames);
+  }
+
+  /** Returns the caller's organization ID if the caller may act in {@code role}. */
+  int requireRole(String role) {
+    return Roles.requireRole(context.getCaller(), role);
+  }
+
+  /** Returns the caller's organization ID if the caller may dispose of its titles and cash. */
+  int requireOwnerRole() {
+    return Roles.requireOwnerRole(context.getCaller());
+  }
+
+  /** Returns the organization in argument {@code name}, which must not be the caller's. */
+  int getCounterpartyId(String name) {
+    int counterpartyId = arguments.getOrganizationId(name);
+    if (counterpartyId == context.getCaller().organization().id()) {
+      throw new ContractRejection(
+          "argument " + name + " must be another organization than the caller's");
+    }
+    return counterpartyId;
+  }
+
+  boolean hasPassed(long timeMs) {
+    return context.getTimestampMs() >= timeMs;
+  }
+
+  void returnJson(Consumer<JsonObject> content) {
+    context.setReturnValue(JsonObject.encode(content));
+  }
+
+  private static void run(Consumer<Request> operation, ContractContext context) {
+    try {
+      operation.accept(new Request(context, new GrainArguments(context), new GrainState(context)));
+    } catch (ArithmeticException e) {
+      throw new ContractRejection("overflow: a weight or an amount does not fit in 64 bits");
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package org.wuhollow.grain;
+
+import java.time.Duration;
+import java.time.Instant;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.grain.model.Goods;
+import org.wuhollow.grain.model.Holding;
+import org.wuhollow.grain.model.Money;
+import org.wuhollow.grain.model.Offer;
+import org.wuhollow.grain.model.Receipt;
+import org.wuhollow.grain.model.Title;
+import org.wuhollow.grain.model.TitleStatus;
+import org.wuhollow.grain.model.Weights;
+
+/** Moves the title to a receipt, or the control over it, between organizations. */
+final class TradeOperations {
+  private static final long DEFAULT_OFFER_DURATION_MS = Duration.ofHours(24).toMillis();
+
+  private TradeOperations() {}
+
+  static void transferReceipt(Request request) {
+    Title.OfReceipt title = request.arguments().getReceiptTitle();
+    Receipt receipt = request.state().getOwnLiveReceipt(title);
+    // The ledger keeps terms_hash as an argument, so the record need not.
+    request.arguments().checkOptionalHash("terms_hash");
+    putWithMemo(
+        request, title, receipt.withHolding(Holding.ofHolder(request.getCounterpartyId("to"))));
+  }
+
+  static void offerTrade(Request request) {
+    GrainArguments arguments = request.arguments();
+    Title.OfReceipt title = arguments.getReceiptTitle();
+    Receipt receipt = request.state().getOwnLiveReceipt(title);
+    long expiryMs =
+        arguments.isPresent("expires")
+            ? arguments.getFutureTimeMs("expires")
+            : request.context().getTimestampMs() + DEFAULT_OFFER_DURATION_MS;
+    Offer offer =
+        new Offer(
+            request.getCounterpartyId("buyer"),
+            parsePrice(arguments, receipt),
+            arguments.getOrganizationId("bank", Roles.BANK),
+            arguments.getIdentifier("account"),
+            expiryMs);
+    putWithMemo(request, title, receipt.withOffer(offer));
+  }
+
+  static void cancelOffer(Request request) {
+    Title.OfReceipt title = request.arguments().getReceiptTitle();
+    Receipt receipt = request.state().getOwnLiveReceipt(title);
+    if (receipt.offer() == null) {
+      throw new ContractRejection(request.state().describeTitle(title) + " has no open offer");
+    }
+    request.state().putReceipt(title, receipt.withOffer(null));
+  }
+
+  static void settleTrade(Request request) {
+    GrainState state = request.state();
+    int buyerId = request.requireOwnerRole();
+    Title.OfReceipt title = request.arguments().getReceiptTitle();
+    Receipt receipt = state.getReceipt(title);
+    state.requireStatus(title, receipt.holding(), TitleStatus.LIVE);
+    Offer offer = receipt.offer();
+    if (offer == null || offer.buyerId() != buyerId) {
+      throw new ContractRejection(
+          state.describeTitle(title) + " has no open offer to " + state.getName(buyerId));
+    }
+    checkAcceptance(request, title, receipt, offer);
+    state.subtractCash(
+        offer.bankId(), buyerId, request.arguments().getIdentifier("account"), offer.price());
+    state.addCash(offer.bankId(), receipt.holding().holderId(), offer.account(), offer.price());
+    putWithMemo(request, title, receipt.withHolding(Holding.ofHolder(buyerId)));
+  }
+
+  static void pledgeReceipt(Request request) {
+    Title.OfReceipt title = request.arguments().getReceiptTitle();
+    Receipt receipt = request.state().getOwnLiveReceipt(title);
+    int bankId = request.arguments().getOrganizationId("bank", Roles.BANK);
+    putWithMemo(
+        request,
+        title,
+        receipt.withHolding(Holding.ofPledge(receipt.holding().holderId(), bankId)));
+  }
+
+  static void releasePledge(Request request) {
+    GrainState state = request.state();
+    int bankId = request.requireRole(Roles.BANK);
+    Title.OfReceipt title = request.arguments().getReceiptTitle();
+    Receipt receipt = state.getReceipt(title);
+    Holding holding = receipt.holding();
+    state.requireStatus(title, holding, TitleStatus.PLEDGED);
+    if (holding.bankId() != bankId) {
+      throw new ContractRejection(
+          state.describeTitle(title)
+              + " is pledged to "
+              + state.getName(holding.bankId())
+              + ", not to "
+              + state.getName(bankId));
+    }
+    if (!holding.agreement().isEmpty()) {
+      throw new ContractRejection(
+          state.describeTitle(title)
+              + " secures loan "
+              + holding.agreement()
+              + "; repay_loan or enforce_loan ends the pledge");
+    }
+    putWithMemo(request, title, receipt.withStatus(TitleStatus.LIVE));
+  }
+
+  private static Money parsePrice(GrainArguments arguments, Receipt receipt) {
+    if (arguments.isPresent("price") == arguments.isPresent("price_per_bushel")) {
+      throw new ContractRejection(
+          "exactly one of the arguments price and price_per_bushel is required");
+    }
+    if (arguments.isPresent("price")) {
+      return arguments.getMoney("price", 1);
+    }
+    Goods goods = receipt.goods();
+    long total =
+        Weights.computePrice(
+            receipt.quantity(),
+            goods.commodity(),
+            goods.unit(),
+            arguments.getUnitPrice("price_per_bushel"));
+    if (total == 0) {
+      throw new ContractRejection("argument price_per_bushel gives a total price of 0");
+    }
+    return new Money(arguments.getCurrency(), total);
+  }
+
+  /** Checks that the buyer accepts this offer, and not one that the seller has since replaced. */
+  private static void checkAcceptance(Request request, Title title, Receipt receipt, Offer offer) {
+    GrainArguments arguments = request.arguments();
+    if (request.hasPassed(offer.expiryMs())) {
+      throw new ContractRejection(
+          "the offer of "
+              + request.state().describeTitle(title)
+              + " expired at "
+              + Instant.ofEpochMilli(offer.expiryMs()));
+    }
+    Money accepted = arguments.getMoney("price", 1);
+    if (!accepted.equals(offer.price())) {
+      throw new ContractRejection(
+          request.state().describeTitle(title)
+              + " is offered at "
+              + offer.price()
+              + ", not at "
+              + accepted);
+    }
+    // Only a partial redemption changes the quantity that a serial stands for.
+    boolean isQuantityAccepted =
+        arguments.isPresent("quantity")
+            ? arguments.getWeight("quantity", receipt.goods()) == receipt.quantity()
+            : !receipt.isPartlyRedeemed();
+    if (!isQuantityAccepted) {
+      throw new ContractRejection(
+          "%s is %sfor %s; accept that with the argument quantity"
+              .formatted(
+                  request.state().describeTitle(title),
+                  receipt.isPartlyRedeemed() ? "partly redeemed and now " : "",
+                  Weights.formatWeight(receipt.quantity())));
+    }
+  }
+
+  private static void putWithMemo(Request request, Title.OfReceipt title, Receipt receipt) {
+    request.state().putReceipt(title, request.arguments().applyMemo(receipt));
+  }
+}

@@ -1,0 +1,79 @@
+package org.wuhollow.grain.model;
+
+/** Builds the contract's keys. The state key is the contract ID's byte followed by one of these. */
+public final class GrainKeys {
+  /** Serials below this are the warehouse's to issue; splits and merges use the others. */
+  public static final long FIRST_DERIVED_SERIAL = 100_000_000_000L;
+
+  public static final long MAX_SERIAL = 999_999_999_999L;
+
+  /** Serials are padded with zeros to this length, so that key order is numeric order. */
+  private static final int SERIAL_DIGITS = 12;
+
+  private GrainKeys() {}
+
+  public static String buildSiteKey(int warehouseId, String site) {
+    return "site/" + warehouseId + "/" + site;
+  }
+
+  /** The value is an integer, and there are no stored guards. */
+  public static String buildBalanceKey(int warehouseId, String site, Commodity commodity) {
+    return "balance/" + warehouseId + "/" + site + "/" + commodity.getName();
+  }
+
+  public static String buildLotKey(int warehouseId, String ticket) {
+    return "lot/" + warehouseId + "/" + ticket;
+  }
+
+  public static String buildReceiptPrefix(int warehouseId) {
+    return "receipt/" + warehouseId + "/";
+  }
+
+  public static String buildReceiptKey(int warehouseId, long serial) {
+    if (serial < 0 || serial > MAX_SERIAL) {
+      throw new IllegalArgumentException(
+          "serial must be from 0 to " + MAX_SERIAL + ", but is " + serial);
+    }
+    String digits = Long.toString(serial);
+    return buildReceiptPrefix(warehouseId) + "0".repeat(SERIAL_DIGITS - digits.length()) + digits;
+  }
+
+  public static long parseSerial(String receiptKey) {
+    return Long.parseLong(receiptKey, receiptKey.lastIndexOf('/') + 1, receiptKey.length(), 10);
+  }
+
+  public static String buildAccountPrefix(int bankId, int ownerId) {
+    return "account/" + bankId + "/" + ownerId + "/";
+  }
+
+  /** The value is an integer, and there are no stored guards. */
+  public static String buildAccountKey(int bankId, int ownerId, String currency, String account) {
+    return buildAccountPrefix(bankId, ownerId) + currency + "/" + account;
+  }
+
+  public static String buildShipmentKey(int shipperId, String shipment) {
+    return "shipment/" + shipperId + "/" + shipment;
+  }
+
+  public static String buildLoanTermsKey(int bankId, int borrowerId, String loan) {
+    return "loan-terms/" + bankId + "/" + borrowerId + "/" + loan;
+  }
+
+  public static String buildLoanKey(int bankId, String loan) {
+    return "loan/" + bankId + "/" + loan;
+  }
+
+  public static String buildCreditTermsKey(
+      int bankId, int applicantId, int beneficiaryId, String credit) {
+    return "credit-terms/" + bankId + "/" + applicantId + "/" + beneficiaryId + "/" + credit;
+  }
+
+  public static String buildCreditKey(int bankId, String credit) {
+    return "credit/" + bankId + "/" + credit;
+  }
+
+  /** Returns the exclusive end of the keys that start with {@code prefix}, which ends in '/'. */
+  public static String buildPrefixEnd(String prefix) {
+    return prefix.substring(0, prefix.length() - 1) + (char) ('/' + 1);
+  }
+}

@@ -1,0 +1,52 @@
+package org.wuhollow.grain.model;
+
+import java.util.List;
+
+/**
+ * Who holds a title and who controls it.
+ *
+ * @param bankId the controlling bank while pledged or presented, and otherwise 0
+ * @param agreement the bank's loan or credit, or empty for a plain pledge
+ */
+public record Holding(int holderId, TitleStatus status, int bankId, String agreement) {
+  public Holding {
+    if (status.isControlledByBank() != (bankId != 0)) {
+      throw new IllegalArgumentException("status " + status + " does not fit bankId " + bankId);
+    }
+  }
+
+  public static Holding ofHolder(int holderId) {
+    return new Holding(holderId, TitleStatus.LIVE, 0, "");
+  }
+
+  public static Holding ofPledge(int holderId, int bankId) {
+    return new Holding(holderId, TitleStatus.PLEDGED, bankId, "");
+  }
+
+  /** Returns the holding of a title that is live or final. */
+  public Holding withStatus(TitleStatus newStatus) {
+    return new Holding(holderId, newStatus, 0, "");
+  }
+
+  /** Returns the title's stored guards. The issuer is a guard through the key. */
+  public List<Integer> getGuards() {
+    return List.of(bankId == 0 ? holderId : bankId);
+  }
+
+  void write(ValueWriter writer) {
+    writer.writeNumber(holderId);
+    writer.writeEnum(status);
+    if (status.isControlledByBank()) {
+      writer.writeNumber(bankId);
+      writer.writeText(agreement);
+    }
+  }
+
+  static Holding read(ValueReader reader) {
+    int holderId = reader.readInt();
+    TitleStatus status = reader.readEnum(TitleStatus.VALUES);
+    return status.isControlledByBank()
+        ? new Holding(holderId, status, reader.readInt(), reader.readText())
+        : new Holding(holderId, status, 0, "");
+  }
+}

@@ -1,0 +1,40 @@
+package org.wuhollow.grain.model;
+
+/** Names a document of title: a warehouse receipt or a bill of lading. */
+public sealed interface Title {
+  String buildKey();
+
+  /** A warehouse receipt. */
+  record OfReceipt(int warehouseId, long serial) implements Title {
+    @Override
+    public String buildKey() {
+      return GrainKeys.buildReceiptKey(warehouseId, serial);
+    }
+
+    void write(ValueWriter writer) {
+      writer.writeNumber(warehouseId);
+      writer.writeNumber(serial);
+    }
+
+    static OfReceipt read(ValueReader reader) {
+      return new OfReceipt(reader.readInt(), reader.readNumber());
+    }
+  }
+
+  /** A bill of lading. */
+  record OfShipment(int shipperId, String shipment) implements Title {
+    @Override
+    public String buildKey() {
+      return GrainKeys.buildShipmentKey(shipperId, shipment);
+    }
+
+    void write(ValueWriter writer) {
+      writer.writeNumber(shipperId);
+      writer.writeText(shipment);
+    }
+
+    static OfShipment read(ValueReader reader) {
+      return new OfShipment(reader.readInt(), reader.readText());
+    }
+  }
+}

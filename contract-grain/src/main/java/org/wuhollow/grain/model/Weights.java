@@ -1,0 +1,76 @@
+package org.wuhollow.grain.model;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+
+/**
+ * Weight arithmetic. Each method rounds half up, once, and throws ArithmeticException on overflow.
+ */
+public final class Weights {
+  /** Weights are thousandths. */
+  public static final int SCALE = 3;
+
+  /** Percentages are basis points: hundredths of a percent. */
+  public static final int PERCENT_SCALE = 2;
+
+  public static final int HUNDRED_PERCENT = 10_000;
+
+  private static final BigDecimal KILOGRAMS_PER_POUND = new BigDecimal("0.45359237");
+
+  private Weights() {}
+
+  /**
+   * Returns {@code weight} less {@code shrink} for each percentage point above {@code
+   * baseMoisture}.
+   */
+  public static long computeNet(long weight, int moisture, int baseMoisture, int shrink) {
+    BigDecimal excessPoints =
+        BigDecimal.valueOf(Math.max(0, moisture - baseMoisture), PERCENT_SCALE);
+    BigDecimal lostFraction = excessPoints.multiply(BigDecimal.valueOf(shrink, 2 + PERCENT_SCALE));
+    return divide(
+        BigDecimal.valueOf(weight).multiply(BigDecimal.ONE.subtract(lostFraction)), BigDecimal.ONE);
+  }
+
+  public static long convertFromBushels(BigDecimal bushels, Commodity commodity, WeightUnit unit) {
+    return divide(bushels.multiply(getBushelWeight(commodity, unit)), BigDecimal.ONE);
+  }
+
+  /** Returns bushels with two decimals, for display. */
+  public static BigDecimal convertToBushels(long weight, Commodity commodity, WeightUnit unit) {
+    return BigDecimal.valueOf(weight)
+        .divide(getBushelWeight(commodity, unit), 2, RoundingMode.HALF_UP);
+  }
+
+  public static long convertUnit(long weight, WeightUnit from, WeightUnit to) {
+    return divide(
+        BigDecimal.valueOf(weight).multiply(getUnitsPerPound(to)), getUnitsPerPound(from));
+  }
+
+  /**
+   * Returns the total in minor units for {@code minorUnitsPerBushel}, which can have a fraction.
+   */
+  public static long computePrice(
+      long weight, Commodity commodity, WeightUnit unit, BigDecimal minorUnitsPerBushel) {
+    return divide(
+        BigDecimal.valueOf(weight).multiply(minorUnitsPerBushel), getBushelWeight(commodity, unit));
+  }
+
+  /** Returns the text that arguments and queries use for {@code weight}. */
+  public static String formatWeight(long weight) {
+    return BigDecimal.valueOf(weight, SCALE).toPlainString();
+  }
+
+  private static BigDecimal getBushelWeight(Commodity commodity, WeightUnit unit) {
+    return BigDecimal.valueOf(commodity.getPoundsPerBushel())
+        .multiply(getUnitsPerPound(unit))
+        .movePointRight(SCALE);
+  }
+
+  private static BigDecimal getUnitsPerPound(WeightUnit unit) {
+    return unit == WeightUnit.LB ? BigDecimal.ONE : KILOGRAMS_PER_POUND;
+  }
+
+  private static long divide(BigDecimal dividend, BigDecimal divisor) {
+    return dividend.divide(divisor, 0, RoundingMode.HALF_UP).longValueExact();
+  }
+}

@@ -1,0 +1,2 @@
+/** The grain contract: warehouse receipts, cash settlement, shipping and trade finance. */
+package org.wuhollow.grain;
