@@ -48,8 +48,7 @@ public record CertificateAuthority(TlsCredential root) {
   }
 
   private CertificateSubject createSubject(String unit, String commonName) {
-    return new CertificateSubject(
-        CertificateSubject.parse(root.certificate()).organizationName(), unit, commonName);
+    return new CertificateSubject(root.getOrganizationName(), unit, commonName);
   }
 
   /** Issues a self-signed root if {@code issuer} is null. */

@@ -42,8 +42,8 @@ public final class OrganizationDirectory {
       throw new IOException(
           path + " is not an organization directory: it has no " + CREDENTIAL_FILE);
     }
-    var subject = CertificateSubject.parse(TlsCredential.read(credentialFile).certificate());
-    return new OrganizationDirectory(path, subject.organizationName());
+    return new OrganizationDirectory(
+        path, TlsCredential.read(credentialFile).getOrganizationName());
   }
 
   /** Generates the keys of a new organization. The caller adds {@code genesis.bin} later. */

@@ -36,6 +36,10 @@ public record TlsCredential(PrivateKey privateKey, X509Certificate certificate) 
         new PemObject(PemFiles.CERTIFICATE, encodeCertificate()));
   }
 
+  public String getOrganizationName() {
+    return CertificateSubject.parse(certificate).organizationName();
+  }
+
   /** Returns the certificate in DER. */
   public byte[] encodeCertificate() {
     try {

@@ -1,0 +1,336 @@
+package org.wuhollow.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Channel;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.core.config.ConfigurationDefaults;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.HashDomain;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.protocol.Approval;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.ConfigurationUpdate;
+import org.wuhollow.protocol.DeliverRequest;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.Genesis;
+import org.wuhollow.protocol.HeadRequest;
+import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+
+/** Organization 1 (north) runs orderer 1 and peer 2; organization 2 (south) runs peer 3. */
+class TransportTest {
+  private static final String HOST = "127.0.0.1";
+  private static final Duration VALIDITY = Duration.ofDays(1);
+  private final Instant now = Instant.now();
+
+  @TempDir Path directory;
+  private final CertificateAuthority north = CertificateAuthority.generate("north", now);
+  private final CertificateAuthority south = CertificateAuthority.generate("south", now);
+  private final List<SigningKey> adminKeys = List.of(SigningKey.generate(), SigningKey.generate());
+  private final List<Transport> transports = new ArrayList<>();
+  private final CompletableFuture<StreamWriter<Block>> deliveryWriter = new CompletableFuture<>();
+  private volatile NetworkConfiguration configuration;
+  private int port;
+
+  @BeforeEach
+  void createConfiguration() {
+    port = findFreePort();
+    Configuration.Builder builder =
+        ConfigurationDefaults.createBuilder(NetworkConfiguration.RAFT)
+            .addOrganizations(defineOrganization(1, "north", north))
+            .addOrganizations(defineOrganization(2, "south", south))
+            .addOrderers(defineNode(1, "orderer1", 1, port))
+            .addPeers(defineNode(2, "north-peer1", 1, port + 1))
+            .addPeers(defineNode(3, "south-peer1", 2, port + 2))
+            .setNextOrganizationId(3)
+            .setNextNodeId(4);
+    configuration =
+        NetworkConfiguration.fromGenesis(
+            Genesis.newBuilder()
+                .setFormatVersion(1)
+                .setNetworkName("test")
+                .setConfiguration(builder)
+                .build()
+                .toByteString());
+  }
+
+  @AfterEach
+  void closeTransports() {
+    transports.forEach(Transport::close);
+  }
+
+  @Test
+  void handlerSeesTheCallersOrganizationAndNode() throws IOException {
+    startServer(issueNode(north, "orderer1"));
+
+    assertThat(callAs(issueNode(south, "south-peer1"))).isEqualTo(new CallerIdentity(2, 3));
+    assertThat(callAs(south.issueClientCredential(now, VALIDITY)))
+        .isEqualTo(new CallerIdentity(2, 0));
+  }
+
+  @Test
+  void certificateThatNamesARivalsNodeIsOnlyAClient() throws IOException {
+    startServer(issueNode(north, "orderer1"));
+
+    assertThat(callAs(issueNode(south, "north-peer1"))).isEqualTo(new CallerIdentity(2, 0));
+  }
+
+  @Test
+  void serverRefusesStrangersAndExpiredCertificates() throws IOException {
+    startServer(issueNode(north, "orderer1"));
+
+    for (TlsCredential credential :
+        List.of(
+            CertificateAuthority.generate("east", now).issueClientCredential(now, VALIDITY),
+            CertificateAuthority.generate("south", now).issueClientCredential(now, VALIDITY),
+            south.issueClientCredential(now.minus(Duration.ofDays(3)), VALIDITY))) {
+      assertThatThrownBy(() -> callAs(credential)).hasMessageStartingWith("UNAVAILABLE");
+    }
+    assertThat(callAs(issueNode(south, "south-peer1")).nodeId()).isEqualTo(3);
+  }
+
+  @Test
+  void clientRefusesAnotherNodeAtTheExpectedAddress() throws IOException {
+    startServer(issueNode(north, "north-peer1"));
+
+    assertThatThrownBy(() -> callAs(issueNode(south, "south-peer1")))
+        .hasStackTraceContaining("expected node 1");
+  }
+
+  @Test
+  void renewedCertificateIsUsedWithoutARestart() throws IOException {
+    startServer(north.issueNodeCredential("orderer1", now.minus(Duration.ofDays(3)), VALIDITY));
+    Channel channel = openTransport(issueNode(south, "south-peer1")).getChannel(1);
+    assertThatThrownBy(() -> getIdentity(channel, false)).hasStackTraceContaining("valid until");
+
+    issueNode(north, "orderer1").write(directory.resolve("0.pem"));
+
+    assertThat(getIdentity(channel, true).nodeId()).isEqualTo(3);
+  }
+
+  @Test
+  void channelReconnectsAfterTheServerRestarts() throws IOException {
+    RpcServer server = startServer(issueNode(north, "orderer1"));
+    Channel channel = openTransport(issueNode(south, "south-peer1")).getChannel(1);
+    assertThat(getIdentity(channel, true).nodeId()).isEqualTo(3);
+    server.close();
+    assertThatThrownBy(() -> getIdentity(channel, false))
+        .isInstanceOf(StatusRuntimeException.class);
+
+    startServer(issueNode(north, "orderer1"));
+
+    assertThat(getIdentity(channel, true).nodeId()).isEqualTo(3);
+  }
+
+  @Test
+  void replacedRootEndsOpenStreamsAndLaterCalls() throws Exception {
+    startServer(issueNode(north, "orderer1"));
+    Channel channel = openTransport(issueNode(south, "south-peer1")).getChannel(1);
+    Iterator<Block> blocks =
+        DeliveryServiceGrpc.newBlockingStub(channel).deliver(DeliverRequest.getDefaultInstance());
+    StreamWriter<Block> writer = deliveryWriter.get(60, SECONDS);
+    writer.offer(Block.getDefaultInstance());
+    assertThat(blocks.next()).isEqualTo(Block.getDefaultInstance());
+
+    replaceRootOfSouth();
+    writer.offer(Block.getDefaultInstance());
+
+    assertThatThrownBy(blocks::next).hasMessageStartingWith("UNAUTHENTICATED");
+    assertThatThrownBy(() -> getIdentity(channel, false)).hasMessageStartingWith("UNAUTHENTICATED");
+  }
+
+  @Test
+  void writerRefusesMessagesPastItsBoundAndDeliversTheAcceptedOnesInOrder() throws Exception {
+    startServer(issueNode(north, "orderer1"));
+    Channel channel = openTransport(issueNode(south, "south-peer1")).getChannel(1);
+    Iterator<Block> blocks =
+        DeliveryServiceGrpc.newBlockingStub(channel).deliver(DeliverRequest.getDefaultInstance());
+    StreamWriter<Block> writer = deliveryWriter.get(60, SECONDS);
+    int acceptedCount = 0;
+    while (acceptedCount < 1000 && writer.offer(createBlock(acceptedCount))) {
+      acceptedCount++;
+    }
+    assertThat(acceptedCount).isBetween(1, 999);
+    writer.complete();
+
+    for (int index = 0; index < acceptedCount; index++) {
+      assertThat(blocks.next().equals(createBlock(index))).isTrue();
+    }
+    assertThat(blocks.hasNext()).isFalse();
+    assertThat(writer.offer(createBlock(0))).isFalse();
+  }
+
+  @Test
+  void callToASilentServerFailsBeforeItsDeadline() throws IOException {
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      assertThatThrownBy(() -> callAs(issueNode(south, "south-peer1")))
+          .hasMessageStartingWith("UNAVAILABLE");
+    }
+  }
+
+  @Test
+  void serverSurvivesGarbageAndOversizedRequests() throws IOException {
+    startServer(issueNode(north, "orderer1"));
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.getOutputStream().write(new byte[100]);
+    }
+    Channel channel = openTransport(issueNode(south, "south-peer1")).getChannel(1);
+    HeadRequest oversized =
+        HeadRequest.newBuilder()
+            .setNonce(ByteString.copyFrom(new byte[TransportLimits.MAX_REQUEST_BYTES]))
+            .build();
+
+    assertThatThrownBy(() -> DeliveryServiceGrpc.newBlockingStub(channel).getHead(oversized))
+        .extracting(error -> Status.fromThrowable(error).getCode())
+        .isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+    assertThat(getIdentity(channel, true).nodeId()).isEqualTo(3);
+  }
+
+  @Test
+  void portInUseIsReportedWithItsNumber() throws IOException {
+    startServer(issueNode(north, "orderer1"));
+
+    assertThatThrownBy(() -> startServer(issueNode(north, "orderer1")))
+        .hasMessageContaining("cannot listen on 127.0.0.1:" + port);
+  }
+
+  private void replaceRootOfSouth() {
+    Configuration.Builder next = configuration.getMessage().toBuilder().setNumber(1);
+    next.getOrganizationsBuilder(1)
+        .setTlsRoots(
+            0,
+            ByteString.copyFrom(
+                CertificateAuthority.generate("south", now).root().encodeCertificate()));
+    ByteString update =
+        ConfigurationUpdate.newBuilder()
+            .setPreviousConfigurationHash(configuration.getHash().toByteString())
+            .setConfiguration(next)
+            .build()
+            .toByteString();
+    var signed = SignedConfigurationUpdate.newBuilder().setUpdate(update);
+    Hash hash = Hash.compute(HashDomain.CONFIGURATION, update);
+    for (int index = 0; index < adminKeys.size(); index++) {
+      SigningKey key = adminKeys.get(index);
+      signed.addApprovals(
+          Approval.newBuilder()
+              .setOrganizationId(index + 1)
+              .setPublicKey(key.getVerifyingKey().getBytes())
+              .setSignature(
+                  key.sign(
+                      SignatureDomain.CONFIGURATION_APPROVAL, configuration.getNetworkId(), hash)));
+    }
+    configuration = configuration.applyUpdate(signed.build());
+  }
+
+  private RpcServer startServer(TlsCredential credential) throws IOException {
+    var service =
+        new DeliveryServiceGrpc.DeliveryServiceImplBase() {
+          @Override
+          public void getHead(HeadRequest request, StreamObserver<HeadResponse> responses) {
+            CallerIdentity caller = CallerIdentity.getCurrent();
+            responses.onNext(
+                HeadResponse.newBuilder()
+                    .setFirstHeight(caller.organizationId() * 100L + caller.nodeId())
+                    .build());
+            responses.onCompleted();
+          }
+
+          @Override
+          public void deliver(DeliverRequest request, StreamObserver<Block> responses) {
+            deliveryWriter.complete(StreamWriter.forServer(responses, 1 << 20, () -> {}));
+          }
+        };
+    return openTransport(credential).startServer(HOST, port, List.of(service));
+  }
+
+  private Transport openTransport(TlsCredential credential) throws IOException {
+    Path file = directory.resolve(transports.size() + ".pem");
+    credential.write(file);
+    assertThat(Files.getPosixFilePermissions(file)).hasSize(2);
+    transports.add(new Transport(file, () -> configuration, Clock.systemUTC()));
+    return transports.getLast();
+  }
+
+  private CallerIdentity callAs(TlsCredential credential) throws IOException {
+    return getIdentity(openTransport(credential).getChannel(1), false);
+  }
+
+  private static CallerIdentity getIdentity(Channel channel, boolean waitsForReady) {
+    var stub = DeliveryServiceGrpc.newBlockingStub(channel).withDeadlineAfter(60, SECONDS);
+    long encoded =
+        (waitsForReady ? stub.withWaitForReady() : stub)
+            .getHead(HeadRequest.getDefaultInstance())
+            .getFirstHeight();
+    return new CallerIdentity((int) (encoded / 100), (int) (encoded % 100));
+  }
+
+  private static Block createBlock(int index) {
+    return Block.newBuilder().addPayloads(ByteString.copyFrom(new byte[100_000 + index])).build();
+  }
+
+  private TlsCredential issueNode(CertificateAuthority authority, String name) {
+    return authority.issueNodeCredential(name, now, VALIDITY);
+  }
+
+  private Organization defineOrganization(int id, String name, CertificateAuthority authority) {
+    return Organization.newBuilder()
+        .setId(id)
+        .setName(name)
+        .addTlsRoots(ByteString.copyFrom(authority.root().encodeCertificate()))
+        .addAdminKeys(adminKeys.get(id - 1).getVerifyingKey().getBytes())
+        .setRecoveryKey(SigningKey.generate().getVerifyingKey().getBytes())
+        .build();
+  }
+
+  private static NodeDefinition defineNode(int id, String name, int organizationId, int port) {
+    return NodeDefinition.newBuilder()
+        .setId(id)
+        .setName(name)
+        .setOrganizationId(organizationId)
+        .setHost(HOST)
+        .setPort(port)
+        .setSigningKey(SigningKey.generate().getVerifyingKey().getBytes())
+        .build();
+  }
+
+  private static int findFreePort() {
+    for (int attempt = 0; attempt < 100; attempt++) {
+      int candidate = ThreadLocalRandom.current().nextInt(20000, 32000);
+      try (ServerSocket socket = new ServerSocket(candidate, 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (IOException e) {
+        // The port is in use.
+      }
+    }
+    throw new AssertionError("found no free port");
+  }
+}
