@@ -1,0 +1,148 @@
+package org.wuhollow.peer;
+
+import io.grpc.BindableService;
+import io.micrometer.core.instrument.Gauge;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.NodeStatus;
+import org.wuhollow.peer.commit.ChainHead;
+import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.peer.commit.LedgerEnvironment;
+import org.wuhollow.peer.commit.LedgerSettings;
+import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.peer.state.RocksStateStoreFactory;
+import org.wuhollow.peer.sync.GrpcDeliveryClient;
+import org.wuhollow.peer.sync.Synchronizer;
+import org.wuhollow.storage.LocalFileSystem;
+
+/** A running peer. */
+public final class PeerNode implements AutoCloseable {
+  private static final long MIB = 1 << 20;
+
+  private final NodeContext context;
+  private final Ledger ledger;
+
+  /** Closed in reverse order of creation. */
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  private PeerNode(NodeContext context, Ledger ledger) {
+    this.context = context;
+    this.ledger = ledger;
+    resources.push(ledger);
+  }
+
+  /** Recovers the ledger and starts to serve. The peer becomes ready once it has caught up. */
+  public static PeerNode start(NodeContext context) throws IOException {
+    RocksStateStoreFactory.loadNativeLibrary(context.getDirectory().path().resolve("native"));
+    LedgerEnvironment environment = createEnvironment(context);
+    PeerNode node = new PeerNode(context, Ledger.open(environment));
+    try {
+      node.registerSizeGauges(environment);
+      node.startServices();
+      return node;
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  public LedgerView getLedger() {
+    return ledger;
+  }
+
+  @Override
+  public synchronized void close() {
+    for (AutoCloseable resource = resources.poll(); resource != null; resource = resources.poll()) {
+      try {
+        resource.close();
+      } catch (Exception e) {
+        LoggerFactory.getLogger(PeerNode.class).warn("Cannot close {}", resource, e);
+      }
+    }
+  }
+
+  private void startServices() throws IOException {
+    context.setConfiguration(ledger.getConfiguration());
+    Synchronizer synchronizer =
+        new Synchronizer(
+            context.getNodeId(),
+            ledger,
+            new GrpcDeliveryClient(context.getTransport()),
+            Math.clamp(Runtime.getRuntime().maxMemory() / 64, 2 * MIB, 16 * MIB),
+            context.getMeterRegistry(),
+            context::setConfiguration,
+            context::reportFatalError);
+    resources.push(synchronizer);
+    List<BindableService> services = new ArrayList<>();
+    services.add(synchronizer.getDeliveryService());
+    resources.push(context.startServer(services));
+    context.setStatusSupplier(() -> createStatus(synchronizer.getStatus()));
+    synchronizer.start();
+  }
+
+  private NodeStatus createStatus(Synchronizer.SyncStatus sync) {
+    boolean isReady = ledger.isReady();
+    ChainHead head = ledger.getHead();
+    Map<String, Object> details = new LinkedHashMap<>();
+    details.put("configuration_number", head.configuration().getNumber());
+    details.put("first_height", ledger.getFirstHeight());
+    details.put("received_height", sync.receivedHeight());
+    details.put("known_height", sync.knownHeight());
+    details.put("source_node_id", sync.sourceId());
+    details.put("subscriber_count", sync.subscriberCount());
+    details.put("waiting_for", sync.awaitedOrderers());
+    details.put(
+        "commit_hash_mismatches",
+        sync.commitHashMismatches().stream()
+            .map(mismatch -> Map.of("peer_id", mismatch.peerId(), "height", mismatch.height()))
+            .toList());
+    return new NodeStatus(isReady, head.height(), head.commitHash().toHex(), false, details);
+  }
+
+  private void registerSizeGauges(LedgerEnvironment environment) {
+    Gauge.builder(
+            "wuhollow.ledger.bytes",
+            () ->
+                sumFileBytes(environment.getBlockDirectory())
+                    + sumFileBytes(environment.getStatusIndexDirectory()))
+        .description("Size of the block log and the status index")
+        .register(context.getMeterRegistry());
+    Gauge.builder("wuhollow.state.bytes", () -> sumFileBytes(getStateDirectory(context)))
+        .register(context.getMeterRegistry());
+  }
+
+  private static long sumFileBytes(Path directory) {
+    // java.io reports 0 for a file that was deleted meanwhile, where java.nio throws.
+    File[] files = directory.toFile().listFiles();
+    return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
+  }
+
+  private static Path getStateDirectory(NodeContext context) {
+    return context.getDataDirectory().resolve("state");
+  }
+
+  private static LedgerEnvironment createEnvironment(NodeContext context) {
+    Runtime runtime = Runtime.getRuntime();
+    // The rest of the off-heap budget is for filters, network buffers and the JVM itself.
+    long memtableBytes = context.getSettings().getOffHeapBudgetBytes() / 4;
+    return new LedgerEnvironment(
+        LocalFileSystem.INSTANCE,
+        context.getDataDirectory(),
+        context.getDirectory().getInitialStateFile(),
+        context.getGenesisConfiguration(),
+        new RocksStateStoreFactory(getStateDirectory(context), memtableBytes),
+        LedgerSettings.forMachine(runtime.availableProcessors(), runtime.maxMemory()),
+        context.getMeterRegistry(),
+        context::reportFatalError);
+  }
+}

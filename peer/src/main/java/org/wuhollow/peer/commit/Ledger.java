@@ -1,0 +1,271 @@
+package org.wuhollow.peer.commit;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.peer.ledger.CommitListener;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.peer.state.StateDamagedException;
+import org.wuhollow.peer.validate.ChainVerifier;
+import org.wuhollow.peer.validate.InvalidBlockException;
+import org.wuhollow.peer.validate.ValidationPipeline;
+import org.wuhollow.peer.validate.VerifiedBlock;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.protocol.TransactionStatus;
+import org.wuhollow.storage.DamagedLogException;
+
+/**
+ * A peer's ledger: it validates and commits the blocks submitted to it, and serves the result. The
+ * first local error stops it for good; reopening recovers.
+ */
+public final class Ledger implements LedgerView, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
+  private static final Duration READER_TIMEOUT = Duration.ofSeconds(10);
+
+  private final LedgerEnvironment environment;
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final PipelineBudget budget;
+  private final LedgerStorage storage;
+  private final PublishedState published;
+  private final StatusResolver statusResolver;
+  private final Committer committer;
+  private final Thread commitThread;
+  private final ValidationPipeline pipeline;
+  private volatile boolean isRecovered;
+  private volatile boolean isCurrent;
+
+  private Ledger(LedgerEnvironment environment) throws IOException {
+    this.environment = environment;
+    LedgerSettings settings = environment.settings();
+    MeterRegistry meters = environment.meters();
+    budget = new PipelineBudget(settings.maxPipelineBytes());
+    storage = LedgerStorage.open(environment, this::stopWithError);
+    ChainHead head = storage.savepointHead();
+    published =
+        new PublishedState(head, storage.stateStore().createSnapshot(), this::stopWithError);
+    statusResolver =
+        new StatusResolver(
+            storage.duplicateIndex(), storage.statusIndex(), storage.configurations());
+    committer = new Committer(storage, published, budget, settings, meters);
+    commitThread = Threads.createLoop("commit", committer::commitBlocks, this::stopWithError);
+    pipeline =
+        new ValidationPipeline(
+            head.commitHash(),
+            published::acquire,
+            storage.duplicateIndex(),
+            settings.validationThreadCount(),
+            meters,
+            committer::submitBlock,
+            this::stopWithError);
+    commitThread.start();
+    Gauge.builder("wuhollow.height", () -> published.getHead().height()).register(meters);
+    Gauge.builder("wuhollow.pipeline.bytes", budget::getUsedBytes).register(meters);
+    Gauge.builder("wuhollow.duplicate.index.entries", storage.duplicateIndex()::getSize)
+        .register(meters);
+  }
+
+  /** Opens a ledger at the end of its block log. A damaged state is rebuilt from that log. */
+  public static Ledger open(LedgerEnvironment environment) throws IOException {
+    Set<Meter> earlierMeters = new HashSet<>(environment.meters().getMeters());
+    try {
+      try {
+        return recover(environment);
+      } catch (StateDamagedException e) {
+        LOG.warn("Rebuilding the state from the block log: {}", e.getMessage());
+        environment.stateStoreFactory().discard();
+        // A registry keeps the first gauge of a name, which would read the abandoned ledger.
+        environment.meters().getMeters().stream()
+            .filter(meter -> !earlierMeters.contains(meter))
+            .forEach(environment.meters()::remove);
+        return recover(environment);
+      }
+    } catch (DamagedLogException e) {
+      throw new IOException(
+          "%s. Copy that file from another peer, or move %s away to fetch the ledger again."
+              .formatted(e.getMessage(), environment.dataDirectory()),
+          e);
+    }
+  }
+
+  private static Ledger recover(LedgerEnvironment environment) throws IOException {
+    Ledger ledger = new Ledger(environment);
+    try {
+      ledger.replayLog();
+      return ledger;
+    } catch (IOException | RuntimeException e) {
+      try (ledger) {
+        throw e;
+      }
+    }
+  }
+
+  private void replayLog() throws IOException {
+    long lastHeight = storage.blockLog().getLastHeight();
+    if (lastHeight > getHeight()) {
+      LOG.info("Replaying blocks {} to {}", getHeight() + 1, lastHeight);
+    }
+    ChainVerifier verifier = createChainVerifier();
+    try {
+      while (verifier.getHeight() < lastHeight) {
+        submitBlock(verifier.verifyNextBlock(readBlock(verifier.getHeight() + 1).getBlock()));
+      }
+      awaitCommit();
+    } catch (InvalidBlockException e) {
+      throw new IOException(
+          "stored block %d in %s does not belong to the network of this node's genesis: %s"
+              .formatted(verifier.getHeight() + 1, environment.getBlockDirectory(), e.getMessage()),
+          e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while replaying the block log");
+    }
+    isRecovered = true;
+    if (failure.get() != null) {
+      throw describeStop();
+    }
+  }
+
+  /** Returns a verifier for the blocks after the head. No submitted block may be in flight. */
+  public ChainVerifier createChainVerifier() {
+    ChainHead head = getHead();
+    return new ChainVerifier(head.height(), head.blockHash(), head.configuration());
+  }
+
+  /** Starts to commit the next block. Waits while the pipeline is full. For one thread only. */
+  public void submitBlock(VerifiedBlock block) throws InterruptedException {
+    if (!budget.acquire(block.block())) {
+      throw describeStop();
+    }
+    pipeline.submitBlock(block, getHeight());
+  }
+
+  /** Waits until every submitted block is published. */
+  public void awaitCommit() throws InterruptedException {
+    if (!budget.awaitEmpty()) {
+      throw describeStop();
+    }
+  }
+
+  public ChainHead getHead() {
+    return published.getHead();
+  }
+
+  /** Returns the lowest height that {@link #readBlock} can return. */
+  public long getFirstHeight() {
+    return storage.blockLog().getFirstHeight();
+  }
+
+  /** Reads a block from the log, or throws if its record is damaged. */
+  public StoredBlock readBlock(long height) {
+    return storage.blockLog().readBlock(height);
+  }
+
+  /** Records whether the ledger has caught up with the network. */
+  public void setReady(boolean isReady) {
+    if (isCurrent != isReady) {
+      LOG.info("The peer is {} at height {}", isReady ? "ready" : "too far behind", getHeight());
+    }
+    isCurrent = isReady;
+  }
+
+  @Override
+  public boolean isReady() {
+    return isCurrent && failure.get() == null && !isClosed.get();
+  }
+
+  @Override
+  public long getHeight() {
+    return getHead().height();
+  }
+
+  @Override
+  public NetworkConfiguration getConfiguration() {
+    return getHead().configuration();
+  }
+
+  @Override
+  public LedgerSnapshot acquireSnapshot() {
+    return published.acquire();
+  }
+
+  @Override
+  public TransactionStatus getTransactionStatus(
+      Hash transactionId, long expiryHeight, long height) {
+    return statusResolver.getStatus(transactionId, expiryHeight, Math.min(height, getHeight()));
+  }
+
+  @Override
+  public List<ByteString> getConfigurationUpdates(long knownNumber, int maxCount) {
+    long number = getConfiguration().getNumber();
+    if (knownNumber < 0 || knownNumber >= number) {
+      return List.of();
+    }
+    return storage
+        .configurations()
+        .readUpdates(knownNumber + 1, Math.min(maxCount, number - knownNumber));
+  }
+
+  @Override
+  public void addCommitListener(CommitListener listener) {
+    committer.addListener(listener);
+  }
+
+  /** Abandons the blocks that are not durable yet, and flushes the state. */
+  @Override
+  public void close() throws IOException {
+    if (isClosed.getAndSet(true)) {
+      return;
+    }
+    budget.abort();
+    pipeline.close();
+    Threads.stopLoop(commitThread);
+    boolean areReadersFinished = published.close(READER_TIMEOUT);
+    if (!areReadersFinished) {
+      LOG.warn("A snapshot is still in use, so the state store stays open");
+    }
+    storage.close(areReadersFinished);
+  }
+
+  private void stopWithError(Throwable error) {
+    if (!failure.compareAndSet(null, error)) {
+      return;
+    }
+    budget.abort();
+    if (!isRecovered || isClosed.get()) {
+      return;
+    }
+    if (error instanceof StateDamagedException) {
+      try {
+        environment.stateStoreFactory().discard();
+        LOG.error("The state store is damaged. The next start rebuilds it from the block log.");
+      } catch (IOException e) {
+        error.addSuppressed(e);
+      }
+    }
+    environment.onFatalError().accept(error);
+  }
+
+  private RuntimeException describeStop() {
+    Throwable cause = failure.get();
+    return cause instanceof RuntimeException runtimeCause
+        ? runtimeCause
+        : new IllegalStateException("the ledger has stopped", cause);
+  }
+}

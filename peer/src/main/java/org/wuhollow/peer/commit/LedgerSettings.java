@@ -1,0 +1,34 @@
+package org.wuhollow.peer.commit;
+
+import org.wuhollow.storage.LogOptions;
+
+/**
+ * The sizes of a ledger's queues, caches and files. None affects a flag.
+ *
+ * @param maxPipelineBytes bounds the encoded blocks between submission and publication
+ * @param stateFlushIntervalBytes bounds the block bytes that a restart validates again
+ * @param maxIndexFileEntries a status index file is sealed at this many decisions
+ * @param maxIndexFileBlocks a status index file is sealed at this many blocks
+ */
+public record LedgerSettings(
+    int validationThreadCount,
+    long maxPipelineBytes,
+    int cacheSlotCount,
+    long segmentBytes,
+    long stateFlushIntervalBytes,
+    int maxIndexFileEntries,
+    int maxIndexFileBlocks) {
+  private static final long MIB = 1 << 20;
+
+  /** Decoded blocks take several times their encoded size, and a cache slot about 300 bytes. */
+  public static LedgerSettings forMachine(int processorCount, long heapBytes) {
+    return new LedgerSettings(
+        Math.clamp(processorCount, 2, 16),
+        Math.clamp(heapBytes / 128, MIB, Math.max(4, processorCount) * MIB),
+        Math.clamp(heapBytes / 16_384, 1 << 12, 1 << 16),
+        LogOptions.DEFAULT_SEGMENT_BYTES,
+        192 * MIB,
+        Math.clamp(heapBytes / 2_048, 1 << 16, 1 << 20),
+        32_768);
+  }
+}

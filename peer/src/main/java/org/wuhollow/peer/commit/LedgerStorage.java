@@ -1,0 +1,179 @@
+package org.wuhollow.peer.commit;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.state.CachingStateStore;
+import org.wuhollow.peer.state.StateDamagedException;
+import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.StateStore;
+import org.wuhollow.peer.state.StateStoreFactory;
+import org.wuhollow.peer.validate.DuplicateIndex;
+import org.wuhollow.protocol.SignedHeader;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.storage.StateFileReader;
+
+/**
+ * A ledger's log, store and indexes. On opening, all but the log stand at {@code savepointHead},
+ * and the log's later blocks remain to be replayed.
+ */
+record LedgerStorage(
+    BlockLog blockLog,
+    StateStore stateStore,
+    ConfigurationHistory configurations,
+    DuplicateIndex duplicateIndex,
+    StatusIndex statusIndex,
+    ChainHead savepointHead) {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerStorage.class);
+
+  /** Throws {@link StateDamagedException} if the store is damaged or does not match the log. */
+  static LedgerStorage open(LedgerEnvironment environment, Consumer<Throwable> onFatalError)
+      throws IOException {
+    Deque<AutoCloseable> opened = new ArrayDeque<>();
+    try {
+      BlockLog blockLog = new BlockLog(environment);
+      opened.push(blockLog);
+      StateStore store = openStateStore(environment);
+      opened.push(store);
+      Savepoint savepoint = Savepoint.decode(store.getSavepoint());
+      var configurations = ConfigurationHistory.open(environment, savepoint.configurationNumber());
+      opened.push(configurations);
+      ChainHead head = readHead(blockLog, savepoint, configurations);
+      var decisions = new StoredDecisions(blockLog, head.configuration().getNetworkId());
+      var statusIndex = new StatusIndex(environment, blockLog, decisions, onFatalError);
+      opened.push(statusIndex);
+      var storage =
+          new LedgerStorage(
+              blockLog,
+              new CachingStateStore(store, environment.settings().cacheSlotCount()),
+              configurations,
+              new DuplicateIndex(head.height()),
+              statusIndex,
+              head);
+      storage.loadRecentDecisions(decisions);
+      return storage;
+    } catch (IOException | RuntimeException e) {
+      opened.forEach(resource -> closeAfterFailure(resource, e));
+      throw e;
+    }
+  }
+
+  /** Ends the indexing of a durable block, and frees the decisions that no longer need memory. */
+  void finishIndexing(long height) {
+    statusIndex.finishBlock(height);
+    duplicateIndex.evictThrough(Math.min(height, statusIndex.getSealedHeight()));
+  }
+
+  /** Leaves the state store open if readers still hold snapshots of it. */
+  void close(boolean shouldCloseStateStore) throws IOException {
+    try (blockLog;
+        configurations;
+        statusIndex) {
+      if (shouldCloseStateStore) {
+        stateStore.close();
+      }
+    }
+  }
+
+  /** Reads the blocks that can hold an unexpired ID or that the status index has not sealed. */
+  private void loadRecentDecisions(StoredDecisions decisions) {
+    long lastHeight = savepointHead.height();
+    long sealedHeight = statusIndex.getSealedHeight();
+    long firstHeight =
+        Math.min(sealedHeight + 1, configurations.getFirstAdmittingHeight(lastHeight + 1));
+    for (long height = firstHeight; height <= lastHeight; height++) {
+      decisions.readDecisions(
+          height,
+          _ -> true,
+          (decision, expiryHeight) -> {
+            if (expiryHeight > lastHeight || decision.height() > sealedHeight) {
+              duplicateIndex.add(decision, expiryHeight);
+              statusIndex.addEntry(decision.transactionId(), decision.height(), decision.index());
+            }
+          });
+      finishIndexing(height);
+    }
+  }
+
+  private static ChainHead readHead(
+      BlockLog blockLog, Savepoint savepoint, ConfigurationHistory configurations) {
+    long height = savepoint.height();
+    if (height > blockLog.getLastHeight()) {
+      throw new StateDamagedException(
+          "the state is at height %d, but the block log ends at %d"
+              .formatted(height, blockLog.getLastHeight()),
+          null);
+    }
+    ChainHead head = ChainHead.atGenesis(configurations.getLatest());
+    if (height > 0) {
+      StoredBlock block = blockLog.readBlock(height);
+      SignedHeader header = block.getBlock().getSignedHeader();
+      head =
+          new ChainHead(
+              height,
+              header,
+              BlockHeader.computeHash(header.getHeader()),
+              Hash.fromBytes(block.getCommitHash()),
+              configurations.getLatest());
+    }
+    if (!head.commitHash().equals(savepoint.commitHash())) {
+      throw new StateDamagedException(
+          "the state and the block log have different commit hashes at height " + height, null);
+    }
+    return head;
+  }
+
+  private static StateStore openStateStore(LedgerEnvironment environment) throws IOException {
+    Optional<StateStore> store = environment.stateStoreFactory().open();
+    if (store.isPresent()) {
+      return store.get();
+    }
+    LOG.info("Creating the state store from the genesis");
+    return environment
+        .stateStoreFactory()
+        .create(
+            sink -> readInitialState(environment, sink),
+            Savepoint.of(ChainHead.atGenesis(environment.genesisConfiguration())).encode());
+  }
+
+  private static void readInitialState(
+      LedgerEnvironment environment, StateStoreFactory.RowSink sink) throws IOException {
+    ByteString expectedHash = environment.genesisConfiguration().getGenesis().getInitialStateHash();
+    if (expectedHash.isEmpty()) {
+      return;
+    }
+    Path file = environment.initialStateFile();
+    if (!environment.fileSystem().exists(file)) {
+      throw new IOException(
+          "the genesis names an initial state, but " + file + " is missing; copy it from any peer");
+    }
+    try (StateFileReader reader = StateFileReader.open(environment.fileSystem(), file)) {
+      Hash hash =
+          reader.readRecords(
+              row ->
+                  sink.addRow(
+                      row.key(), new StateEntry(row.version(), row.storedGuards(), row.value())));
+      if (!hash.toByteString().equals(expectedHash)) {
+        throw new IOException(
+            "%s has the hash %s, but the genesis names %s; copy the file again from any peer"
+                .formatted(file, hash, Hash.fromBytes(expectedHash)));
+      }
+    }
+  }
+
+  private static void closeAfterFailure(AutoCloseable resource, Exception failure) {
+    try {
+      resource.close();
+    } catch (Exception e) {
+      failure.addSuppressed(e);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package org.wuhollow.peer.commit;
+
+import org.wuhollow.protocol.Block;
+
+/** Bounds the blocks between submission and publication, and with them every queue in between. */
+final class PipelineBudget {
+  /** Charged per block, so that small blocks are bounded in number too. */
+  private static final int BLOCK_OVERHEAD_BYTES = 8 << 10;
+
+  /** Lets validation overlap with commit even if each block exceeds the budget. */
+  private static final int MIN_BLOCK_COUNT = 2;
+
+  private final long maxBytes;
+  private long usedBytes;
+  private int blockCount;
+  private boolean isAborted;
+
+  PipelineBudget(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  static long getChargedBytes(Block block) {
+    return (long) block.getSerializedSize() + BLOCK_OVERHEAD_BYTES;
+  }
+
+  synchronized long getUsedBytes() {
+    return usedBytes;
+  }
+
+  /** Waits until the block fits. Returns false if the pipeline is aborted. */
+  synchronized boolean acquire(Block block) throws InterruptedException {
+    long chargedBytes = getChargedBytes(block);
+    while (!isAborted && blockCount >= MIN_BLOCK_COUNT && usedBytes + chargedBytes > maxBytes) {
+      wait();
+    }
+    usedBytes += chargedBytes;
+    blockCount++;
+    return !isAborted;
+  }
+
+  synchronized void release(Block block) {
+    usedBytes -= getChargedBytes(block);
+    blockCount--;
+    notifyAll();
+  }
+
+  /** Waits until no block is in flight. Returns false if the pipeline is aborted. */
+  synchronized boolean awaitEmpty() throws InterruptedException {
+    while (!isAborted && blockCount > 0) {
+      wait();
+    }
+    return !isAborted;
+  }
+
+  synchronized void abort() {
+    isAborted = true;
+    notifyAll();
+  }
+}

@@ -1,0 +1,80 @@
+package org.wuhollow.peer.commit;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.ObjLongConsumer;
+import org.wuhollow.core.block.Batches;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ValidityFlags;
+import org.wuhollow.peer.validate.Decision;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.protocol.ValidityFlag;
+
+/** Recovers the decisions of a committed block from the block log. */
+final class StoredDecisions {
+  private final BlockLog blockLog;
+  private final Hash networkId;
+
+  StoredDecisions(BlockLog blockLog, Hash networkId) {
+    this.blockLog = blockLog;
+    this.networkId = networkId;
+  }
+
+  /** Passes each decision at a selected index, and its expiry height, to {@code consumer}. */
+  void readDecisions(long height, IntPredicate isSelected, ObjLongConsumer<Decision> consumer) {
+    StoredBlock block = blockLog.readBlock(height);
+    if (block.getFlags().isEmpty()) {
+      return;
+    }
+    Map<Integer, Integer> subjectByIndex = new HashMap<>();
+    block
+        .getFlagSubjectsList()
+        .forEach(entry -> subjectByIndex.put(entry.getTransactionIndex(), entry.getSubject()));
+    IntPredicate isNeeded = i -> isSelected.test(i) && ValidityFlags.isFinal(getFlag(block, i));
+    int firstIndex = 0;
+    for (ByteString batch : block.getBlock().getPayloadsList()) {
+      for (ByteString bundle : Batches.decode(batch)) {
+        int index = firstIndex;
+        firstIndex += Bundle.readTransactionCount(bundle);
+        // A bundle without decisions may be malformed, so it is not decoded.
+        if (!hasMatch(isNeeded, index, firstIndex)) {
+          continue;
+        }
+        for (BundleEntry entry : Bundle.decode(bundle).entries()) {
+          if (entry instanceof BundleEntry.Transaction transaction) {
+            if (isNeeded.test(index)) {
+              Hash id = transaction.computeId(networkId);
+              int subject = subjectByIndex.getOrDefault(index, 0);
+              consumer.accept(
+                  new Decision(id, height, index, getFlag(block, index), subject),
+                  Proposal.decode(transaction.proposal()).expiryHeight());
+            }
+            index++;
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean hasMatch(IntPredicate predicate, int startIndex, int endIndex) {
+    for (int i = startIndex; i < endIndex; i++) {
+      if (predicate.test(i)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static ValidityFlag getFlag(StoredBlock block, int index) {
+    ValidityFlag flag = ValidityFlag.forNumber(block.getFlags().byteAt(index));
+    if (flag == null) {
+      throw new IllegalStateException("a stored block has an unknown flag at index " + index);
+    }
+    return flag;
+  }
+}

@@ -1,0 +1,2 @@
+/** Creates, stops and measures the threads of a peer. */
+package org.wuhollow.peer.concurrent;

@@ -1,0 +1,2 @@
+/** Assembles a peer from its parts. */
+package org.wuhollow.peer;

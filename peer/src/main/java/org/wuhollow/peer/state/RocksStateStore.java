@@ -1,0 +1,113 @@
+package org.wuhollow.peer.state;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A state store in RocksDB without its write-ahead log. Memtables reach the disk whole and in
+ * order, so the savepoint that survives a crash matches the changes that survive.
+ */
+final class RocksStateStore implements StateStore {
+  private final RocksTuning tuning;
+  private final RocksDB database;
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+
+  private RocksStateStore(RocksTuning tuning, RocksDB database) {
+    this.tuning = tuning;
+    this.database = database;
+  }
+
+  static RocksStateStore open(Path directory, long memoryBytes) {
+    RocksTuning tuning = new RocksTuning(memoryBytes);
+    try {
+      return new RocksStateStore(tuning, RocksDB.open(tuning.getOptions(), directory.toString()));
+    } catch (RocksDBException e) {
+      tuning.close();
+      throw translateException(e);
+    }
+  }
+
+  /** Fills the empty store with table files that it writes in {@code scratchDirectory}. */
+  void load(StateStoreFactory.RowSource rows, Path scratchDirectory, byte[] savepoint)
+      throws IOException {
+    try (RocksTableWriter writer = new RocksTableWriter(tuning.getOptions(), scratchDirectory);
+        IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
+      rows.writeRows(writer);
+      List<String> files = writer.finish();
+      if (!files.isEmpty()) {
+        database.ingestExternalFile(files, ingestOptions.setMoveFiles(true));
+      }
+    } catch (RocksDBException e) {
+      throw translateException(e);
+    }
+    apply(List.of(), savepoint);
+    flush(true);
+  }
+
+  @Override
+  public byte[] getSavepoint() {
+    try {
+      byte[] savepoint = database.get(RocksEncoding.SAVEPOINT_KEY);
+      if (savepoint == null) {
+        throw new StateDamagedException("the state store has no savepoint", null);
+      }
+      return savepoint;
+    } catch (RocksDBException e) {
+      throw translateException(e);
+    }
+  }
+
+  @Override
+  public void apply(List<StateChange> changes, byte[] savepoint) {
+    try (WriteBatch batch = new WriteBatch(RocksEncoding.encodeWriteBatch(changes, savepoint))) {
+      database.write(writeOptions, batch);
+    } catch (RocksDBException e) {
+      throw translateException(e);
+    }
+  }
+
+  @Override
+  public StateSnapshot createSnapshot() {
+    return new RocksSnapshot(database);
+  }
+
+  @Override
+  public void startFlush() {
+    flush(false);
+  }
+
+  @Override
+  public void close() {
+    try (tuning;
+        writeOptions;
+        database) {
+      flush(true);
+    }
+  }
+
+  private void flush(boolean shouldWait) {
+    try (FlushOptions flushOptions = new FlushOptions()) {
+      database.flush(flushOptions.setWaitForFlush(shouldWait).setAllowWriteStall(true));
+    } catch (RocksDBException e) {
+      throw translateException(e);
+    }
+  }
+
+  static UncheckedIOException translateException(RocksDBException exception) {
+    Status status = exception.getStatus();
+    String message = "state store: " + exception.getMessage();
+    if (status != null && status.getCode() == Status.Code.Corruption) {
+      return new StateDamagedException(message, exception);
+    }
+    return new UncheckedIOException(message, new IOException(message, exception));
+  }
+}

@@ -1,0 +1,138 @@
+package org.wuhollow.peer.sync;
+
+import com.google.protobuf.MessageLite;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.protocol.DeliverRequest;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.transport.CallerIdentity;
+import org.wuhollow.transport.StreamWriter;
+
+/**
+ * Streams blocks of one form to subscribers. A subscriber is only a position: one that is slow
+ * holds no memory and delays nobody.
+ */
+final class BlockPublisher<T extends MessageLite> {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockPublisher.class);
+
+  /** Covers the children that one organization can have here, also after failures. */
+  static final int MAX_STREAMS_PER_ORGANIZATION = 32;
+
+  private final Ledger ledger;
+  private final HistoryReader history;
+  private final RecentBlocks<T> recentBlocks;
+  private final Function<StoredBlock, T> fromStoredBlock;
+  private final List<Subscription> subscriptions = new CopyOnWriteArrayList<>();
+
+  BlockPublisher(
+      Ledger ledger,
+      HistoryReader history,
+      long maxRecentBytes,
+      Function<StoredBlock, T> fromStoredBlock) {
+    this.ledger = ledger;
+    this.history = history;
+    this.recentBlocks = new RecentBlocks<>(ledger.getHeight(), maxRecentBytes);
+    this.fromStoredBlock = fromStoredBlock;
+  }
+
+  int getSubscriberCount() {
+    return subscriptions.size();
+  }
+
+  void publishBlock(long height, T block) {
+    recentBlocks.addBlock(height, block, ledger.getHeight());
+    subscriptions.forEach(Subscription::sendBlocks);
+  }
+
+  synchronized void subscribe(
+      CallerIdentity caller, DeliverRequest request, StreamObserver<T> responses) {
+    Status status = checkRequest(caller, request);
+    if (!status.isOk()) {
+      responses.onError(status.asRuntimeException());
+      return;
+    }
+    var subscription = new Subscription(caller.organizationId(), request, responses);
+    subscriptions.add(subscription);
+    subscription.sendBlocks();
+  }
+
+  private Status checkRequest(CallerIdentity caller, DeliverRequest request) {
+    long startHeight = request.getStartHeight();
+    long endHeight = request.getEndHeight();
+    if (startHeight < 1 || (endHeight != 0 && endHeight < startHeight)) {
+      return Status.INVALID_ARGUMENT.withDescription(
+          "expected 1 <= start_height <= end_height < 2^63, or end_height 0; got %s and %s"
+              .formatted(Long.toUnsignedString(startHeight), Long.toUnsignedString(endHeight)));
+    }
+    if (startHeight < ledger.getFirstHeight()) {
+      return Status.OUT_OF_RANGE.withDescription(
+          "start_height is %d; this peer holds blocks from %d"
+              .formatted(startHeight, ledger.getFirstHeight()));
+    }
+    long streamCount =
+        subscriptions.stream()
+            .filter(open -> open.organizationId == caller.organizationId())
+            .count();
+    if (streamCount >= MAX_STREAMS_PER_ORGANIZATION) {
+      return Status.RESOURCE_EXHAUSTED.withDescription(
+          "the organization has " + streamCount + " block streams at this peer; close one first");
+    }
+    return Status.OK;
+  }
+
+  private final class Subscription {
+    private final int organizationId;
+    private final long endHeight;
+    private final StreamWriter<T> writer;
+    private long nextHeight;
+    private boolean isReadingHistory;
+
+    Subscription(int organizationId, DeliverRequest request, StreamObserver<T> responses) {
+      this.organizationId = organizationId;
+      this.nextHeight = request.getStartHeight();
+      this.endHeight = request.getEndHeight();
+      this.writer = StreamWriter.forServer(responses, 0, () -> subscriptions.remove(this));
+      writer.setOnDrained(this::sendBlocks);
+    }
+
+    synchronized void sendBlocks() {
+      while (!isReadingHistory && nextHeight <= recentBlocks.getHeight() && writer.isReady()) {
+        T block = recentBlocks.getBlock(nextHeight);
+        if (block == null) {
+          isReadingHistory = true;
+          history.readBlock(nextHeight, this::sendStoredBlock, this::failStream);
+        } else {
+          sendBlock(block);
+        }
+      }
+    }
+
+    private synchronized void sendStoredBlock(StoredBlock block) {
+      sendBlock(fromStoredBlock.apply(block));
+      isReadingHistory = false;
+      sendBlocks();
+    }
+
+    private void sendBlock(T block) {
+      boolean isLast = nextHeight++ == endHeight;
+      if (!writer.offer(block) || isLast) {
+        writer.complete();
+        subscriptions.remove(this);
+      }
+    }
+
+    private synchronized void failStream(RuntimeException error) {
+      LOG.warn("Cannot serve block {}: {}", nextHeight, error.toString());
+      Status status =
+          nextHeight < ledger.getFirstHeight() ? Status.OUT_OF_RANGE : Status.UNAVAILABLE;
+      writer.fail(status.withDescription("this peer cannot read block " + nextHeight));
+      subscriptions.remove(this);
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package org.wuhollow.peer.sync;
+
+import java.util.concurrent.CompletableFuture;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.HeadRequest;
+import org.wuhollow.protocol.HeadResponse;
+
+/** Calls the delivery service of other nodes. No method blocks, and no callback may. */
+public interface DeliveryClient {
+  /** Receives a stream's blocks, and then its end. */
+  interface BlockObserver {
+    void onBlock(Block block);
+
+    void onEnd(String reason);
+  }
+
+  /** A stream of blocks that delivers only as many as were requested. */
+  interface BlockStream extends AutoCloseable {
+    void requestBlocks(int count);
+
+    @Override
+    void close();
+  }
+
+  BlockStream openStream(int nodeId, long startHeight, BlockObserver observer);
+
+  /** The future always completes, exceptionally if the node does not answer in time. */
+  CompletableFuture<HeadResponse> getHead(int nodeId, HeadRequest request);
+}

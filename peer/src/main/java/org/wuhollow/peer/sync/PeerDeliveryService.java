@@ -1,0 +1,82 @@
+package org.wuhollow.peer.sync;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.function.Function;
+import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.DeliverRequest;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.HeadRequest;
+import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.transport.CallerIdentity;
+
+/** Serves a peer's blocks and head to the members of the network. */
+final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplBase
+    implements AutoCloseable {
+  private static final int MAX_NONCE_BYTES = 64;
+
+  private final Ledger ledger;
+  private final HistoryReader history;
+  private final BlockPublisher<Block> verifiedBlocks;
+  private final BlockPublisher<StoredBlock> committedBlocks;
+
+  /** {@code maxRecentBytes} is needed once: both publishers refer to the same payloads. */
+  PeerDeliveryService(Ledger ledger, long maxRecentBytes) {
+    this.ledger = ledger;
+    history = new HistoryReader(ledger);
+    verifiedBlocks = new BlockPublisher<>(ledger, history, maxRecentBytes, StoredBlock::getBlock);
+    committedBlocks = new BlockPublisher<>(ledger, history, maxRecentBytes, Function.identity());
+    ledger.addCommitListener(
+        block -> committedBlocks.publishBlock(block.height(), block.storedBlock()));
+  }
+
+  /** Sends a block to subscribers before it is validated: it authenticates itself. */
+  void relayBlock(long height, Block block) {
+    verifiedBlocks.publishBlock(height, block);
+  }
+
+  int getSubscriberCount() {
+    return verifiedBlocks.getSubscriberCount() + committedBlocks.getSubscriberCount();
+  }
+
+  @Override
+  public void deliver(DeliverRequest request, StreamObserver<Block> responses) {
+    verifiedBlocks.subscribe(CallerIdentity.getCurrent(), request, responses);
+  }
+
+  @Override
+  public void deliverCommitted(DeliverRequest request, StreamObserver<StoredBlock> responses) {
+    committedBlocks.subscribe(CallerIdentity.getCurrent(), request, responses);
+  }
+
+  @Override
+  public void getHead(HeadRequest request, StreamObserver<HeadResponse> responses) {
+    ByteString nonce = request.getNonce();
+    if (nonce.size() > MAX_NONCE_BYTES) {
+      String message =
+          "nonce has %d bytes; the limit is %d".formatted(nonce.size(), MAX_NONCE_BYTES);
+      responses.onError(Status.INVALID_ARGUMENT.withDescription(message).asRuntimeException());
+      return;
+    }
+    // Readiness is read first, so that the head is at least as high as it was when that began.
+    HeadResponse.Builder response =
+        HeadResponse.newBuilder().setNonce(nonce).setIsCurrent(ledger.isReady());
+    var head = ledger.getHead();
+    response
+        .setFirstHeight(ledger.getFirstHeight())
+        .setCommitHash(head.commitHash().toByteString());
+    if (head.height() > 0) {
+      response.setHead(head.signedHeader());
+    }
+    responses.onNext(response.build());
+    responses.onCompleted();
+  }
+
+  @Override
+  public void close() {
+    history.close();
+  }
+}

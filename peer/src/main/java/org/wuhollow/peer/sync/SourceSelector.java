@@ -1,0 +1,91 @@
+package org.wuhollow.peer.sync;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/** Chooses the most preferred source of blocks that is not penalized for a failure. Thread-safe. */
+final class SourceSelector {
+  /** A source that has not failed for this long after its penalty starts again at the minimum. */
+  private static final Duration PENALTY_RESET_INTERVAL = Duration.ofMinutes(10);
+
+  /** Why a source was abandoned. A penalty doubles with each repetition, between its bounds. */
+  enum Failure {
+    /** It is down, refused the request, or served history slowly. Probing it costs nothing. */
+    UNAVAILABLE(Duration.ofSeconds(2), Duration.ofSeconds(30)),
+    /** It delayed live blocks. No probe reveals this, so each return risks another stall. */
+    LAGGING(Duration.ofSeconds(60), Duration.ofMinutes(30)),
+    INVALID_BLOCK(Duration.ofMinutes(30), Duration.ofMinutes(30));
+
+    private final long minPenaltyNanos;
+    private final long maxPenaltyNanos;
+
+    Failure(Duration minPenalty, Duration maxPenalty) {
+      this.minPenaltyNanos = minPenalty.toNanos();
+      this.maxPenaltyNanos = maxPenalty.toNanos();
+    }
+  }
+
+  private record Penalty(long startNanos, long durationNanos) {}
+
+  private final LongSupplier nanoClock;
+  private final Map<Integer, Penalty> penaltyByNodeId = new HashMap<>();
+  private List<Integer> sourceIds = List.of();
+
+  SourceSelector(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  /** Replaces the candidates, which are in order of preference and not empty. */
+  synchronized void setSources(List<Integer> sourceIds) {
+    this.sourceIds = List.copyOf(sourceIds);
+    penaltyByNodeId.keySet().retainAll(sourceIds);
+  }
+
+  /** If all sources are penalized, returns the one that failed least recently. */
+  synchronized int selectSource() {
+    long nowNanos = nanoClock.getAsLong();
+    int oldestId = sourceIds.getFirst();
+    long oldestAgeNanos = -1;
+    for (int sourceId : sourceIds) {
+      Penalty penalty = penaltyByNodeId.get(sourceId);
+      if (penalty == null || nowNanos - penalty.startNanos() >= penalty.durationNanos()) {
+        return sourceId;
+      }
+      if (nowNanos - penalty.startNanos() > oldestAgeNanos) {
+        oldestAgeNanos = nowNanos - penalty.startNanos();
+        oldestId = sourceId;
+      }
+    }
+    return oldestId;
+  }
+
+  /** Returns a source without a penalty that is preferred over {@code currentId}. */
+  synchronized Optional<Integer> findPreferredSource(int currentId) {
+    long nowNanos = nanoClock.getAsLong();
+    return sourceIds.stream()
+        .takeWhile(sourceId -> sourceId != currentId)
+        .filter(
+            sourceId -> {
+              Penalty penalty = penaltyByNodeId.get(sourceId);
+              return penalty == null || nowNanos - penalty.startNanos() >= penalty.durationNanos();
+            })
+        .findFirst();
+  }
+
+  synchronized void penalize(int sourceId, Failure failure) {
+    long nowNanos = nanoClock.getAsLong();
+    Penalty previous = penaltyByNodeId.get(sourceId);
+    long doubledNanos = 0;
+    if (previous != null
+        && nowNanos - previous.startNanos() - previous.durationNanos()
+            < PENALTY_RESET_INTERVAL.toNanos()) {
+      doubledNanos = 2 * previous.durationNanos();
+    }
+    long durationNanos = Math.clamp(doubledNanos, failure.minPenaltyNanos, failure.maxPenaltyNanos);
+    penaltyByNodeId.put(sourceId, new Penalty(nowNanos, durationNanos));
+  }
+}

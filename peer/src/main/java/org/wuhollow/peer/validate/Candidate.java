@@ -1,0 +1,83 @@
+package org.wuhollow.peer.validate;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.StateKey;
+import org.wuhollow.peer.state.StateSnapshot;
+
+/**
+ * A transaction that passed stage 1, with every key that stage 2 will look up. Key indexes are
+ * those of the result's key table, followed by the identity key and, if any, the reference key.
+ */
+final class Candidate implements StatelessOutcome {
+  static final int NO_MISSING_GUARD = Integer.MAX_VALUE;
+  private static final @Nullable StateEntry[] NO_ENTRIES = new StateEntry[0];
+
+  private final Hash id;
+  private final Proposal proposal;
+  private final @Nullable TransactionResult result;
+  private final int missingGuardIndex;
+  private final List<StateKey> keys;
+  private @Nullable StateEntry[] prefetchedEntries = NO_ENTRIES;
+
+  /**
+   * Creates a candidate, which is a cancellation if {@code result} is null.
+   *
+   * @param missingGuardIndex the first changed key with a derived or new guard that is not among
+   *     the required organizations, or {@link #NO_MISSING_GUARD}
+   */
+  Candidate(Hash id, Proposal proposal, @Nullable TransactionResult result, int missingGuardIndex) {
+    this.id = id;
+    this.proposal = proposal;
+    this.result = result;
+    this.missingGuardIndex = missingGuardIndex;
+    this.keys = result == null ? List.of() : listKeys(proposal, result);
+  }
+
+  Hash getId() {
+    return id;
+  }
+
+  Proposal getProposal() {
+    return proposal;
+  }
+
+  @Nullable TransactionResult getResult() {
+    return result;
+  }
+
+  int getMissingGuardIndex() {
+    return missingGuardIndex;
+  }
+
+  StateKey getKey(int keyIndex) {
+    return keys.get(keyIndex);
+  }
+
+  void prefetchEntries(StateSnapshot snapshot) {
+    prefetchedEntries = snapshot.getAll(keys);
+  }
+
+  @Nullable StateEntry getPrefetchedEntry(int keyIndex) {
+    return prefetchedEntries[keyIndex];
+  }
+
+  private static List<StateKey> listKeys(Proposal proposal, TransactionResult result) {
+    int tableSize = result.keys().size();
+    boolean hasReference = !proposal.reference().isEmpty();
+    StateKey[] keys = new StateKey[tableSize + (hasReference ? 2 : 1)];
+    for (int i = 0; i < tableSize; i++) {
+      keys[i] = new StateKey(result.keys().get(i).stateKey());
+    }
+    keys[tableSize] = new StateKey(proposal.createIdentityKey());
+    if (hasReference) {
+      keys[tableSize + 1] = new StateKey(proposal.createReferenceKey());
+    }
+    return Arrays.asList(keys);
+  }
+}

@@ -1,0 +1,138 @@
+package org.wuhollow.peer.validate;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.state.StateChange;
+import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.StateKey;
+import org.wuhollow.peer.state.StateRow;
+import org.wuhollow.peer.state.StateSnapshot;
+
+/**
+ * The latest changes, which a prefetch or a snapshot of the store may not reflect yet.
+ *
+ * <p>Invariant: it holds the last change of every key that changed above the floor height. Reading
+ * it first, and then any snapshot at or above the floor, therefore gives the current state.
+ */
+final class StateOverlay {
+  private record BlockChanges(long height, List<StateChange> changes) {}
+
+  private final Map<StateKey, StateChange> changeByKey = new HashMap<>();
+  private final Deque<BlockChanges> blocks = new ArrayDeque<>();
+
+  /** The same changes in key order. Kept only while blocks have range reads. */
+  private @Nullable NavigableMap<StateKey, StateChange> sortedChanges;
+
+  private boolean wasScanned;
+
+  @Nullable StateEntry get(StateKey key, @Nullable StateEntry prefetchedEntry) {
+    StateChange change = changeByKey.get(key);
+    return change == null ? prefetchedEntry : change.entry();
+  }
+
+  void put(StateChange change) {
+    changeByKey.put(change.key(), change);
+    if (sortedChanges != null) {
+      sortedChanges.put(change.key(), change);
+    }
+  }
+
+  /** Ends a block, and returns those of its {@code changes} that it did not overwrite itself. */
+  List<StateChange> finishBlock(long height, List<StateChange> changes) {
+    List<StateChange> lastChanges = new ArrayList<>(changes.size());
+    for (StateChange change : changes) {
+      if (isLatest(change)) {
+        lastChanges.add(change);
+      }
+    }
+    blocks.addLast(new BlockChanges(height, lastChanges));
+    if (!wasScanned) {
+      sortedChanges = null;
+    }
+    wasScanned = false;
+    return lastChanges;
+  }
+
+  void raiseFloor(long floorHeight) {
+    while (!blocks.isEmpty() && blocks.getFirst().height() <= floorHeight) {
+      for (StateChange change : blocks.removeFirst().changes()) {
+        if (isLatest(change)) {
+          changeByKey.remove(change.key());
+          if (sortedChanges != null) {
+            sortedChanges.remove(change.key());
+          }
+        }
+      }
+    }
+  }
+
+  /** Returns the first {@code rowLimit} current rows of a range. */
+  List<StateRow> scan(
+      StateSnapshot snapshot, ByteString startKey, ByteString endKey, int rowLimit) {
+    List<StateRow> rows = new ArrayList<>();
+    ByteString pageStartKey = startKey;
+    // Each page but the last is followed by another only because the overlay deletes rows of it.
+    while (rows.size() < rowLimit && StateKeys.compare(pageStartKey, endKey) < 0) {
+      List<StateRow> page = snapshot.scan(pageStartKey, endKey, rowLimit);
+      ByteString pageEndKey =
+          page.size() < rowLimit ? endKey : createSuccessor(page.getLast().stateKey());
+      var changes = getSortedChanges().subMap(new StateKey(pageStartKey), new StateKey(pageEndKey));
+      mergePage(page, changes.values().iterator(), rows, rowLimit);
+      pageStartKey = pageEndKey;
+    }
+    return rows;
+  }
+
+  private static void mergePage(
+      List<StateRow> page, Iterator<StateChange> changes, List<StateRow> rows, int rowLimit) {
+    int pageIndex = 0;
+    while (rows.size() < rowLimit && changes.hasNext()) {
+      StateChange change = changes.next();
+      ByteString changedKey = UnsafeByteOperations.unsafeWrap(change.key().getBytes());
+      for (; pageIndex < page.size(); pageIndex++) {
+        int order = StateKeys.compare(page.get(pageIndex).stateKey(), changedKey);
+        if (order > 0) {
+          break;
+        }
+        if (order < 0) {
+          rows.add(page.get(pageIndex));
+        }
+      }
+      if (change.entry() != null) {
+        rows.add(new StateRow(changedKey, change.entry()));
+      }
+    }
+    rows.addAll(page.subList(pageIndex, page.size()));
+    if (rows.size() > rowLimit) {
+      rows.subList(rowLimit, rows.size()).clear();
+    }
+  }
+
+  private NavigableMap<StateKey, StateChange> getSortedChanges() {
+    wasScanned = true;
+    if (sortedChanges == null) {
+      sortedChanges = new TreeMap<>(changeByKey);
+    }
+    return sortedChanges;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Two deletes of one key are equal but distinct changes.
+  private boolean isLatest(StateChange change) {
+    return changeByKey.get(change.key()) == change;
+  }
+
+  private static ByteString createSuccessor(ByteString key) {
+    return key.concat(ByteString.copyFrom(new byte[1]));
+  }
+}

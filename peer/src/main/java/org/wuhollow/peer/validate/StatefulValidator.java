@@ -1,0 +1,167 @@
+package org.wuhollow.peer.validate;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Delta;
+import org.wuhollow.core.transaction.IntegerValues;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.RangeHasher;
+import org.wuhollow.core.transaction.RangeRead;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.state.StateChange;
+import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.StateRow;
+import org.wuhollow.peer.state.StateSnapshot;
+import org.wuhollow.protocol.ValidityFlag;
+
+/** The checks of stage 2 of docs/validity.md that read the state, for one block, in block order. */
+final class StatefulValidator {
+  private final StateOverlay overlay;
+  private final StateSnapshot snapshot;
+
+  /** The current entries of the key table of the transaction that is being validated. */
+  private final List<@Nullable StateEntry> entries = new ArrayList<>();
+
+  private final List<StateChange> changes = new ArrayList<>();
+
+  /** {@code snapshot} serves range reads, and must be at or above the overlay's floor. */
+  StatefulValidator(StateOverlay overlay, StateSnapshot snapshot) {
+    this.overlay = overlay;
+    this.snapshot = snapshot;
+  }
+
+  /** Returns the changes of the last transaction if it was valid, until the next call. */
+  List<StateChange> getChanges() {
+    return changes;
+  }
+
+  /** Applies the transaction's changes to the overlay, at {@code version}, if it is valid. */
+  Verdict validateTransaction(Candidate candidate, long version) {
+    TransactionResult result = candidate.getResult();
+    if (result == null) {
+      return Verdict.of(ValidityFlag.CANCELLED);
+    }
+    int identityIndex = result.keys().size();
+    int referenceIndex = identityIndex + 1;
+    if (getVersion(readEntry(candidate, identityIndex)) != result.identityVersion()) {
+      return Verdict.of(ValidityFlag.IDENTITY_CHANGED);
+    }
+    boolean hasReference = !candidate.getProposal().reference().isEmpty();
+    if (hasReference && readEntry(candidate, referenceIndex) != null) {
+      return Verdict.of(ValidityFlag.REFERENCE_USED);
+    }
+    Verdict failure = checkReads(candidate, result);
+    failure = failure != null ? failure : checkRanges(candidate, result);
+    failure = failure != null ? failure : checkGuards(candidate, result);
+    failure = failure != null ? failure : computeChanges(candidate, result, version);
+    if (failure != null) {
+      return failure;
+    }
+    if (hasReference) {
+      var holder = new StateEntry(version, OrganizationSet.EMPTY, candidate.getId().toByteString());
+      changes.add(new StateChange(candidate.getKey(referenceIndex), holder));
+    }
+    changes.forEach(overlay::put);
+    return Verdict.VALID;
+  }
+
+  private @Nullable Verdict checkReads(Candidate candidate, TransactionResult result) {
+    entries.clear();
+    for (int i = 0; i < result.keys().size(); i++) {
+      KeyEntry key = result.keys().get(i);
+      StateEntry entry = readEntry(candidate, i);
+      if (key.isRead() && getVersion(entry) != key.readVersion()) {
+        return new Verdict(ValidityFlag.READ_CONFLICT, i);
+      }
+      entries.add(entry);
+    }
+    return null;
+  }
+
+  private @Nullable Verdict checkRanges(Candidate candidate, TransactionResult result) {
+    int contractId = candidate.getProposal().contractId();
+    for (int i = 0; i < result.ranges().size(); i++) {
+      RangeRead range = result.ranges().get(i);
+      RangeHasher hasher = new RangeHasher();
+      for (StateRow row :
+          overlay.scan(
+              snapshot,
+              StateKeys.create(contractId, range.startKey()),
+              RangeRead.createEndStateKey(contractId, range.endKey()),
+              range.rowLimit())) {
+        hasher.addRow(row.stateKey(), row.entry().version());
+      }
+      if (!hasher.finish().equals(range.digest())) {
+        return new Verdict(ValidityFlag.RANGE_CONFLICT, i);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Verdict checkGuards(Candidate candidate, TransactionResult result) {
+    for (int i = 0; i < result.keys().size(); i++) {
+      if (result.keys().get(i).change() != null
+          && (i == candidate.getMissingGuardIndex()
+              || !result.requiredOrganizations().containsAll(getStoredGuards(entries.get(i))))) {
+        return new Verdict(ValidityFlag.GUARD_MISSING, i);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Verdict computeChanges(
+      Candidate candidate, TransactionResult result, long version) {
+    changes.clear();
+    for (int i = 0; i < result.keys().size(); i++) {
+      Change change = result.keys().get(i).change();
+      StateEntry current = entries.get(i);
+      StateEntry next = null;
+      if (change instanceof Change.Write write) {
+        OrganizationSet guards = write.guards() != null ? write.guards() : getStoredGuards(current);
+        next = new StateEntry(version, guards, write.value());
+      } else if (change instanceof Change.Add add) {
+        if (current == null || !IntegerValues.isInteger(current.value())) {
+          return new Verdict(ValidityFlag.DELTA_NOT_INTEGER, i);
+        }
+        next = applyDeltas(current, add.deltas(), version);
+        if (next == null) {
+          return new Verdict(ValidityFlag.DELTA_OUT_OF_BOUNDS, i);
+        }
+      }
+      if (change != null) {
+        changes.add(new StateChange(candidate.getKey(i), next));
+      }
+    }
+    return null;
+  }
+
+  /** Returns null if a sum is out of bounds. */
+  private static @Nullable StateEntry applyDeltas(
+      StateEntry current, List<Delta> deltas, long version) {
+    long value = IntegerValues.decode(current.value());
+    for (Delta delta : deltas) {
+      if (!delta.isWithinBounds(value)) {
+        return null;
+      }
+      value += delta.amount();
+    }
+    return new StateEntry(version, current.storedGuards(), IntegerValues.encode(value));
+  }
+
+  private @Nullable StateEntry readEntry(Candidate candidate, int keyIndex) {
+    return overlay.get(candidate.getKey(keyIndex), candidate.getPrefetchedEntry(keyIndex));
+  }
+
+  private static long getVersion(@Nullable StateEntry entry) {
+    return entry == null ? Versions.ABSENT : entry.version();
+  }
+
+  private static OrganizationSet getStoredGuards(@Nullable StateEntry entry) {
+    return entry == null ? OrganizationSet.EMPTY : entry.storedGuards();
+  }
+}

@@ -1,0 +1,196 @@
+package org.wuhollow.peer.validate;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.GuardRules;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Endorsement;
+import org.wuhollow.core.transaction.EndorsementVerifier;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.Limits;
+import org.wuhollow.protocol.ValidityFlag;
+
+/** Stage 1 of docs/validity.md for the bundles of one block. Thread-safe. */
+final class StatelessValidator {
+  private final NetworkConfiguration configuration;
+  private final Limits limits;
+  private final long height;
+  private final EndorsementVerifier endorsementVerifier;
+
+  StatelessValidator(
+      NetworkConfiguration configuration, long height, EndorsementVerifier endorsementVerifier) {
+    this.configuration = configuration;
+    this.limits = configuration.getLimits();
+    this.height = height;
+    this.endorsementVerifier = endorsementVerifier;
+  }
+
+  /** Returns one outcome for each transaction that the bundle declares. */
+  List<StatelessOutcome> validateBundle(ByteString bytes) {
+    Bundle bundle = decodeBundle(bytes);
+    if (bundle == null) {
+      return rejectBundle(bytes, ValidityFlag.MALFORMED);
+    }
+    List<BundleEntry> entries = bundle.entries();
+    Hash[] ids = new Hash[entries.size()];
+    List<Hash> leafHashes = new ArrayList<>(entries.size());
+    for (int i = 0; i < ids.length; i++) {
+      switch (entries.get(i)) {
+        case BundleEntry.BareHash(Hash leafHash) -> leafHashes.add(leafHash);
+        case BundleEntry.Transaction entry -> {
+          ids[i] = entry.computeId(configuration.getNetworkId());
+          leafHashes.add(BundleEntry.computeLeafHash(ids[i], entry.signature(), entry.result()));
+        }
+      }
+    }
+    for (Endorsement endorsement : bundle.endorsements()) {
+      if (!endorsementVerifier.verify(configuration, endorsement, leafHashes)) {
+        return rejectBundle(bytes, ValidityFlag.BAD_ENDORSEMENT);
+      }
+    }
+    Endorsers endorsers = new Endorsers(bundle.endorsements());
+    List<StatelessOutcome> outcomes = new ArrayList<>(ids.length);
+    for (int i = 0; i < ids.length; i++) {
+      if (entries.get(i) instanceof BundleEntry.Transaction entry) {
+        outcomes.add(validateTransaction(ids[i], entry, endorsers.getOrganizations(i)));
+      }
+    }
+    return outcomes;
+  }
+
+  private @Nullable Bundle decodeBundle(ByteString bytes) {
+    if (bytes.size() > limits.getMaxBundleBytes()) {
+      return null;
+    }
+    try {
+      Bundle bundle = Bundle.decode(bytes);
+      return bundle.entries().size() > limits.getMaxBundleTransactions() ? null : bundle;
+    } catch (MalformedDataException e) {
+      return null;
+    }
+  }
+
+  private static List<StatelessOutcome> rejectBundle(ByteString bytes, ValidityFlag flag) {
+    return Collections.nCopies(Bundle.readTransactionCount(bytes), Verdict.of(flag));
+  }
+
+  private StatelessOutcome validateTransaction(
+      Hash id, BundleEntry.Transaction entry, OrganizationSet endorsers) {
+    if (entry.proposal().size() + entry.result().size() > limits.getMaxTransactionBytes()) {
+      return Verdict.of(ValidityFlag.MALFORMED);
+    }
+    Proposal proposal;
+    TransactionResult result;
+    try {
+      proposal = Proposal.decode(entry.proposal());
+      result =
+          entry.isCancellation()
+              ? null
+              : TransactionResult.decode(proposal.contractId(), entry.result());
+    } catch (MalformedDataException e) {
+      return Verdict.of(ValidityFlag.MALFORMED);
+    }
+    if (result != null && result.sumRowLimits() > limits.getMaxRangeRows()) {
+      return Verdict.of(ValidityFlag.MALFORMED);
+    }
+    long remainingBlocks = proposal.expiryHeight() - height;
+    if (remainingBlocks < 0 || remainingBlocks > limits.getExpiryWindowBlocks()) {
+      return Verdict.of(ValidityFlag.OUTSIDE_WINDOW);
+    }
+    if (result != null) {
+      return validateResult(id, proposal, result, endorsers);
+    }
+    return endorsers.contains(proposal.organizationId())
+        ? new Candidate(id, proposal, null, Candidate.NO_MISSING_GUARD)
+        : new Verdict(ValidityFlag.ENDORSEMENT_MISSING, proposal.organizationId());
+  }
+
+  private StatelessOutcome validateResult(
+      Hash id, Proposal proposal, TransactionResult result, OrganizationSet endorsers) {
+    ContractDefinition contract = configuration.findContract(proposal.contractId());
+    if (contract == null || contract.getVersion() != result.contractVersion()) {
+      return Verdict.of(ValidityFlag.CONTRACT_MISMATCH);
+    }
+    OrganizationSet required = result.requiredOrganizations();
+    if (!required.contains(proposal.organizationId())) {
+      return new Verdict(ValidityFlag.ENDORSEMENT_MISSING, proposal.organizationId());
+    }
+    if (!endorsers.containsAll(required)) {
+      return new Verdict(ValidityFlag.ENDORSEMENT_MISSING, endorsers.findMissing(required));
+    }
+    if (!configuration.isSatisfied(contract.getPolicy(), endorsers)) {
+      return Verdict.of(ValidityFlag.POLICY_UNSATISFIED);
+    }
+    return validateChangedKeys(id, proposal, result);
+  }
+
+  /** Also does the part of the guard check that needs no state, to shorten the sequential stage. */
+  private StatelessOutcome validateChangedKeys(
+      Hash id, Proposal proposal, TransactionResult result) {
+    GuardRules rules = configuration.getGuardRules(proposal.contractId());
+    OrganizationSet required = result.requiredOrganizations();
+    int missingGuardIndex = Candidate.NO_MISSING_GUARD;
+    for (int i = 0; i < result.keys().size(); i++) {
+      KeyEntry key = result.keys().get(i);
+      if (key.change() == null) {
+        continue;
+      }
+      OrganizationSet derivedGuards = rules.deriveGuards(key.stateKey());
+      if (derivedGuards == null) {
+        return new Verdict(ValidityFlag.KEY_UNWRITABLE, i);
+      }
+      OrganizationSet newGuards =
+          key.change() instanceof Change.Write write ? write.guards() : null;
+      if (!required.containsAll(derivedGuards)
+          || (newGuards != null && !required.containsAll(newGuards))) {
+        missingGuardIndex = Math.min(missingGuardIndex, i);
+      }
+    }
+    return new Candidate(id, proposal, result, missingGuardIndex);
+  }
+
+  /** The organizations behind a bundle's verified endorsements. */
+  private final class Endorsers {
+    private final BitSet[] subsets;
+    private final int[] organizationIds;
+    private final int[] scratchIds;
+
+    Endorsers(List<Endorsement> endorsements) {
+      subsets = new BitSet[endorsements.size()];
+      organizationIds = new int[subsets.length];
+      scratchIds = new int[subsets.length];
+      for (int i = 0; i < subsets.length; i++) {
+        Endorsement endorsement = endorsements.get(i);
+        subsets[i] = endorsement.subset();
+        organizationIds[i] =
+            requireNonNull(configuration.findPeer(endorsement.peerId())).getOrganizationId();
+      }
+    }
+
+    OrganizationSet getOrganizations(int entryIndex) {
+      int count = 0;
+      for (int i = 0; i < subsets.length; i++) {
+        if (subsets[i].get(entryIndex)) {
+          scratchIds[count++] = organizationIds[i];
+        }
+      }
+      return OrganizationSet.of(Arrays.copyOf(scratchIds, count));
+    }
+  }
+}

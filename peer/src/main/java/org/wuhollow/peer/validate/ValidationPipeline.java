@@ -1,0 +1,166 @@
+package org.wuhollow.peer.validate;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.EndorsementVerifier;
+import org.wuhollow.peer.concurrent.StageMetrics;
+import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.peer.state.StateSnapshot;
+
+/**
+ * Validates blocks ahead of their commit. A pool runs stage 1 and prefetches the state for slices
+ * of any submitted block; one thread runs stage 2 in order. The submitter bounds the blocks in
+ * flight.
+ */
+public final class ValidationPipeline implements AutoCloseable {
+  /** Large enough to amortize a hand-off, and small enough to spread one block over the cores. */
+  private static final int SLICE_TRANSACTIONS = 128;
+
+  /** {@code floorHeight} is at most the height of any snapshot that the slices read. */
+  private record PendingBlock(
+      VerifiedBlock block,
+      long floorHeight,
+      int transactionCount,
+      List<Future<List<StatelessOutcome>>> slices) {}
+
+  private final Supplier<StateSnapshot> snapshots;
+  private final DuplicateIndex duplicateIndex;
+  private final Consumer<ValidatedBlock> onValidated;
+  private final EndorsementVerifier endorsementVerifier = new EndorsementVerifier();
+  private final BlockingQueue<PendingBlock> pendingBlocks = new LinkedBlockingQueue<>();
+  private final StateOverlay overlay = new StateOverlay();
+  private final ExecutorService pool;
+  private final Thread sequentialThread;
+  private final StageMetrics statelessMetrics;
+  private final StageMetrics prefetchMetrics;
+  private final StageMetrics statefulMetrics;
+  private Hash commitHash;
+
+  /**
+   * Starts the threads.
+   *
+   * @param commitHash the commit hash before the first submitted block
+   * @param snapshots returns the latest committed state
+   */
+  public ValidationPipeline(
+      Hash commitHash,
+      Supplier<StateSnapshot> snapshots,
+      DuplicateIndex duplicateIndex,
+      int threadCount,
+      MeterRegistry meters,
+      Consumer<ValidatedBlock> onValidated,
+      Consumer<Throwable> onFatalError) {
+    this.commitHash = commitHash;
+    this.snapshots = snapshots;
+    this.duplicateIndex = duplicateIndex;
+    this.onValidated = onValidated;
+    statelessMetrics = new StageMetrics(meters, "stateless");
+    prefetchMetrics = new StageMetrics(meters, "prefetch");
+    statefulMetrics = new StageMetrics(meters, "stateful");
+    StageMetrics.registerQueue(meters, "validate", pendingBlocks);
+    FunctionCounter.builder(
+            "wuhollow.endorsement.verifications",
+            endorsementVerifier,
+            EndorsementVerifier::getVerificationCount)
+        .register(meters);
+    pool = Threads.createPool("validate", threadCount);
+    sequentialThread = Threads.createLoop("validate-in-order", this::validateBlocks, onFatalError);
+    sequentialThread.start();
+  }
+
+  /** {@code committedHeight} is a height that the snapshots have reached; it never decreases. */
+  public void submitBlock(VerifiedBlock block, long committedHeight) {
+    var validator =
+        new StatelessValidator(block.configuration(), block.height(), endorsementVerifier);
+    List<Future<List<StatelessOutcome>>> slices = new ArrayList<>();
+    List<ByteString> bundles = block.bundles();
+    int transactionCount = 0;
+    int sliceStart = 0;
+    int sliceTransactionCount = 0;
+    for (int i = 0; i < bundles.size(); i++) {
+      sliceTransactionCount += Bundle.readTransactionCount(bundles.get(i));
+      if (sliceTransactionCount >= SLICE_TRANSACTIONS || i == bundles.size() - 1) {
+        List<ByteString> slice = bundles.subList(sliceStart, i + 1);
+        slices.add(pool.submit(() -> prepareSlice(validator, slice)));
+        transactionCount += sliceTransactionCount;
+        sliceStart = i + 1;
+        sliceTransactionCount = 0;
+      }
+    }
+    pendingBlocks.add(new PendingBlock(block, committedHeight, transactionCount, slices));
+  }
+
+  /** Abandons the blocks in flight. */
+  @Override
+  public void close() {
+    Threads.stopLoop(sequentialThread);
+    pool.shutdownNow();
+    pool.close();
+  }
+
+  private List<StatelessOutcome> prepareSlice(
+      StatelessValidator validator, List<ByteString> bundles) {
+    long startNanos = System.nanoTime();
+    List<StatelessOutcome> outcomes = new ArrayList<>(2 * SLICE_TRANSACTIONS);
+    bundles.forEach(bundle -> outcomes.addAll(validator.validateBundle(bundle)));
+    startNanos = statelessMetrics.recordSince(startNanos);
+    try (StateSnapshot snapshot = snapshots.get()) {
+      for (StatelessOutcome outcome : outcomes) {
+        if (outcome instanceof Candidate candidate) {
+          candidate.prefetchEntries(snapshot);
+        }
+      }
+    }
+    prefetchMetrics.recordSince(startNanos);
+    return outcomes;
+  }
+
+  private void validateBlocks() throws InterruptedException {
+    while (true) {
+      onValidated.accept(validateBlock(pendingBlocks.take()));
+    }
+  }
+
+  private ValidatedBlock validateBlock(PendingBlock pending) throws InterruptedException {
+    List<List<StatelessOutcome>> slices = new ArrayList<>();
+    // Last first: the pool runs slices in order, so this thread is usually woken only once.
+    for (Future<List<StatelessOutcome>> slice : pending.slices().reversed()) {
+      slices.add(awaitSlice(slice));
+    }
+    long startNanos = System.nanoTime();
+    overlay.raiseFloor(pending.floorHeight());
+    try (StateSnapshot snapshot = snapshots.get()) {
+      var validator =
+          new BlockValidator(
+              pending.block(), pending.transactionCount(), overlay, snapshot, duplicateIndex);
+      slices.reversed().forEach(slice -> slice.forEach(validator::addTransaction));
+      ValidatedBlock validated = validator.finish(commitHash);
+      commitHash = validated.commitHash();
+      statefulMetrics.recordSince(startNanos);
+      return validated;
+    }
+  }
+
+  private static List<StatelessOutcome> awaitSlice(Future<List<StatelessOutcome>> slice)
+      throws InterruptedException {
+    try {
+      return slice.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException("stage 1 failed", e.getCause());
+    }
+  }
+}
