@@ -18,5 +18,10 @@
       <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-consensus-bft</artifactId>
     </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,190 @@
+package org.wuhollow.consensus.raft;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.wuhollow.consensus.raft.RaftMessage.PreVoteReply;
+import org.wuhollow.consensus.raft.RaftMessage.PreVoteRequest;
+import org.wuhollow.consensus.raft.RaftMessage.VoteReply;
+import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
+
+/**
+ * Decides when this replica stands for election, and answers the other candidates.
+ *
+ * <p>A pre-vote precedes every election. It keeps a replica that was cut off from deposing a
+ * working leader, and each grant durably raises the voter to the candidate's term, which gives
+ * {@link RejoinGate} its invariant. Replicas stand in the order of their IDs, counted from the last
+ * leader, so that votes rarely split.
+ */
+final class Election {
+  private static final long LEADER_TIMEOUT_MS = 1000;
+  // Shorter than LEADER_TIMEOUT_MS by more than a heartbeat interval, so that the first candidate
+  // finds the others ready to vote.
+  private static final long LEADER_LIVENESS_MS = 700;
+  // Longer than a pre-vote plus the way of a vote request, between sites 60 ms apart.
+  private static final long RANK_STEP_MS = 150;
+  private static final long RETRY_INTERVAL_MS = 300;
+  private static final int MAX_RETRY_MULTIPLIER = 8;
+
+  private final Membership membership;
+  private final RaftState state;
+  private final RejoinGate gate;
+  private final Messenger messenger;
+  private final RandomGenerator random;
+  private final Set<Integer> preVoterIds = new HashSet<>();
+
+  private long observedTerm = -1;
+  private long deadlineMs;
+  private int lostElectionCount;
+  private int lastLeaderId;
+  private long lastLeaderTerm = -1;
+  private long lastLeaderContactMs;
+  private long suspectedTerm = -1;
+
+  Election(
+      Membership membership,
+      RaftState state,
+      RejoinGate gate,
+      Messenger messenger,
+      RandomGenerator random) {
+    this.membership = membership;
+    this.state = state;
+    this.gate = gate;
+    this.messenger = messenger;
+    this.random = random;
+    this.lastLeaderId = membership.ordererIds().getFirst();
+  }
+
+  /** Returns the leader of {@code term}, or 0 if none is known. */
+  int getLeaderId(long term) {
+    if (state.isLeader()) {
+      return membership.selfId();
+    }
+    return lastLeaderTerm == term && lastLeaderId != membership.selfId() ? lastLeaderId : 0;
+  }
+
+  /** Records an append of the leader of the current term. */
+  void onLeaderContact(int leaderId, long term) {
+    observedTerm = term;
+    lastLeaderId = leaderId;
+    lastLeaderTerm = term;
+    lostElectionCount = 0;
+    if (term != suspectedTerm) {
+      preVoterIds.clear();
+      lastLeaderContactMs = ReplicaThread.getTimeMs();
+      deadlineMs = lastLeaderContactMs + LEADER_TIMEOUT_MS + getRankDelayMs();
+    }
+  }
+
+  /** Treats the leader of {@code term} as dead, or as alive again. A quorum can then replace it. */
+  void setLeaderSuspected(long term, boolean isSuspected) {
+    suspectedTerm = isSuspected ? term : -1;
+  }
+
+  /** Starts a pre-vote if one is due, and returns the time of the next one. */
+  long checkDeadline() throws IOException {
+    long nowMs = ReplicaThread.getTimeMs();
+    long term = state.getTerm();
+    if (state.isLeader()) {
+      onLeaderContact(membership.selfId(), term);
+    } else if (term != observedTerm || !gate.isEstablished()) {
+      // A fence or a pre-vote has ended the leader's term, so there is no leader to wait for.
+      if (term != observedTerm || deadlineMs < nowMs + getRankDelayMs()) {
+        deadlineMs = nowMs + getRankDelayMs();
+      }
+      observedTerm = term;
+      preVoterIds.clear();
+    }
+    if (!gate.isEstablished() || state.isLeader()) {
+      return Long.MAX_VALUE;
+    }
+    if (nowMs >= deadlineMs) {
+      startPreVote(term);
+    }
+    return deadlineMs;
+  }
+
+  void onPreVoteRequest(int candidateId, PreVoteRequest request) throws IOException {
+    boolean isGranted =
+        request.term() >= state.getTerm()
+            && gate.mayVoteFor(request.term() + 1, request.logEnd())
+            && (request.term() > state.getTerm() || !hasLiveLeaderOtherThan(candidateId));
+    if (isGranted) {
+      state.raiseTerm(request.term());
+      observedTerm = request.term();
+      deadlineMs =
+          Math.max(
+              deadlineMs, ReplicaThread.getTimeMs() + RANK_STEP_MS + random.nextLong(RANK_STEP_MS));
+    }
+    messenger.sendMessage(
+        candidateId, new PreVoteReply(request.term(), state.getTerm(), isGranted));
+  }
+
+  void onPreVoteReply(int voterId, PreVoteReply reply) throws IOException {
+    state.raiseTerm(reply.term());
+    long term = state.getTerm();
+    if (reply.isGranted()
+        && reply.requestTerm() == term
+        && term == observedTerm
+        && !preVoterIds.isEmpty()) {
+      preVoterIds.add(voterId);
+      startElectionIfGranted(term);
+    }
+  }
+
+  void onVoteRequest(int candidateId, VoteRequest request) throws IOException {
+    boolean isGranted = false;
+    if (gate.mayVoteFor(request.term(), request.logEnd())) {
+      if (request.term() > state.getTerm()) {
+        state.yieldToTerm(request.term());
+      }
+      isGranted = state.getServer().requestVote(candidateId, request);
+    }
+    if (isGranted) {
+      awaitElection(request.term());
+    }
+    messenger.sendMessage(candidateId, new VoteReply(request.term(), state.getTerm(), isGranted));
+  }
+
+  private void startPreVote(long term) throws IOException {
+    if (state.getServer().getInfo().isCandidate()) {
+      state.becomeFollower(term);
+    }
+    deadlineMs = ReplicaThread.getTimeMs() + RETRY_INTERVAL_MS + random.nextLong(RETRY_INTERVAL_MS);
+    // Grants to an earlier request of this term stay valid, so a slow network still elects.
+    preVoterIds.add(membership.selfId());
+    messenger.sendMessage(membership.getOtherIds(), new PreVoteRequest(term, state.getLogEnd()));
+    startElectionIfGranted(term);
+  }
+
+  private void startElectionIfGranted(long term) throws IOException {
+    if (preVoterIds.size() >= membership.getQuorumSize()) {
+      state.startElectionAfter(term);
+      awaitElection(term + 1);
+    }
+  }
+
+  /** Gives the election of {@code term} time to end: the more have failed, the longer. */
+  private void awaitElection(long term) {
+    observedTerm = term;
+    preVoterIds.clear();
+    lostElectionCount = Math.min(lostElectionCount + 1, MAX_RETRY_MULTIPLIER);
+    long intervalMs = RETRY_INTERVAL_MS * lostElectionCount;
+    deadlineMs = ReplicaThread.getTimeMs() + intervalMs + random.nextLong(intervalMs);
+  }
+
+  private boolean hasLiveLeaderOtherThan(int candidateId) {
+    int leaderId = getLeaderId(state.getTerm());
+    return leaderId != 0
+        && leaderId != candidateId
+        && ReplicaThread.getTimeMs() - lastLeaderContactMs < LEADER_LIVENESS_MS;
+  }
+
+  private long getRankDelayMs() {
+    List<Integer> ordererIds = membership.ordererIds();
+    int distance = ordererIds.indexOf(membership.selfId()) - ordererIds.indexOf(lastLeaderId);
+    return Math.floorMod(distance, ordererIds.size()) * RANK_STEP_MS;
+  }
+}

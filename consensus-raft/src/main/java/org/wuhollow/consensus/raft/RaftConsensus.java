@@ -1,0 +1,208 @@
+package org.wuhollow.consensus.raft;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.orderer.consensus.Consensus;
+import org.wuhollow.orderer.consensus.ConsensusApplication;
+import org.wuhollow.orderer.consensus.ConsensusContext;
+import org.wuhollow.orderer.consensus.ConsensusStatus;
+import org.wuhollow.orderer.consensus.DecisionPosition;
+
+/** The plugin's part on the orderer's event loop: hands work to the {@link Replica} and back. */
+final class RaftConsensus implements Consensus {
+  private static final int MAX_UNDECIDED_VALUE_COUNT = 32;
+  private static final long MAX_QUEUED_MESSAGE_BYTES = 32 << 20;
+  private static final int MESSAGE_OVERHEAD_BYTES = 1024;
+  private static final long PROGRESS_CHECK_INTERVAL_MS = 1000;
+  private static final long MAX_PENDING_AGE_MS = 4000;
+
+  private final ConsensusContext context;
+  private final ConsensusApplication application;
+  private final int retainedEntryCount;
+  private final ReplicaThread thread;
+  private final AtomicLong queuedMessageBytes = new AtomicLong();
+
+  /** The values that this replica proposed in the current term and that await their decision. */
+  private final Deque<ByteString> undecidedValues = new ArrayDeque<>();
+
+  private @Nullable Replica replica;
+  private ReplicaStatus status =
+      new ReplicaStatus(
+          new ConsensusStatus(ConsensusStatus.Role.REJOINING, 0, 0, false, List.of(), List.of()),
+          false,
+          Long.MAX_VALUE);
+  private boolean isLeaderSuspected;
+  private long lastPurgeRequestIndex;
+  private boolean isClosed;
+
+  RaftConsensus(
+      ConsensusContext context, ConsensusApplication application, int retainedEntryCount) {
+    this.context = context;
+    this.application = application;
+    this.retainedEntryCount = retainedEntryCount;
+    this.thread = new ReplicaThread("raft-" + context.selfId(), this::stopNode);
+  }
+
+  @Override
+  public void start() throws IOException {
+    Replica newReplica = new Replica(context, retainedEntryCount, thread, new EventLoopListener());
+    replica = newReplica;
+    thread.setAfterEachTask(newReplica::advance);
+    thread.executeTask(newReplica::start);
+    context.scheduler().schedule(PROGRESS_CHECK_INTERVAL_MS, this::checkLeaderProgress);
+  }
+
+  @Override
+  public void onMessage(int senderId, ByteString message) {
+    long byteCount = (long) message.size() + MESSAGE_OVERHEAD_BYTES;
+    if (queuedMessageBytes.get() + byteCount > MAX_QUEUED_MESSAGE_BYTES) {
+      // The replica is stalled on its disk. Senders retransmit.
+      return;
+    }
+    queuedMessageBytes.addAndGet(byteCount);
+    thread.executeTask(
+        () -> {
+          queuedMessageBytes.addAndGet(-byteCount);
+          getReplica().onMessage(senderId, message);
+        });
+  }
+
+  @Override
+  public void onWorkPending() {
+    while (!isClosed && status.canPropose() && undecidedValues.size() < MAX_UNDECIDED_VALUE_COUNT) {
+      ByteString value = application.createValue(List.copyOf(undecidedValues));
+      if (value == null) {
+        return;
+      }
+      undecidedValues.addLast(value);
+      long term = getStatus().view();
+      thread.executeTask(() -> getReplica().proposeValue(term, value));
+    }
+  }
+
+  @Override
+  public void onBlocksDurable(DecisionPosition position) {
+    if (position.sequence() - lastPurgeRequestIndex >= retainedEntryCount) {
+      lastPurgeRequestIndex = position.sequence();
+      thread.executeTask(() -> getReplica().purgeLog(position.sequence()));
+    }
+  }
+
+  @Override
+  public void skipTo(DecisionPosition position) {
+    thread.executeTask(() -> getReplica().skipTo(LogPosition.fromDecision(position)));
+  }
+
+  @Override
+  public ConsensusStatus getStatus() {
+    return status.consensusStatus();
+  }
+
+  @Override
+  public boolean isFreshDecision(DecisionPosition position) {
+    return LogPosition.fromDecision(position).term() >= status.firstFreshTerm();
+  }
+
+  @Override
+  public void vouchForDisk() {
+    thread.executeTask(() -> getReplica().vouchForDisk());
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (!isClosed && replica != null) {
+      isClosed = true;
+      thread.stopAfter(replica::close);
+    }
+  }
+
+  private Replica getReplica() {
+    return Objects.requireNonNull(replica, "start was not called");
+  }
+
+  /** Suspects a leader that sends heartbeats but does not order what this orderer forwarded. */
+  private void checkLeaderProgress() {
+    boolean isOverdue =
+        getStatus().role() == ConsensusStatus.Role.FOLLOWER
+            && application.getOldestPendingAgeMs() > MAX_PENDING_AGE_MS;
+    if (isOverdue || isLeaderSuspected) {
+      isLeaderSuspected = isOverdue;
+      long term = getStatus().view();
+      thread.executeTask(() -> getReplica().setLeaderSuspected(term, isOverdue));
+    }
+    context.scheduler().schedule(PROGRESS_CHECK_INTERVAL_MS, this::checkLeaderProgress);
+  }
+
+  private void applyDecisions(List<DecisionReader.Decision> decisions) {
+    for (DecisionReader.Decision decision : decisions) {
+      if (isClosed) {
+        return;
+      }
+      if (decision.position().term() == getStatus().view()) {
+        undecidedValues.pollFirst();
+      }
+      application.onDecided(decision.position().toDecision(), decision.value());
+    }
+    onWorkPending();
+  }
+
+  private void applyStatus(ReplicaStatus newStatus) {
+    if (!newStatus.canPropose() || newStatus.consensusStatus().view() != getStatus().view()) {
+      undecidedValues.clear();
+    }
+    status = newStatus;
+    application.onStatusChanged();
+    onWorkPending();
+  }
+
+  private void stopNode(Throwable cause) {
+    executeOnEventLoop(
+        () -> {
+          throw new IllegalStateException(
+              "The Raft replica in " + context.directory() + " failed: " + cause, cause);
+        });
+  }
+
+  private void executeOnEventLoop(Runnable task) {
+    context
+        .scheduler()
+        .execute(
+            () -> {
+              if (!isClosed) {
+                task.run();
+              }
+            });
+  }
+
+  private final class EventLoopListener implements Replica.Listener {
+    @Override
+    public void onDecisions(List<DecisionReader.Decision> decisions, Runnable onApplied) {
+      executeOnEventLoop(
+          () -> {
+            applyDecisions(decisions);
+            onApplied.run();
+          });
+    }
+
+    @Override
+    public void onStatusChanged(ReplicaStatus newStatus) {
+      executeOnEventLoop(() -> applyStatus(newStatus));
+    }
+
+    @Override
+    public void onCatchUpRequired() {
+      executeOnEventLoop(application::requestCatchUp);
+    }
+
+    @Override
+    public void onFailure(Throwable cause) {
+      stopNode(cause);
+    }
+  }
+}

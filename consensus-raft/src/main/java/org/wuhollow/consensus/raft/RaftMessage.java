@@ -1,0 +1,40 @@
+package org.wuhollow.consensus.raft;
+
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.wuhollow.orderer.rejoin.Standing;
+
+/** What replicas send to each other. A {@code requestTerm} ties a reply to its request. */
+sealed interface RaftMessage {
+  /** The rounds of a rejoin, in order. */
+  enum RejoinPhase {
+    /** Asks for the responder's term. */
+    QUERY,
+    /** Makes the responder hold the highest term learned, so that the next term may exist. */
+    RAISE,
+    /** Makes the responder hold the next term and cease to vote or acknowledge up to it. */
+    FENCE
+  }
+
+  record RejoinQuestion(long nonce, RejoinPhase phase, long term) implements RaftMessage {}
+
+  record RejoinReply(long nonce, Standing standing, long term, LogPosition logEnd)
+      implements RaftMessage {}
+
+  /** Asks whether the sender, which holds {@code term}, may stand for the next term. */
+  record PreVoteRequest(long term, LogPosition logEnd) implements RaftMessage {}
+
+  record PreVoteReply(long requestTerm, long term, boolean isGranted) implements RaftMessage {}
+
+  record VoteRequest(long term, LogPosition logEnd) implements RaftMessage {}
+
+  record VoteReply(long requestTerm, long term, boolean isGranted) implements RaftMessage {}
+
+  record AppendRequest(AppendEntriesRequestProto request) implements RaftMessage {}
+
+  /** On success, the reply's match index is set for heartbeats too, and is durable. */
+  record AppendReply(long requestTerm, AppendEntriesReplyProto reply) implements RaftMessage {}
+
+  /** Tells a follower that the leader has purged the entries it needs. */
+  record CatchUpRequired() implements RaftMessage {}
+}

@@ -1,0 +1,266 @@
+package org.wuhollow.consensus.raft;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.consensus.raft.RaftMessage.AppendReply;
+import org.wuhollow.consensus.raft.RaftMessage.AppendRequest;
+import org.wuhollow.consensus.raft.RaftMessage.CatchUpRequired;
+import org.wuhollow.consensus.raft.RaftMessage.PreVoteReply;
+import org.wuhollow.consensus.raft.RaftMessage.PreVoteRequest;
+import org.wuhollow.consensus.raft.RaftMessage.RejoinQuestion;
+import org.wuhollow.consensus.raft.RaftMessage.RejoinReply;
+import org.wuhollow.consensus.raft.RaftMessage.VoteReply;
+import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.orderer.consensus.ConsensusContext;
+import org.wuhollow.orderer.consensus.ConsensusStatus;
+import org.wuhollow.orderer.rejoin.DiskLostMarker;
+import org.wuhollow.storage.AtomicFile;
+
+/** One Raft replica: connects its parts, and dispatches messages and timers to them. */
+final class Replica {
+  /** Receives the replica's output, on the replica thread. */
+  interface Listener {
+    /** Takes decisions, and runs {@code onApplied} on any thread once they are applied. */
+    void onDecisions(List<DecisionReader.Decision> decisions, Runnable onApplied);
+
+    void onStatusChanged(ReplicaStatus status);
+
+    void onCatchUpRequired();
+
+    /** Can be called on any thread. */
+    void onFailure(Throwable cause);
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+  private static final long TICK_INTERVAL_MS = FollowerAppender.HEARTBEAT_INTERVAL_MS / 2;
+  private static final int MAX_UNAPPLIED_BATCH_COUNT = 8;
+
+  private final ConsensusContext context;
+  private final int retainedEntryCount;
+  private final ReplicaThread thread;
+  private final Listener listener;
+  private final Membership membership;
+  private final Messenger messenger;
+  private final VoteCalls voteCalls;
+  private final RaftState state;
+  private final RejoinGate gate;
+  private final Election election;
+  private final AppendReceiver appendReceiver;
+  private final Replication replication;
+  private final DecisionReader decisionReader;
+  private final AtomicBoolean isWakeUpQueued = new AtomicBoolean();
+  private final AtomicInteger unappliedBatchCount = new AtomicInteger();
+
+  private long nextTickMs;
+  private long scheduledElectionCheckMs;
+  private @Nullable ReplicaStatus lastStatus;
+
+  Replica(ConsensusContext context, int retainedEntryCount, ReplicaThread thread, Listener listener)
+      throws IOException {
+    this.context = context;
+    this.retainedEntryCount = retainedEntryCount;
+    this.thread = thread;
+    this.listener = listener;
+    DiskLostMarker marker = DiskLostMarker.open(context.fileSystem(), context.directory());
+    // The context's generator belongs to the event loop.
+    RandomGenerator random = new SplittableRandom(context.random().nextLong());
+    LogBase base =
+        new LogBase(new AtomicFile(context.fileSystem(), context.directory().resolve("log_base")));
+    membership = new Membership(context.selfId(), context.ordererIds());
+    messenger = new Messenger(context);
+    voteCalls = new VoteCalls(messenger);
+    state =
+        new RaftState(
+            context.fileSystem(), getStorageDirectory(), base, voteCalls, this::startServer);
+    gate = new RejoinGate(membership, state, messenger, marker, random);
+    election = new Election(membership, state, gate, messenger, random);
+    appendReceiver = new AppendReceiver(state, gate, election, messenger);
+    replication = new Replication(membership, state);
+    decisionReader = new DecisionReader(state, LogPosition.fromDecision(context.lastApplied()));
+  }
+
+  void start() throws IOException {
+    state.open();
+    state.skipTo(decisionReader.getLastRead());
+    gate.start(context.isContinuation());
+    onTick();
+  }
+
+  void close() throws IOException {
+    state.close();
+  }
+
+  void onMessage(int senderId, ByteString bytes) throws IOException {
+    RaftMessage message;
+    try {
+      message = RaftMessageCodec.decodeMessage(bytes);
+    } catch (MalformedDataException e) {
+      LOGGER.debug("Dropped a message of orderer {}: {}", senderId, e.getMessage());
+      return;
+    }
+    switch (message) {
+      case AppendRequest append -> appendReceiver.onRequest(senderId, append.request());
+      case AppendReply reply -> replication.onReply(senderId, reply);
+      case PreVoteRequest request -> election.onPreVoteRequest(senderId, request);
+      case PreVoteReply reply -> election.onPreVoteReply(senderId, reply);
+      case VoteRequest request -> election.onVoteRequest(senderId, request);
+      case VoteReply reply -> voteCalls.onReply(senderId, reply);
+      case RejoinQuestion question -> gate.onQuestion(senderId, question);
+      case RejoinReply reply -> gate.onReply(senderId, reply);
+      case CatchUpRequired() -> listener.onCatchUpRequired();
+    }
+  }
+
+  /** Appends {@code value}, unless the leadership of {@code term} has ended. */
+  void proposeValue(long term, ByteString value) throws IOException {
+    if (!state.isLeader() || state.getTerm() != term) {
+      return;
+    }
+    CompletableFuture<RaftClientReply> reply = state.getServer().submitValue(value);
+    if (reply.isDone() && !reply.join().isSuccess()) {
+      // Later values of this term build on this one, so the term must end.
+      LOGGER.warn("Ratis refused a value in term {}: {}", term, reply.join());
+      state.becomeFollower(term);
+    }
+  }
+
+  void setLeaderSuspected(long term, boolean isSuspected) {
+    election.setLeaderSuspected(term, isSuspected);
+  }
+
+  void purgeLog(long finalIndex) {
+    state.purgeLog(Math.min(finalIndex, decisionReader.getLastRead().index()), retainedEntryCount);
+  }
+
+  void skipTo(LogPosition position) throws IOException {
+    state.skipTo(position);
+    decisionReader.skipTo(position);
+  }
+
+  void vouchForDisk() throws IOException {
+    LOGGER.warn("An operator vouched for the disk of orderer {}", membership.selfId());
+    gate.trustDisk();
+  }
+
+  /** Does whatever the last task has made possible. */
+  void advance() throws IOException {
+    gate.checkCatchUp();
+    replication.sendPending();
+    deliverDecisions();
+    long electionDeadlineMs = election.checkDeadline();
+    if (electionDeadlineMs < nextTickMs && electionDeadlineMs != scheduledElectionCheckMs) {
+      scheduledElectionCheckMs = electionDeadlineMs;
+      thread.scheduleTask(electionDeadlineMs - ReplicaThread.getTimeMs(), () -> {});
+    }
+    publishStatus();
+  }
+
+  private void onTick() throws IOException {
+    nextTickMs = ReplicaThread.getTimeMs() + TICK_INTERVAL_MS;
+    thread.scheduleTask(TICK_INTERVAL_MS, this::onTick);
+    if (!state.getServer().getInfo().isAlive()) {
+      throw new IOException(
+          "The Ratis server has stopped; its earlier log messages give the cause");
+    }
+    gate.onTick();
+    replication.checkQuorum();
+    if (decisionReader.isBehindLog()) {
+      listener.onCatchUpRequired();
+    }
+  }
+
+  private void deliverDecisions() throws IOException {
+    while (unappliedBatchCount.get() < MAX_UNAPPLIED_BATCH_COUNT) {
+      List<DecisionReader.Decision> decisions = decisionReader.readDecisions();
+      if (decisions.isEmpty()) {
+        return;
+      }
+      unappliedBatchCount.incrementAndGet();
+      listener.onDecisions(decisions, this::onBatchApplied);
+    }
+  }
+
+  private void onBatchApplied() {
+    if (unappliedBatchCount.getAndDecrement() == MAX_UNAPPLIED_BATCH_COUNT) {
+      wakeUp();
+    }
+  }
+
+  private void publishStatus() {
+    long term = state.getTerm();
+    int leaderId = election.getLeaderId(term);
+    ConsensusStatus consensusStatus =
+        new ConsensusStatus(
+            getRole(leaderId),
+            leaderId,
+            term,
+            gate.isRejoinComplete(decisionReader.getLastRead()),
+            gate.getAwaitedOrdererIds(),
+            List.of());
+    boolean canPropose =
+        state.getServer().getInfo().isLeaderReady() && decisionReader.getLastRead().term() == term;
+    ReplicaStatus status = new ReplicaStatus(consensusStatus, canPropose, gate.getFirstFreshTerm());
+    if (!status.equals(lastStatus)) {
+      lastStatus = status;
+      listener.onStatusChanged(status);
+    }
+  }
+
+  private ConsensusStatus.Role getRole(int leaderId) {
+    if (!gate.isEstablished()) {
+      return ConsensusStatus.Role.REJOINING;
+    }
+    if (leaderId == 0) {
+      return ConsensusStatus.Role.CANDIDATE;
+    }
+    return leaderId == membership.selfId()
+        ? ConsensusStatus.Role.LEADER
+        : ConsensusStatus.Role.FOLLOWER;
+  }
+
+  /** Makes {@link #advance} run soon. Thread-safe. */
+  private void wakeUp() {
+    if (isWakeUpQueued.compareAndSet(false, true)) {
+      thread.executeTask(() -> isWakeUpQueued.set(false));
+    }
+  }
+
+  private Path getStorageDirectory() {
+    return context.directory().resolve("ratis");
+  }
+
+  private RatisServer startServer(LogBase base) throws IOException {
+    return new RatisServer(
+        membership,
+        RatisSettings.createProperties(getStorageDirectory(), retainedEntryCount),
+        new RatisTunnel(voteCalls, this::createAppender),
+        new SignalingStateMachine(base, this::wakeUp, listener::onFailure));
+  }
+
+  private FollowerAppender createAppender(
+      RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    return new FollowerAppender(
+        division,
+        leader,
+        follower,
+        state,
+        messenger,
+        appender -> thread.executeTask(() -> replication.addAppender(appender)),
+        this::wakeUp);
+  }
+}

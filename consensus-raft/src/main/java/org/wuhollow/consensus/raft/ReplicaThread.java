@@ -1,0 +1,83 @@
+package org.wuhollow.consensus.raft;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** The thread that owns a replica's state. Its methods are thread-safe. */
+final class ReplicaThread {
+  /** Work for the thread. An exception stops the node. */
+  interface Task {
+    void run() throws IOException;
+  }
+
+  private final ScheduledThreadPoolExecutor executor;
+  private final Consumer<Throwable> onFailure;
+  private Task afterEachTask = () -> {};
+  private volatile boolean isStopped;
+
+  ReplicaThread(String name, Consumer<Throwable> onFailure) {
+    this.executor =
+        new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().name(name).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    this.onFailure = onFailure;
+  }
+
+  static long getTimeMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  /** Sets what runs after every task. Call this before the first task is queued. */
+  void setAfterEachTask(Task task) {
+    afterEachTask = task;
+  }
+
+  void executeTask(Task task) {
+    executor.execute(() -> runTask(task));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // runTask reports every exception.
+  void scheduleTask(long delayMs, Task task) {
+    executor.schedule(() -> runTask(task), delayMs, TimeUnit.MILLISECONDS);
+  }
+
+  /** Drops all queued tasks, and returns after {@code lastTask} has run on the thread. */
+  void stopAfter(Task lastTask) throws IOException {
+    isStopped = true;
+    try {
+      executor
+          .submit(
+              () -> {
+                lastTask.run();
+                return null;
+              })
+          .get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while stopping the Raft replica");
+    } catch (ExecutionException e) {
+      throw new IOException("Cannot stop the Raft replica", e);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private void runTask(Task task) {
+    if (isStopped) {
+      return;
+    }
+    try {
+      task.run();
+      afterEachTask.run();
+    } catch (IOException | RuntimeException | Error e) {
+      isStopped = true;
+      onFailure.accept(e);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package org.wuhollow.consensus.raft;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Ratis state machine without state: it signals commits, and {@link DecisionReader} reads them
+ * from the log at the application's pace. Ratis calls it on threads of its own.
+ */
+final class SignalingStateMachine extends BaseStateMachine {
+  private final LogBase base;
+  private final Runnable onCommit;
+  private final Consumer<Throwable> onLogFailure;
+
+  SignalingStateMachine(LogBase base, Runnable onCommit, Consumer<Throwable> onLogFailure) {
+    this.base = base;
+    this.onCommit = onCommit;
+    this.onLogFailure = onLogFailure;
+    if (!base.getPosition().isEmpty()) {
+      setLastAppliedTermIndex(base.getPosition().toTermIndex());
+    }
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    LogPosition position = base.getPosition();
+    return position.isEmpty() ? null : new EmptySnapshot(position.toTermIndex());
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    super.notifyTermIndexUpdated(term, index);
+    onCommit.run();
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    onCommit.run();
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+    onLogFailure.accept(cause);
+  }
+
+  private record EmptySnapshot(TermIndex termIndex) implements SnapshotInfo {
+    @Override
+    public TermIndex getTermIndex() {
+      return termIndex;
+    }
+
+    @Override
+    public List<FileInfo> getFiles() {
+      return List.of();
+    }
+  }
+}

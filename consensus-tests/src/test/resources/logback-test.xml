@@ -1,0 +1,12 @@
+<configuration>
+  <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
+    <encoder>
+      <pattern>%d{HH:mm:ss.SSS} %-5level [%thread] %logger{0}: %msg%n</pattern>
+    </encoder>
+  </appender>
+  <!-- Concurrent clusters in one JVM have equal JMX names. -->
+  <logger name="org.apache.ratis.util.JmxRegister" level="OFF"/>
+  <root level="${wuhollow.test.log.level:-ERROR}">
+    <appender-ref ref="console"/>
+  </root>
+</configuration>
