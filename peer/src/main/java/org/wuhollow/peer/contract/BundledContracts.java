@@ -1,0 +1,44 @@
+package org.wuhollow.peer.contract;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.wuhollow.contract.Contract;
+import org.wuhollow.contract.ContractDescriptor;
+import org.wuhollow.contract.spi.Invocation;
+import org.wuhollow.contract.spi.Simulation;
+import org.wuhollow.contract.spi.SimulationResult;
+import org.wuhollow.contract.spi.StateReader;
+import org.wuhollow.protocol.ContractDefinition;
+
+/** Runs the contracts that ship with the peer, inside its process. */
+public final class BundledContracts implements ContractRuntime {
+  private final Map<String, ContractDescriptor> descriptorsByName = new HashMap<>();
+
+  /** Adds the identity contract to {@code contracts}. */
+  public BundledContracts(Iterable<Contract> contracts) {
+    contracts.forEach(this::addContract);
+    addContract(new IdentityContract());
+  }
+
+  @Override
+  public SimulationResult runFunction(
+      ContractDefinition definition, int functionId, Invocation invocation, StateReader state) {
+    ContractDescriptor descriptor = descriptorsByName.get(definition.getName());
+    if (descriptor == null
+        || !definition.getCodeHash().isEmpty()
+        || descriptor.version() != definition.getVersion()
+        || functionId >= descriptor.functions().size()) {
+      throw new ContractUnavailableException(
+          "the peer lacks version "
+              + definition.getVersion()
+              + " of contract "
+              + definition.getName());
+    }
+    return Simulation.run(descriptor.functions().get(functionId), invocation, state);
+  }
+
+  private void addContract(Contract contract) {
+    ContractDescriptor descriptor = contract.getDescriptor();
+    descriptorsByName.put(descriptor.name(), descriptor);
+  }
+}

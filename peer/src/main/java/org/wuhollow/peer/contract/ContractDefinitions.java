@@ -1,0 +1,43 @@
+package org.wuhollow.peer.contract;
+
+import java.util.List;
+import org.wuhollow.contract.ContractDescriptor;
+import org.wuhollow.core.config.PolicyText;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.FunctionDefinition;
+import org.wuhollow.protocol.GuardRule;
+import org.wuhollow.protocol.Organization;
+
+/** Converts a contract's descriptor to its entry in the network configuration. */
+public final class ContractDefinitions {
+  private ContractDefinitions() {}
+
+  /** The policy's names are resolved among {@code organizations}. The code hash is left empty. */
+  public static ContractDefinition create(
+      int contractId, ContractDescriptor descriptor, List<Organization> organizations) {
+    ContractDefinition.Builder definition =
+        ContractDefinition.newBuilder()
+            .setId(contractId)
+            .setName(descriptor.name())
+            .setVersion(descriptor.version())
+            .setPolicy(PolicyText.parse(descriptor.policy(), organizations));
+    descriptor
+        .guardRules()
+        .forEach(
+            rule ->
+                definition.addGuardRules(
+                    GuardRule.newBuilder()
+                        .setKeyType(rule.keyType())
+                        .addAllOrganizationSegments(rule.organizationSegments())));
+    descriptor
+        .functions()
+        .forEach(
+            function ->
+                definition.addFunctions(
+                    FunctionDefinition.newBuilder()
+                        .setName(function.name())
+                        .addAllParameterNames(function.parameterNames())
+                        .setIsQuery(function.isQuery())));
+    return definition.build();
+  }
+}

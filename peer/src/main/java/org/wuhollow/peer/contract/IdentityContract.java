@@ -1,0 +1,195 @@
+package org.wuhollow.peer.contract;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.wuhollow.contract.Arguments;
+import org.wuhollow.contract.Contract;
+import org.wuhollow.contract.ContractContext;
+import org.wuhollow.contract.ContractDescriptor;
+import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.GuardRule;
+import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.StateEntry;
+import org.wuhollow.core.codec.Hex;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.crypto.VerifyingKey;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.protocol.ClientRecord;
+
+/** Lets an organization's admin enroll and revoke its client identities. */
+public final class IdentityContract implements Contract {
+  private static final Pattern ROLE = Pattern.compile("[a-z][a-z0-9_-]{0,31}");
+  private static final int MAX_ROLES_BYTES = 512;
+  private static final int MAX_PAGE_ROWS = 1_000;
+
+  @Override
+  public ContractDescriptor getDescriptor() {
+    return new ContractDescriptor(
+        "identity",
+        1,
+        "AnyOf(1)",
+        List.of(GuardRule.of("client", 1)),
+        List.of(
+            ContractFunction.ofTransaction(
+                "enroll", IdentityContract::enrollIdentity, "name", "public_key", "roles"),
+            ContractFunction.ofTransaction("revoke", IdentityContract::revokeIdentity, "name"),
+            ContractFunction.ofQuery(
+                "get_identity", IdentityContract::getIdentity, "name", "organization"),
+            ContractFunction.ofQuery(
+                "list_identities",
+                IdentityContract::listIdentities,
+                "organization",
+                "after",
+                "limit")));
+  }
+
+  private static void enrollIdentity(ContractContext context) {
+    String key = getManagedKey(context);
+    ByteString publicKey = parsePublicKey(context.getArguments().getText("public_key"));
+    Optional<ClientRecord> existing = context.get(key).map(IdentityContract::decodeRecord);
+    if (existing.isPresent()
+        && !existing.get().getIsRevoked()
+        && !existing.get().getPublicKey().equals(publicKey)) {
+      throw new ContractRejection(
+          "identity " + getName(key) + " is enrolled with another key; revoke it first");
+    }
+    context.put(
+        key,
+        ClientRecord.newBuilder()
+            .setPublicKey(publicKey)
+            .addAllRoles(parseRoles(context))
+            .build()
+            .toByteArray());
+  }
+
+  private static void revokeIdentity(ContractContext context) {
+    String key = getManagedKey(context);
+    context.put(
+        key,
+        decodeRecord(loadEntry(context, key)).toBuilder().setIsRevoked(true).build().toByteArray());
+  }
+
+  private static void getIdentity(ContractContext context) {
+    String key =
+        getKeyPrefix(getQueriedOrganization(context)) + context.getArguments().getText("name");
+    context.setReturnValue(
+        toJson(loadEntry(context, key)).toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static void listIdentities(ContractContext context) {
+    Arguments arguments = context.getArguments();
+    String prefix = getKeyPrefix(getQueriedOrganization(context));
+    int limit =
+        arguments.isPresent("limit")
+            ? (int) arguments.getLong("limit", 1, MAX_PAGE_ROWS)
+            : MAX_PAGE_ROWS;
+    // '!' sorts below and '~' above every character of a name.
+    List<StateEntry> entries =
+        context.scan(prefix + arguments.findText("after").orElse("") + "!", prefix + "~", limit);
+    ObjectNode page = JsonNodeFactory.instance.objectNode();
+    ArrayNode identities = page.putArray("identities");
+    entries.forEach(entry -> identities.add(toJson(entry)));
+    if (entries.size() == limit) {
+      page.put("next_after", getName(entries.getLast().key()));
+    }
+    context.setReturnValue(page.toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static String getManagedKey(ContractContext context) {
+    if (!context.getCaller().isAdmin()) {
+      throw new ContractRejection("only the organization's admin enrolls and revokes identities");
+    }
+    String name = context.getArguments().getText("name");
+    if (!Proposal.isIdentityName(name) || name.equals(Proposal.ADMIN_IDENTITY)) {
+      throw new ContractRejection(
+          "name must have 1 to 64 characters of A-Z a-z 0-9 . _ @ - and must not be admin");
+    }
+    return getKeyPrefix(context.getCaller().organization()) + name;
+  }
+
+  private static Organization getQueriedOrganization(ContractContext context) {
+    return context
+        .getArguments()
+        .findText("organization")
+        .map(
+            name ->
+                context
+                    .findOrganization(name)
+                    .orElseThrow(
+                        () -> new ContractRejection("organization " + name + " is not a member")))
+        .orElse(context.getCaller().organization());
+  }
+
+  private static ByteString parsePublicKey(String hex) {
+    try {
+      return VerifyingKey.fromBytes(ByteString.copyFrom(Hex.parse("public_key", hex))).getBytes();
+    } catch (MalformedDataException e) {
+      throw new ContractRejection(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static List<String> parseRoles(ContractContext context) {
+    Arguments arguments = context.getArguments();
+    String text =
+        arguments.findText("roles").orElse("").isBlank()
+            ? ""
+            : arguments.getText("roles", MAX_ROLES_BYTES);
+    List<String> roles =
+        Arrays.stream(text.split(",", -1))
+            .map(String::strip)
+            .filter(role -> !role.isEmpty())
+            .distinct()
+            .sorted()
+            .toList();
+    for (String role : roles) {
+      if (!ROLE.matcher(role).matches()) {
+        throw new ContractRejection("role '" + role + "' does not match " + ROLE);
+      }
+    }
+    return roles;
+  }
+
+  private static StateEntry loadEntry(ContractContext context, String key) {
+    return context
+        .get(key)
+        .orElseThrow(() -> new ContractRejection("identity " + getName(key) + " is not enrolled"));
+  }
+
+  private static ClientRecord decodeRecord(StateEntry entry) {
+    try {
+      return ClientRecord.parseFrom(entry.value());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the record at " + entry.key() + " is malformed", e);
+    }
+  }
+
+  private static ObjectNode toJson(StateEntry entry) {
+    ClientRecord client = decodeRecord(entry);
+    ObjectNode json =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("name", getName(entry.key()))
+            .put("public_key", HexFormat.of().formatHex(client.getPublicKey().toByteArray()))
+            .put("revoked", client.getIsRevoked());
+    client.getRolesList().forEach(json.putArray("roles")::add);
+    return json;
+  }
+
+  private static String getKeyPrefix(Organization organization) {
+    return "client/" + organization.id() + "/";
+  }
+
+  private static String getName(String key) {
+    return key.substring(key.lastIndexOf('/') + 1);
+  }
+}

@@ -1,0 +1,161 @@
+package org.wuhollow.peer.endorse;
+
+import com.google.protobuf.ByteString;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.spi.Invocation;
+import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.contract.spi.SimulationResult;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.peer.contract.ContractRuntime;
+import org.wuhollow.peer.contract.ContractUnavailableException;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.FunctionDefinition;
+
+/** Resolves a proposal's function and runs it. Thread-safe. */
+public final class FunctionRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(FunctionRunner.class);
+
+  private record CachedDirectory(long configurationNumber, OrganizationDirectory directory) {}
+
+  private final ContractRuntime runtime;
+  private volatile CachedDirectory cachedDirectory =
+      new CachedDirectory(-1, new OrganizationDirectory(List.of()));
+
+  public FunctionRunner(ContractRuntime runtime) {
+    this.runtime = runtime;
+  }
+
+  static Proposal decodeProposal(ByteString bytes, NetworkConfiguration configuration) {
+    int maxBytes = configuration.getLimits().getMaxTransactionBytes();
+    if (bytes.size() > maxBytes) {
+      throw new RequestFailure(
+          Failure.Code.INVALID_REQUEST,
+          "the request has " + bytes.size() + " bytes; max_transaction_bytes is " + maxBytes);
+    }
+    try {
+      return Proposal.decode(bytes);
+    } catch (MalformedDataException e) {
+      throw new RequestFailure(
+          Failure.Code.INVALID_REQUEST, "the request is malformed: " + e.getMessage());
+    }
+  }
+
+  /** Returns the proposal's contract, if it has such a function of the expected kind. */
+  static ContractDefinition resolveContract(
+      Proposal proposal, boolean isQuery, NetworkConfiguration configuration) {
+    ContractDefinition contract = configuration.findContract(proposal.contractId());
+    if (contract == null || proposal.functionId() >= contract.getFunctionsCount()) {
+      throw new RequestFailure(
+          Failure.Code.INVALID_REQUEST,
+          "no contract "
+              + proposal.contractId()
+              + " with function "
+              + proposal.functionId()
+              + " is defined");
+    }
+    FunctionDefinition function = contract.getFunctions(proposal.functionId());
+    if (function.getIsQuery() != isQuery) {
+      throw new RequestFailure(
+          Failure.Code.INVALID_REQUEST,
+          function.getName()
+              + (isQuery ? " changes the ledger; submit it" : " is a query; evaluate it"));
+    }
+    if (proposal.arguments().size() > function.getParameterNamesCount()) {
+      throw new RequestFailure(
+          Failure.Code.INVALID_REQUEST,
+          function.getName()
+              + " takes at most "
+              + function.getParameterNamesCount()
+              + " arguments");
+    }
+    return contract;
+  }
+
+  SimulationResult runFunction(
+      LedgerSnapshot snapshot,
+      ContractDefinition contract,
+      Proposal proposal,
+      Set<String> roles,
+      byte[] transactionId) {
+    NetworkConfiguration configuration = snapshot.getConfiguration();
+    OrganizationDirectory organizations = getDirectory(configuration);
+    Caller caller =
+        new Caller(
+            organizations.findById(proposal.organizationId()).orElseThrow(),
+            proposal.identity(),
+            roles);
+    Invocation invocation =
+        new Invocation(
+            caller,
+            decodeArguments(proposal),
+            proposal.timestampMs(),
+            transactionId,
+            organizations,
+            configuration.getLimits().getMaxRangeRows());
+    try {
+      return runtime.runFunction(
+          contract,
+          proposal.functionId(),
+          invocation,
+          new SnapshotStateReader(snapshot, contract.getId()));
+    } catch (ContractRejection e) {
+      throw new RequestFailure(Failure.Code.REJECTED, String.valueOf(e.getMessage()));
+    } catch (ContractUnavailableException e) {
+      throw new RequestFailure(Failure.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
+    } catch (UncheckedIOException e) {
+      // A fault of this peer's disk says nothing about the contract.
+      throw e;
+    } catch (RuntimeException e) {
+      String name =
+          contract.getName() + "." + contract.getFunctions(proposal.functionId()).getName();
+      LOG.debug("Function {} failed", name, e);
+      throw new RequestFailure(Failure.Code.CONTRACT_FAILED, name + " failed: " + e);
+    }
+  }
+
+  private static List<@Nullable String> decodeArguments(Proposal proposal) {
+    List<@Nullable String> arguments = new ArrayList<>(proposal.arguments().size());
+    for (Optional<ByteString> argument : proposal.arguments()) {
+      if (argument.isPresent() && !argument.get().isValidUtf8()) {
+        throw new RequestFailure(
+            Failure.Code.INVALID_REQUEST, "argument " + arguments.size() + " is not UTF-8");
+      }
+      arguments.add(argument.map(ByteString::toStringUtf8).orElse(null));
+    }
+    return arguments;
+  }
+
+  private OrganizationDirectory getDirectory(NetworkConfiguration configuration) {
+    CachedDirectory cached = cachedDirectory;
+    if (cached.configurationNumber() != configuration.getNumber()) {
+      cached =
+          new CachedDirectory(
+              configuration.getNumber(),
+              new OrganizationDirectory(
+                  configuration.getOrganizations().stream()
+                      .map(
+                          member ->
+                              new Organization(
+                                  member.getId(),
+                                  member.getName(),
+                                  Set.copyOf(member.getRolesList())))
+                      .toList()));
+      cachedDirectory = cached;
+    }
+    return cached.directory();
+  }
+}

@@ -1,0 +1,67 @@
+package org.wuhollow.peer.endorse;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.List;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.QueryResponse;
+import org.wuhollow.protocol.SignedQuery;
+
+/** Answers signed queries from one snapshot. Thread-safe. */
+public final class QueryEvaluator {
+  private static final int MAX_RESPONSE_BYTES = 16 << 20;
+
+  private final Authenticator authenticator;
+  private final FunctionRunner runner;
+
+  public QueryEvaluator(Authenticator authenticator, FunctionRunner runner) {
+    this.authenticator = authenticator;
+    this.runner = runner;
+  }
+
+  public QueryResponse evaluateQueries(
+      LedgerSnapshot snapshot, int connectionOrganizationId, List<SignedQuery> queries) {
+    QueryResponse.Builder response = QueryResponse.newBuilder();
+    long responseBytes = 0;
+    for (SignedQuery signed : queries) {
+      try {
+        if (responseBytes > MAX_RESPONSE_BYTES) {
+          throw new RequestFailure(Failure.Code.OVERLOADED, "the response is full");
+        }
+        ByteString value = evaluateQuery(snapshot, connectionOrganizationId, signed);
+        responseBytes += value.size();
+        response.addOutcomesBuilder().setValue(value);
+      } catch (RequestFailure e) {
+        response.addOutcomesBuilder().setFailure(e.getFailure());
+      }
+    }
+    return response.build();
+  }
+
+  private ByteString evaluateQuery(
+      LedgerSnapshot snapshot, int connectionOrganizationId, SignedQuery signed) {
+    NetworkConfiguration configuration = snapshot.getConfiguration();
+    Proposal query = FunctionRunner.decodeProposal(signed.getQuery(), configuration);
+    Authenticator.checkConnection(query, connectionOrganizationId, configuration);
+    ContractDefinition contract = FunctionRunner.resolveContract(query, true, configuration);
+    Authenticator.Creator creator =
+        authenticator.authenticate(
+            snapshot, query, SignatureDomain.QUERY, signed.getQuery(), signed.getSignature());
+    byte[] value =
+        runner
+            .runFunction(snapshot, contract, query, creator.roles(), new byte[Hash.BYTES])
+            .returnValue();
+    if (value.length > MAX_RESPONSE_BYTES) {
+      throw new RequestFailure(
+          Failure.Code.REJECTED,
+          "the answer has " + value.length + " bytes; the limit is " + MAX_RESPONSE_BYTES);
+    }
+    return UnsafeByteOperations.unsafeWrap(value);
+  }
+}

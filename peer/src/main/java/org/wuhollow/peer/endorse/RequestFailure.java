@@ -1,0 +1,21 @@
+package org.wuhollow.peer.endorse;
+
+import org.wuhollow.protocol.Failure;
+
+/** Refuses a proposal, a query or a whole request. */
+public final class RequestFailure extends RuntimeException {
+  private final Failure failure;
+
+  public RequestFailure(Failure.Code code, String message) {
+    this(Failure.newBuilder().setCode(code).setMessage(message).build());
+  }
+
+  RequestFailure(Failure failure) {
+    super(failure.getMessage(), null, false, false);
+    this.failure = failure;
+  }
+
+  public Failure getFailure() {
+    return failure;
+  }
+}

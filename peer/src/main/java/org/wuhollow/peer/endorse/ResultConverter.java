@@ -1,0 +1,118 @@
+package org.wuhollow.peer.endorse;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.spi.SimulationResult;
+import org.wuhollow.core.config.GuardRules;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Delta;
+import org.wuhollow.core.transaction.Event;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.RangeHasher;
+import org.wuhollow.core.transaction.RangeRead;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.Failure;
+
+/** Converts what a function did to the result that endorsers sign. */
+final class ResultConverter {
+  private ResultConverter() {}
+
+  static TransactionResult convertResult(
+      SimulationResult simulation,
+      ContractDefinition contract,
+      long identityVersion,
+      NetworkConfiguration configuration) {
+    GuardRules rules = configuration.getGuardRules(contract.getId());
+    OrganizationSet required = OrganizationSet.copyOf(simulation.requiredOrganizations());
+    List<KeyEntry> keys = new ArrayList<>(simulation.keys().size());
+    for (SimulationResult.KeyAccess access : simulation.keys()) {
+      KeyEntry entry =
+          new KeyEntry(
+              StateKeys.create(contract.getId(), unsafeWrap(access.key())),
+              access.readVersion(),
+              convertChange(access.change()));
+      if (entry.change() != null) {
+        required = required.union(deriveGuards(rules, entry.stateKey()));
+      } else if (!entry.isRead()) {
+        continue;
+      }
+      keys.add(entry);
+    }
+    for (int i = 0; i < required.size(); i++) {
+      if (configuration.findOrganization(required.get(i)) == null) {
+        throw new RequestFailure(
+            Failure.Code.REJECTED,
+            "the transaction needs the endorsement of organization #"
+                + required.get(i)
+                + ", which is not a member");
+      }
+    }
+    List<RangeRead> ranges = new ArrayList<>();
+    simulation.ranges().forEach(range -> ranges.add(convertRange(range, contract.getId())));
+    List<Event> events = new ArrayList<>();
+    simulation
+        .events()
+        .forEach(
+            event ->
+                events.add(
+                    new Event(ByteString.copyFromUtf8(event.name()), unsafeWrap(event.payload()))));
+    return new TransactionResult(
+        contract.getVersion(),
+        identityVersion,
+        required,
+        keys,
+        ranges,
+        events,
+        unsafeWrap(simulation.returnValue()));
+  }
+
+  private static OrganizationSet deriveGuards(GuardRules rules, ByteString stateKey) {
+    OrganizationSet guards = rules.deriveGuards(stateKey);
+    if (guards == null) {
+      throw new RequestFailure(
+          Failure.Code.CONTRACT_FAILED,
+          "key "
+              + StateKeys.getContractKey(stateKey).toStringUtf8()
+              + " matches no guard rule of the contract");
+    }
+    return guards;
+  }
+
+  private static @Nullable Change convertChange(org.wuhollow.contract.spi.@Nullable Change change) {
+    return switch (change) {
+      case null -> null;
+      case org.wuhollow.contract.spi.Change.Write write ->
+          new Change.Write(
+              unsafeWrap(write.value()),
+              write.guards() == null ? null : OrganizationSet.copyOf(write.guards()));
+      case org.wuhollow.contract.spi.Change.Delete _ -> new Change.Delete();
+      case org.wuhollow.contract.spi.Change.Add add ->
+          new Change.Add(
+              add.deltas().stream()
+                  .map(delta -> new Delta(delta.amount(), delta.minimum(), delta.maximum()))
+                  .toList());
+    };
+  }
+
+  private static RangeRead convertRange(SimulationResult.RangeRead range, int contractId) {
+    RangeHasher hasher = new RangeHasher();
+    range
+        .rows()
+        .forEach(
+            row ->
+                hasher.addRow(StateKeys.create(contractId, unsafeWrap(row.key())), row.version()));
+    return new RangeRead(
+        unsafeWrap(range.startKey()),
+        unsafeWrap(range.endKey()),
+        range.rowLimit(),
+        hasher.finish());
+  }
+}

@@ -1,0 +1,68 @@
+package org.wuhollow.peer.endorse;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.MerkleTree;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.RootSignature;
+import org.wuhollow.transport.BatchingWindow;
+
+/** Signs one Merkle root over the subset digests of all requests of a short window. Thread-safe. */
+public final class RootSigner {
+  /** Every peer verifies every root, so this bounds the verifications that one endorser causes. */
+  private static final Duration WINDOW = Duration.ofMillis(10);
+
+  private static final int MAX_DIGESTS_PER_ROOT = 256;
+  private static final int MAX_PENDING_DIGESTS = 16_384;
+
+  private record PendingDigest(Hash digest, Consumer<RootSignature> callback) {}
+
+  private final Hash networkId;
+  private final int peerId;
+  private final SigningKey key;
+  private final BatchingWindow<PendingDigest> window;
+
+  public RootSigner(Hash networkId, int peerId, SigningKey key, ScheduledExecutorService executor) {
+    this.networkId = networkId;
+    this.peerId = peerId;
+    this.key = key;
+    window =
+        new BatchingWindow<>(
+            executor, WINDOW, MAX_DIGESTS_PER_ROOT, MAX_PENDING_DIGESTS, this::signRoot);
+  }
+
+  /** Calls {@code callback} on the executor. Throws OVERLOADED if too many digests wait. */
+  public void signDigest(Hash subsetDigest, Consumer<RootSignature> callback) {
+    if (!window.add(new PendingDigest(subsetDigest, callback))) {
+      throw new RequestFailure(Failure.Code.OVERLOADED, "the peer's signing queue is full");
+    }
+  }
+
+  public int getPendingCount() {
+    return window.getPendingCount();
+  }
+
+  private void signRoot(List<PendingDigest> batch) {
+    MerkleTree tree = new MerkleTree(batch.stream().map(PendingDigest::digest).toList());
+    ByteString signature = key.sign(SignatureDomain.ENDORSEMENT_ROOT, networkId, tree.getRoot());
+    for (int i = 0; i < batch.size(); i++) {
+      batch
+          .get(i)
+          .callback()
+          .accept(
+              RootSignature.newBuilder()
+                  .setPeerId(peerId)
+                  .setLeafIndex(i)
+                  .setLeafCount(batch.size())
+                  .setPath(tree.createProof(i).path())
+                  .setSignature(signature)
+                  .build());
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package org.wuhollow.peer.session;
+
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.transaction.Endorsement;
+import org.wuhollow.peer.endorse.Endorser;
+import org.wuhollow.peer.endorse.QueryEvaluator;
+import org.wuhollow.peer.endorse.RequestFailure;
+import org.wuhollow.peer.endorse.RootSigner;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.protocol.ConfigurationResponse;
+import org.wuhollow.protocol.EndorseResponse;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+
+/** Executes admitted requests and sends their responses. Thread-safe. */
+final class RequestHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(RequestHandler.class);
+
+  /** A request that waited longer is refused: its caller has asked another peer by then. */
+  private static final long MAX_AGE_NANOS = Duration.ofMillis(900).toNanos();
+
+  private static final int MAX_UPDATES_PER_RESPONSE = 8;
+
+  private final LedgerView ledger;
+  private final Endorser endorser;
+  private final RootSigner signer;
+  private final QueryEvaluator evaluator;
+  private final StatusWatcher watcher;
+  private final SessionMetrics metrics;
+
+  RequestHandler(
+      LedgerView ledger,
+      Endorser endorser,
+      RootSigner signer,
+      QueryEvaluator evaluator,
+      StatusWatcher watcher,
+      SessionMetrics metrics) {
+    this.ledger = ledger;
+    this.endorser = endorser;
+    this.signer = signer;
+    this.evaluator = evaluator;
+    this.watcher = watcher;
+    this.metrics = metrics;
+  }
+
+  void handleRequest(PendingRequest request) {
+    long startNanos = System.nanoTime();
+    if (request.session().isClosed()) {
+      return;
+    }
+    try {
+      if (!request.message().hasStatus() && startNanos - request.arrivalNanos() > MAX_AGE_NANOS) {
+        throw new RequestFailure(
+            Failure.Code.OVERLOADED, "the request waited too long in the peer's queue");
+      }
+      dispatchRequest(request);
+    } catch (RequestFailure e) {
+      sendFailure(request, e.getFailure().getCode(), e.getFailure().getMessage());
+    } catch (RuntimeException e) {
+      LOG.error("A {} request failed", request.message().getRequestCase(), e);
+      sendFailure(
+          request, Failure.Code.UNAVAILABLE, "the peer failed to process the request: " + e);
+    }
+    metrics.recordRequest(request, startNanos);
+  }
+
+  void sendFailure(PendingRequest request, Failure.Code code, String message) {
+    metrics.recordFailure(code, request.countItems());
+    sendResponse(
+        request,
+        SessionResponse.newBuilder()
+            .setHeight(ledger.getHeight())
+            .setFailure(Failure.newBuilder().setCode(code).setMessage(message)),
+        ledger.getConfiguration());
+  }
+
+  private void dispatchRequest(PendingRequest request) {
+    SessionRequest message = request.message();
+    int organizationId = request.session().getOrganizationId();
+    try (LedgerSnapshot snapshot = ledger.acquireSnapshot()) {
+      NetworkConfiguration configuration = snapshot.getConfiguration();
+      SessionResponse.Builder response =
+          SessionResponse.newBuilder().setHeight(snapshot.getHeight());
+      switch (message.getRequestCase()) {
+        case ENDORSE -> endorseProposals(request, snapshot, response);
+        case QUERY ->
+            sendResponse(
+                request,
+                response.setQuery(
+                    evaluator.evaluateQueries(
+                        snapshot, organizationId, message.getQuery().getQueriesList())),
+                configuration);
+        case STATUS ->
+            sendResponse(
+                request,
+                watcher.getStatuses(request.session(), message.getStatus()),
+                configuration);
+        case CONFIGURATION -> {
+          long knownNumber =
+              Math.clamp(message.getConfiguration().getKnownNumber(), 0, configuration.getNumber());
+          sendResponse(
+              request,
+              response.setConfiguration(
+                  ConfigurationResponse.newBuilder()
+                      .addAllUpdates(
+                          ledger.getConfigurationUpdates(knownNumber, MAX_UPDATES_PER_RESPONSE))),
+              configuration);
+        }
+        case REQUEST_NOT_SET ->
+            throw new RequestFailure(
+                Failure.Code.INVALID_REQUEST, "the request is empty or of an unknown kind");
+      }
+    }
+  }
+
+  private void endorseProposals(
+      PendingRequest request, LedgerSnapshot snapshot, SessionResponse.Builder response) {
+    NetworkConfiguration configuration = snapshot.getConfiguration();
+    int maxCount = configuration.getLimits().getMaxBundleTransactions();
+    if (request.countItems() > maxCount) {
+      throw new RequestFailure(
+          Failure.Code.INVALID_REQUEST,
+          request.countItems() + " proposals exceed max_bundle_transactions, " + maxCount);
+    }
+    Endorser.Decisions decisions =
+        endorser.executeProposals(
+            snapshot,
+            request.session().getOrganizationId(),
+            request.message().getEndorse().getProposalsList());
+    metrics.recordOutcomes(decisions.outcomes());
+    EndorseResponse.Builder endorsement =
+        EndorseResponse.newBuilder().addAllOutcomes(decisions.outcomes());
+    if (decisions.leafHashes().isEmpty()) {
+      sendResponse(request, response.setEndorse(endorsement), configuration);
+    } else {
+      signer.signDigest(
+          Endorsement.computeSubsetDigest(decisions.leafHashes()),
+          signature ->
+              sendResponse(
+                  request,
+                  response.setEndorse(endorsement.setRootSignature(signature)),
+                  configuration));
+    }
+  }
+
+  private static void sendResponse(
+      PendingRequest request,
+      SessionResponse.Builder response,
+      NetworkConfiguration configuration) {
+    request
+        .session()
+        .sendResponse(
+            response
+                .setRequestId(request.message().getRequestId())
+                .setConfigurationNumber(configuration.getNumber()));
+  }
+}

@@ -1,0 +1,229 @@
+package org.wuhollow.peer.session;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.peer.contract.ContractRuntime;
+import org.wuhollow.peer.endorse.Authenticator;
+import org.wuhollow.peer.endorse.Endorser;
+import org.wuhollow.peer.endorse.FunctionRunner;
+import org.wuhollow.peer.endorse.KeyClaims;
+import org.wuhollow.peer.endorse.QueryEvaluator;
+import org.wuhollow.peer.endorse.RootSigner;
+import org.wuhollow.peer.ledger.CommittedBlock;
+import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+import org.wuhollow.protocol.SessionServiceGrpc;
+import org.wuhollow.protocol.StatusResponse;
+import org.wuhollow.transport.CallerIdentity;
+import org.wuhollow.transport.StreamWriter;
+
+/** Serves client sessions. Create it before the ledger commits new blocks. */
+public final class SessionService extends SessionServiceGrpc.SessionServiceImplBase
+    implements AutoCloseable {
+  private static final int MAX_SESSIONS_PER_ORGANIZATION = 2_048;
+  private static final int MAX_ITEMS_PER_REQUEST = 10_000;
+  private static final long MAX_QUEUED_RESPONSE_BYTES = 32 << 20;
+  private static final long MAX_QUEUED_COST_PER_WORKER = 250_000;
+  private static final int MAX_WORKERS = 8;
+
+  private final LedgerView ledger;
+  private final int organizationId;
+  private final KeyClaims claims;
+  private final StatusWatcher watcher;
+  private final RequestHandler handler;
+  private final FairQueue queue;
+  private final HeightGate gate;
+  private final Map<Integer, Set<Session>> sessionsByOrganization = new ConcurrentHashMap<>();
+  private final List<Thread> workers = new ArrayList<>();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("session-signer").daemon().factory());
+
+  private SessionService(
+      NodeContext context,
+      int organizationId,
+      LedgerView ledger,
+      ContractRuntime runtime,
+      int workerCount) {
+    this.ledger = ledger;
+    this.organizationId = organizationId;
+    Authenticator authenticator = new Authenticator(context.getClock());
+    FunctionRunner runner = new FunctionRunner(runtime);
+    RootSigner signer =
+        new RootSigner(
+            ledger.getConfiguration().getNetworkId(),
+            context.getNodeId(),
+            context.getSigningKey(),
+            timer);
+    SessionMetrics metrics = new SessionMetrics(context.getMeterRegistry());
+    claims = new KeyClaims(organizationId, System::nanoTime);
+    watcher = new StatusWatcher(ledger, ledger.getHeight());
+    handler =
+        new RequestHandler(
+            ledger,
+            new Endorser(organizationId, authenticator, runner, claims),
+            signer,
+            new QueryEvaluator(authenticator, runner),
+            watcher,
+            metrics);
+    queue = new FairQueue(MAX_QUEUED_COST_PER_WORKER * workerCount);
+    gate = new HeightGate(ledger.getHeight(), timer, this::enqueueRequest, this::refuseAsBehind);
+    metrics.registerDepth("min_height", gate::size);
+    metrics.registerDepth("execution", queue::size);
+    metrics.registerDepth("signing", signer::getPendingCount);
+    metrics.registerDepth("watches", watcher::size);
+    metrics.registerDepth("claimed_keys", claims::getKeyCount);
+  }
+
+  /** Starts the workers of a peer that belongs to {@code organizationId}. */
+  public static SessionService start(
+      NodeContext context, int organizationId, LedgerView ledger, ContractRuntime runtime) {
+    int workerCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_WORKERS);
+    SessionService service =
+        new SessionService(context, organizationId, ledger, runtime, workerCount);
+    ledger.addCommitListener(service::handleCommit);
+    for (int i = 0; i < workerCount; i++) {
+      service.workers.add(
+          Thread.ofPlatform()
+              .name("session-worker-" + i)
+              .daemon()
+              .uncaughtExceptionHandler((_, error) -> context.reportFatalError(error))
+              .start(service::runWorker));
+    }
+    return service;
+  }
+
+  @Override
+  public StreamObserver<SessionRequest> openSession(StreamObserver<SessionResponse> responses) {
+    int callerOrganizationId = CallerIdentity.getCurrent().organizationId();
+    Session session =
+        new Session(
+            callerOrganizationId,
+            StreamWriter.forServer(responses, MAX_QUEUED_RESPONSE_BYTES, () -> {}));
+    Set<Session> sessions =
+        sessionsByOrganization.computeIfAbsent(
+            callerOrganizationId, _ -> ConcurrentHashMap.newKeySet());
+    sessions.add(session);
+    if (sessions.size() > MAX_SESSIONS_PER_ORGANIZATION) {
+      sessions.remove(session);
+      session.close(
+          Status.RESOURCE_EXHAUSTED.withDescription(
+              "the organization has its limit of "
+                  + MAX_SESSIONS_PER_ORGANIZATION
+                  + " sessions on this peer"));
+    }
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(SessionRequest message) {
+        admitRequest(new PendingRequest(session, message, System.nanoTime()));
+      }
+
+      @Override
+      public void onError(Throwable error) {
+        onCompleted();
+      }
+
+      @Override
+      public void onCompleted() {
+        session.close(Status.CANCELLED.withDescription("the client ended the session"));
+        sessions.remove(session);
+        if (callerOrganizationId == organizationId) {
+          watcher.removeSession(session);
+        }
+      }
+    };
+  }
+
+  /** Returns once no worker uses the ledger. */
+  @Override
+  public void close() {
+    // An interrupt would close the file channel that a worker reads from.
+    queue.close();
+    workers.forEach(Uninterruptibles::joinUninterruptibly);
+    timer.shutdownNow();
+  }
+
+  private void admitRequest(PendingRequest request) {
+    if (request.session().isClosed()) {
+      return;
+    }
+    if (!ledger.isReady()) {
+      handler.sendFailure(
+          request, Failure.Code.UNAVAILABLE, "the peer is catching up with the network");
+    } else if (request.countItems() > MAX_ITEMS_PER_REQUEST) {
+      handler.sendFailure(
+          request,
+          Failure.Code.INVALID_REQUEST,
+          "the request has "
+              + request.countItems()
+              + " items; the limit is "
+              + MAX_ITEMS_PER_REQUEST);
+    } else if (request.message().hasStatus()
+        && request.session().getOrganizationId() != organizationId) {
+      handler.sendFailure(
+          request,
+          Failure.Code.UNAUTHORIZED,
+          "a peer reports statuses to its own organization only");
+    } else {
+      gate.admitRequest(request);
+    }
+  }
+
+  private void enqueueRequest(PendingRequest request) {
+    if (!queue.offer(request)) {
+      handler.sendFailure(
+          request, Failure.Code.OVERLOADED, "the organization's share of the peer's queue is full");
+    }
+  }
+
+  private void refuseAsBehind(PendingRequest request) {
+    handler.sendFailure(
+        request,
+        Failure.Code.BEHIND,
+        "the peer is at height "
+            + ledger.getHeight()
+            + ", below min_height "
+            + Long.toUnsignedString(request.message().getMinHeight()));
+  }
+
+  private void runWorker() {
+    try {
+      for (PendingRequest request = queue.take(); request != null; request = queue.take()) {
+        handler.handleRequest(request);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void handleCommit(CommittedBlock block) {
+    // Claims go first: a request that waits for this height must not meet them.
+    claims.releaseClaims(block);
+    Map<Session, StatusResponse.Builder> notifications = watcher.collectNotifications(block);
+    gate.advanceHeight(block.height());
+    notifications.forEach(
+        (session, statuses) -> session.sendResponse(createNotification(block).setStatus(statuses)));
+    for (Session session : sessionsByOrganization.getOrDefault(organizationId, Set.of())) {
+      if (session.isOutdated(block.height(), block.configuration())) {
+        session.sendResponse(createNotification(block));
+      }
+    }
+  }
+
+  private static SessionResponse.Builder createNotification(CommittedBlock block) {
+    return SessionResponse.newBuilder()
+        .setHeight(block.height())
+        .setConfigurationNumber(block.configuration().getNumber());
+  }
+}
