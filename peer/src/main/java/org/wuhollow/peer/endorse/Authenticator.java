@@ -2,7 +2,6 @@ package org.wuhollow.peer.endorse;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -63,7 +62,7 @@ public final class Authenticator {
     if (organization == null) {
       throw createFailure(proposal, configuration, "is of no member");
     }
-    StateEntry entry = snapshot.get(proposal.createIdentityKey().toByteArray());
+    StateEntry entry = snapshot.get(proposal.createIdentityKey());
     List<Credential> credentials;
     if (proposal.identity().equals(Proposal.ADMIN_IDENTITY)) {
       credentials =
@@ -76,7 +75,7 @@ public final class Authenticator {
     } else if (entry == null) {
       throw createFailure(proposal, configuration, "is not enrolled");
     } else {
-      credentials = List.of(loadCredential(UnsafeByteOperations.unsafeWrap(entry.value())));
+      credentials = List.of(loadCredential(entry.value()));
     }
     for (Credential credential : credentials) {
       if (credential.isRevoked()) {

@@ -141,9 +141,7 @@ public final class Endorser {
 
   private static void checkReference(Proposal proposal, LedgerSnapshot snapshot) {
     StateEntry holder =
-        proposal.reference().isEmpty()
-            ? null
-            : snapshot.get(proposal.createReferenceKey().toByteArray());
+        proposal.reference().isEmpty() ? null : snapshot.get(proposal.createReferenceKey());
     if (holder != null) {
       long height = Versions.getHeight(holder.version());
       throw new RequestFailure(
@@ -152,7 +150,7 @@ public final class Endorser {
               .setMessage("the reference was committed at height " + height)
               .setReferenceHolder(
                   TransactionStatus.newBuilder()
-                      .setTransactionId(ByteString.copyFrom(holder.value()))
+                      .setTransactionId(holder.value())
                       .setState(TransactionStatus.State.DECIDED)
                       .setFlag(ValidityFlag.VALID)
                       .setHeight(height)

@@ -1,7 +1,7 @@
 package org.wuhollow.peer.endorse;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.spi.StateReader;
@@ -20,21 +20,20 @@ record SnapshotStateReader(LedgerSnapshot snapshot, int contractId) implements S
 
   @Override
   public List<Row> scan(byte[] startKey, byte[] endKey, int rowLimit) {
-    byte[] endStateKey =
-        RangeRead.createEndStateKey(contractId, UnsafeByteOperations.unsafeWrap(endKey))
-            .toByteArray();
+    ByteString endStateKey =
+        RangeRead.createEndStateKey(contractId, UnsafeByteOperations.unsafeWrap(endKey));
     return snapshot.scan(toStateKey(startKey), endStateKey, rowLimit).stream()
-        .map(
-            row -> toRow(Arrays.copyOfRange(row.stateKey(), 1, row.stateKey().length), row.entry()))
+        .map(row -> toRow(StateKeys.getContractKey(row.stateKey()).toByteArray(), row.entry()))
         .toList();
   }
 
-  private byte[] toStateKey(byte[] key) {
-    return StateKeys.create(contractId, UnsafeByteOperations.unsafeWrap(key)).toByteArray();
+  private ByteString toStateKey(byte[] key) {
+    return StateKeys.create(contractId, UnsafeByteOperations.unsafeWrap(key));
   }
 
   private static Row toRow(byte[] key, StateEntry entry) {
-    // A copy, so that a contract cannot modify the cached value.
-    return new Row(key, entry.version(), entry.storedGuards().toList(), entry.value().clone());
+
+    return new Row(
+        key, entry.version(), entry.storedGuards().toList(), entry.value().toByteArray());
   }
 }
