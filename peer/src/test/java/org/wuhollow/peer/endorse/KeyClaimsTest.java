@@ -1,0 +1,121 @@
+package org.wuhollow.peer.endorse;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.core.config.GuardRules;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Delta;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.peer.ledger.CommittedBlock;
+import org.wuhollow.peer.ledger.CommittedTransaction;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.GuardRule;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.protocol.ValidityFlag;
+
+class KeyClaimsTest {
+  private static final GuardRules RULES =
+      new GuardRules(
+          List.of(GuardRule.newBuilder().setKeyType("balance").addOrganizationSegments(1).build()));
+  private static final ByteString KEY = StateKeys.create(1, "balance/1");
+  private static final KeyEntry DELTA =
+      new KeyEntry(KEY, KeyEntry.NOT_READ, new Change.Add(List.of(new Delta(1, 0, 9))));
+  private static final KeyEntry UPDATE =
+      new KeyEntry(KEY, 1, new Change.Write(ByteString.EMPTY, null));
+
+  private long nowNanos;
+  private final KeyClaims claims = new KeyClaims(1, () -> nowNanos);
+
+  @Test
+  void refusesSecondUpdateUntilFirstHasVerdict() {
+    assertThat(tryClaim(1, "first", UPDATE)).isTrue();
+    assertThat(tryClaim(2, "second", UPDATE)).isFalse();
+    commitTransaction(1);
+    assertThat(claims.getKeyCount()).isZero();
+    assertThat(tryClaim(3, "second", UPDATE)).isTrue();
+  }
+
+  @Test
+  void admitsRetryOfSameOperationWithoutExtendingItsClaim() {
+    assertThat(tryClaim(1, "first", UPDATE)).isTrue();
+    advanceTime(800);
+    assertThat(tryClaim(2, "first", UPDATE)).isTrue();
+    assertThat(tryClaim(3, "second", UPDATE)).isFalse();
+    advanceTime(200);
+    assertThat(tryClaim(4, "second", UPDATE)).isTrue();
+  }
+
+  @Test
+  void alternatesBetweenDeltasAndExactReads() {
+    assertThat(tryClaim(1, "deltaA", DELTA)).isTrue();
+    assertThat(tryClaim(2, "deltaB", DELTA)).isTrue();
+    assertThat(tryClaim(3, "count", UPDATE)).isFalse();
+    commitTransaction(1);
+    commitTransaction(2);
+    assertThat(tryClaim(4, "deltaC", DELTA)).isFalse();
+    assertThat(tryClaim(5, "count", UPDATE)).isTrue();
+    assertThat(tryClaim(6, "deltaC", DELTA)).isFalse();
+    commitTransaction(5);
+    assertThat(tryClaim(7, "nextCount", UPDATE)).isFalse();
+    assertThat(tryClaim(8, "deltaC", DELTA)).isTrue();
+  }
+
+  @Test
+  void forgetsAbandonedClaimsAndTurns() {
+    tryClaim(1, "delta", DELTA);
+    tryClaim(2, "count", UPDATE);
+    advanceTime(6_000);
+    assertThat(tryClaim(3, "read", new KeyEntry(KEY, 1, null))).isTrue();
+    assertThat(claims.getKeyCount()).isZero();
+  }
+
+  @Test
+  void ignoresKeysThatAnotherOrganizationArbitrates() {
+    KeyEntry foreign = new KeyEntry(StateKeys.create(1, "balance/2"), 1, new Change.Delete());
+    assertThat(tryClaim(1, "first", foreign)).isTrue();
+    assertThat(tryClaim(2, "second", foreign)).isTrue();
+  }
+
+  private void advanceTime(long milliseconds) {
+    nowNanos += Duration.ofMillis(milliseconds).toNanos();
+  }
+
+  private boolean tryClaim(int id, String operation, KeyEntry entry) {
+    try {
+      claims.claimKeys(
+          new Hash(id, 0, 0, 0),
+          createProposal(operation),
+          new TransactionResult(
+              1, 0, OrganizationSet.EMPTY, List.of(entry), List.of(), List.of(), ByteString.EMPTY),
+          RULES);
+      return true;
+    } catch (RequestFailure e) {
+      assertThat(e.getFailure().getCode()).isEqualTo(Failure.Code.KEY_BUSY);
+      return false;
+    }
+  }
+
+  private void commitTransaction(int id) {
+    claims.releaseClaims(
+        new CommittedBlock(
+            1,
+            null,
+            List.of(
+                new CommittedTransaction(
+                    new Hash(id, 0, 0, 0), 0, ValidityFlag.VALID, 0, createProposal("any"), null)),
+            StoredBlock.getDefaultInstance()));
+  }
+
+  private static Proposal createProposal(String identity) {
+    return new Proposal(1, identity, 1, 0, List.of(), ByteString.EMPTY, 0, 1);
+  }
+}

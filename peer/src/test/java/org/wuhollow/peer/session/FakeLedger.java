@@ -1,0 +1,97 @@
+package org.wuhollow.peer.session;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.ledger.CommitListener;
+import org.wuhollow.peer.ledger.CommittedBlock;
+import org.wuhollow.peer.ledger.CommittedTransaction;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.StateRow;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.protocol.TransactionStatus;
+
+/** A ledger whose state and blocks a test sets directly. It is its own snapshot. */
+final class FakeLedger implements LedgerView, LedgerSnapshot {
+  final NavigableMap<ByteString, StateEntry> state =
+      new ConcurrentSkipListMap<>(StateKeys::compare);
+  volatile boolean isReady = true;
+  private final NetworkConfiguration configuration;
+  private volatile long height;
+  private CommitListener listener;
+
+  FakeLedger(NetworkConfiguration configuration) {
+    this.configuration = configuration;
+  }
+
+  void commitBlock(CommittedTransaction... transactions) {
+    long nextHeight = height + 1;
+    height = nextHeight;
+    listener.onBlockCommitted(
+        new CommittedBlock(
+            nextHeight, configuration, List.of(transactions), StoredBlock.getDefaultInstance()));
+  }
+
+  @Override
+  public long getHeight() {
+    return height;
+  }
+
+  @Override
+  public NetworkConfiguration getConfiguration() {
+    return configuration;
+  }
+
+  @Override
+  public LedgerSnapshot acquireSnapshot() {
+    return this;
+  }
+
+  @Override
+  public StateEntry get(ByteString stateKey) {
+    return state.get(stateKey);
+  }
+
+  @Override
+  public List<StateRow> scan(ByteString startKey, ByteString endKey, int rowLimit) {
+    return state.subMap(startKey, endKey).entrySet().stream()
+        .limit(rowLimit)
+        .map(row -> new StateRow(row.getKey(), row.getValue()))
+        .toList();
+  }
+
+  @Override
+  public TransactionStatus getTransactionStatus(Hash id, long expiryHeight, long statusHeight) {
+    return TransactionStatus.newBuilder()
+        .setTransactionId(id.toByteString())
+        .setState(
+            expiryHeight <= statusHeight
+                ? TransactionStatus.State.EXPIRED
+                : TransactionStatus.State.PENDING)
+        .build();
+  }
+
+  @Override
+  public List<ByteString> getConfigurationUpdates(long knownNumber, int maxCount) {
+    return List.of();
+  }
+
+  @Override
+  public boolean isReady() {
+    return isReady;
+  }
+
+  @Override
+  public void addCommitListener(CommitListener commitListener) {
+    listener = commitListener;
+  }
+
+  @Override
+  public void close() {}
+}

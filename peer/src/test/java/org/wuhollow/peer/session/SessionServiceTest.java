@@ -1,0 +1,312 @@
+package org.wuhollow.peer.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.protobuf.ByteString;
+import io.grpc.stub.StreamObserver;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.core.config.ConfigurationDefaults;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Endorsement;
+import org.wuhollow.core.transaction.EndorsementVerifier;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.generator.NetworkGenerator;
+import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.peer.contract.BundledContracts;
+import org.wuhollow.peer.contract.ContractDefinitions;
+import org.wuhollow.peer.contract.IdentityContract;
+import org.wuhollow.peer.ledger.CommittedTransaction;
+import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.protocol.ClientRecord;
+import org.wuhollow.protocol.EndorseRequest;
+import org.wuhollow.protocol.EndorseResponse;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.QueryRequest;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+import org.wuhollow.protocol.SessionServiceGrpc;
+import org.wuhollow.protocol.SignedProposal;
+import org.wuhollow.protocol.SignedQuery;
+import org.wuhollow.protocol.StatusRequest;
+import org.wuhollow.protocol.TransactionStatus;
+import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.transport.OrganizationDirectory;
+import org.wuhollow.transport.Transport;
+
+/** Drives the service over mutual TLS, with the identity contract as the contract. */
+class SessionServiceTest {
+  private static final SigningKey CLERK_KEY = SigningKey.generate();
+  private static final int ENROLL = 0;
+  private static final int REVOKE = 1;
+  private static final int LIST = 3;
+
+  @TempDir Path directory;
+  private final BlockingQueue<SessionResponse> responses = new LinkedBlockingQueue<>();
+  private NetworkConfiguration configuration;
+  private FakeLedger ledger;
+  private NodeContext context;
+  private SessionService service;
+  private Transport transport;
+  private StreamObserver<SessionRequest> requests;
+  private SigningKey adminKey;
+
+  @BeforeEach
+  void startPeer() throws Exception {
+    ClusterDirectory cluster =
+        NetworkGenerator.generate(
+            directory,
+            new NetworkSpecification()
+                .setOrganizationCount(3)
+                .setPeersPerOrganization(1)
+                .setOrdererCount(1));
+    configuration = cluster.loadGenesisConfiguration();
+    NodeDefinition peer = configuration.getPeers(1).getFirst();
+    ledger = new FakeLedger(configuration);
+    context = NodeContext.open(cluster.getNode(peer.getName()));
+    service = SessionService.start(context, 1, ledger, new BundledContracts(List.of()));
+    context.startServer(List.of(service));
+    OrganizationDirectory organization =
+        cluster.loadOrganization(configuration.getOrganizationName(1));
+    adminKey = organization.loadAdminKey();
+    transport = organization.openTransport(() -> configuration);
+    requests =
+        SessionServiceGrpc.newStub(transport.getChannel(peer.getId()))
+            .withWaitForReady()
+            .openSession(
+                new StreamObserver<>() {
+                  @Override
+                  public void onNext(SessionResponse response) {
+                    responses.add(response);
+                  }
+
+                  @Override
+                  public void onError(Throwable error) {}
+
+                  @Override
+                  public void onCompleted() {}
+                });
+    putIdentity("clerk", false);
+    putIdentity("former", true);
+  }
+
+  @AfterEach
+  void stopPeer() {
+    transport.close();
+    service.close();
+    context.close();
+  }
+
+  @Test
+  void definesIdentityContractAsTheConfigurationDoes() {
+    assertThat(ContractDefinitions.create(0, new IdentityContract().getDescriptor(), List.of()))
+        .isEqualTo(ConfigurationDefaults.IDENTITY_CONTRACT);
+  }
+
+  @Test
+  void signsExactlyTheEndorsedSubset() throws Exception {
+    SignedProposal accepted =
+        signProposal(
+            createProposal(
+                1, "admin", ENROLL, 0, "new", CLERK_KEY.getVerifyingKey().toHex(), "trader"),
+            adminKey);
+    SignedProposal mismatched =
+        signProposal(createProposal(1, "admin", REVOKE, 0, "clerk"), adminKey).toBuilder()
+            .setExpectedLeafHash(new Hash(1, 1, 1, 1).toByteString())
+            .build();
+    EndorseResponse response = endorseProposals(mismatched, accepted);
+    assertThat(response.getOutcomes(0).getFailure().getCode())
+        .isEqualTo(Failure.Code.RESULT_MISMATCH);
+    ByteString result = response.getOutcomes(1).getResult();
+    assertThat(TransactionResult.decode(0, result).requiredOrganizations())
+        .isEqualTo(OrganizationSet.of(1));
+    Hash leafHash =
+        BundleEntry.computeLeafHash(
+            computeId(accepted.getProposal()), accepted.getSignature(), result);
+    Endorsement endorsement =
+        Endorsement.fromRootSignature(response.getRootSignature(), BitSet.valueOf(new long[] {1}));
+    assertThat(new EndorsementVerifier().verify(configuration, endorsement, List.of(leafHash)))
+        .isTrue();
+  }
+
+  @Test
+  void refusesBackdatedAndPostdatedProposals() throws Exception {
+    long skewMs = Duration.ofHours(1).toMillis();
+    assertRefused(
+        signProposal(createProposal(1, "admin", REVOKE, -skewMs, "clerk"), adminKey),
+        Failure.Code.INVALID_REQUEST,
+        "timestamp");
+    assertRefused(
+        signProposal(createProposal(1, "admin", REVOKE, skewMs, "clerk"), adminKey),
+        Failure.Code.INVALID_REQUEST,
+        "timestamp");
+  }
+
+  @Test
+  void refusesUnauthorizedAndMalformedProposals() throws Exception {
+    assertRefused(
+        signProposal(createProposal(2, "admin", REVOKE, 0, "clerk"), adminKey),
+        Failure.Code.UNAUTHORIZED,
+        "connection");
+    assertRefused(
+        signProposal(createProposal(1, "admin", REVOKE, 0, "clerk"), CLERK_KEY),
+        Failure.Code.UNAUTHORIZED,
+        "did not sign");
+    assertRefused(
+        signProposal(createProposal(1, "former", REVOKE, 0, "clerk"), CLERK_KEY),
+        Failure.Code.UNAUTHORIZED,
+        "revoked");
+    assertRefused(
+        signProposal(createProposal(1, "stranger", REVOKE, 0, "clerk"), CLERK_KEY),
+        Failure.Code.UNAUTHORIZED,
+        "not enrolled");
+    assertRefused(
+        signProposal(createProposal(1, "clerk", REVOKE, 0, "clerk"), CLERK_KEY),
+        Failure.Code.REJECTED,
+        "admin");
+    assertRefused(
+        signProposal(createProposal(1, "admin", LIST, 0), adminKey),
+        Failure.Code.INVALID_REQUEST,
+        "is a query");
+    assertRefused(
+        signProposal(createProposal(1, "admin", ENROLL, 0, "new", "00".repeat(32)), adminKey),
+        Failure.Code.REJECTED,
+        "prime order");
+    assertRefused(
+        signProposal(createProposal(1, "admin", REVOKE, 0, "x".repeat(300_000)), adminKey),
+        Failure.Code.INVALID_REQUEST,
+        "max_transaction_bytes");
+    assertRefused(SignedProposal.getDefaultInstance(), Failure.Code.INVALID_REQUEST, "malformed");
+  }
+
+  @Test
+  void answersQueryOnceMinHeightIsReached() throws Exception {
+    ByteString query = createProposal(1, "clerk", LIST, 0);
+    SessionRequest.Builder request =
+        SessionRequest.newBuilder()
+            .setMinHeight(1)
+            .setQuery(
+                QueryRequest.newBuilder()
+                    .addQueries(
+                        SignedQuery.newBuilder()
+                            .setQuery(query)
+                            .setSignature(
+                                CLERK_KEY.sign(
+                                    SignatureDomain.QUERY, configuration.getNetworkId(), query))));
+    assertThat(sendRequest(request).getFailure().getCode()).isEqualTo(Failure.Code.BEHIND);
+    ledger.commitBlock();
+    SessionResponse response = sendRequest(request);
+    assertThat(response.getHeight()).isEqualTo(1);
+    assertThat(response.getQuery().getOutcomes(0).getValue().toStringUtf8())
+        .contains("\"clerk\"", "\"former\"");
+    ledger.isReady = false;
+    assertThat(sendRequest(request).getFailure().getCode()).isEqualTo(Failure.Code.UNAVAILABLE);
+  }
+
+  @Test
+  void notifiesVerdictAndExpiry() throws Exception {
+    Hash decided = new Hash(1, 0, 0, 0);
+    Hash expired = new Hash(2, 0, 0, 0);
+    StatusRequest.Builder watch = StatusRequest.newBuilder().setWatch(true);
+    watch.addTransactionsBuilder().setTransactionId(decided.toByteString()).setExpiryHeight(1);
+    watch.addTransactionsBuilder().setTransactionId(expired.toByteString()).setExpiryHeight(1);
+    assertThat(
+            sendRequest(SessionRequest.newBuilder().setStatus(watch)).getStatus().getStatusesList())
+        .extracting(TransactionStatus::getState)
+        .containsOnly(TransactionStatus.State.PENDING);
+    ledger.commitBlock(
+        new CommittedTransaction(decided, 7, ValidityFlag.READ_CONFLICT, 0, null, null));
+    assertThat(responses.take().getStatus().getStatusesList())
+        .extracting(
+            TransactionStatus::getTransactionId,
+            TransactionStatus::getState,
+            TransactionStatus::getIndex)
+        .containsExactly(
+            tuple(decided.toByteString(), TransactionStatus.State.DECIDED, 7),
+            tuple(expired.toByteString(), TransactionStatus.State.EXPIRED, 0));
+  }
+
+  private void assertRefused(
+      SignedProposal proposal, Failure.Code expectedCode, String expectedMessage) throws Exception {
+    EndorseResponse response = endorseProposals(proposal);
+    assertThat(response.hasRootSignature()).isFalse();
+    assertThat(response.getOutcomes(0).getFailure().getMessage()).contains(expectedMessage);
+    assertThat(response.getOutcomes(0).getFailure().getCode()).isEqualTo(expectedCode);
+  }
+
+  private EndorseResponse endorseProposals(SignedProposal... proposals) throws Exception {
+    return sendRequest(
+            SessionRequest.newBuilder()
+                .setEndorse(EndorseRequest.newBuilder().addAllProposals(List.of(proposals))))
+        .getEndorse();
+  }
+
+  private SessionResponse sendRequest(SessionRequest.Builder request) throws Exception {
+    requests.onNext(request.setRequestId(1).build());
+    return responses.take();
+  }
+
+  private static ByteString createProposal(
+      int organizationId, String identity, int functionId, long skewMs, String... arguments) {
+    return new Proposal(
+            organizationId,
+            identity,
+            0,
+            functionId,
+            Arrays.stream(arguments)
+                .map(argument -> Optional.of(ByteString.copyFromUtf8(argument)))
+                .toList(),
+            ByteString.EMPTY,
+            System.currentTimeMillis() + skewMs,
+            10)
+        .encode();
+  }
+
+  private SignedProposal signProposal(ByteString proposal, SigningKey key) {
+    return SignedProposal.newBuilder()
+        .setNonce(configuration.getNetworkId().toByteString())
+        .setProposal(proposal)
+        .setSignature(
+            key.sign(SignatureDomain.PROPOSAL, configuration.getNetworkId(), computeId(proposal)))
+        .build();
+  }
+
+  private Hash computeId(ByteString proposal) {
+    return Proposal.computeTransactionId(
+        configuration.getNetworkId(), configuration.getNetworkId(), proposal);
+  }
+
+  private void putIdentity(String name, boolean isRevoked) {
+    ledger.state.put(
+        StateKeys.createIdentityKey(1, name),
+        new StateEntry(
+            1,
+            OrganizationSet.EMPTY,
+            ClientRecord.newBuilder()
+                .setPublicKey(CLERK_KEY.getVerifyingKey().getBytes())
+                .setIsRevoked(isRevoked)
+                .build()
+                .toByteString()));
+  }
+}
