@@ -145,6 +145,7 @@ public final class NetworkGenerator {
     Files.createDirectories(directory.getDataDirectory());
     Files.createDirectories(directory.getLogDirectory());
     directory.writeSettings(createSettings(index, role, address));
+    var _ = directory.loadSettings(); // Refuses a bad override now, not at the first start.
     return NodeDefinition.newBuilder()
         .setId(index + 1)
         .setName(name)

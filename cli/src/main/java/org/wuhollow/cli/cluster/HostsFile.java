@@ -1,0 +1,75 @@
+package org.wuhollow.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.wuhollow.node.generator.NodeAddress;
+
+/** Assigns nodes to the hosts in a text file with lines of the form {@code HOST[:PORT] [SITE]}. */
+public final class HostsFile {
+  private static final Pattern LINE =
+      Pattern.compile("([A-Za-z0-9.-]+)(?::([0-9]{1,5}))?(?:\\s+(\\S+))?");
+  private static final int MAX_PORT = 65535;
+
+  private HostsFile() {}
+
+  /**
+   * Gives each of {@code nodeNames} the next line, starting over after the last. A node takes two
+   * ports, so each further node at one address moves up by two.
+   */
+  public static Map<String, NodeAddress> assignAddresses(
+      Path file, List<String> nodeNames, int defaultPort) throws IOException {
+    List<MatchResult> lines = parseLines(file);
+    Map<String, Integer> nodeCountsByAddress = new HashMap<>();
+    Map<String, String> nodesByEndpoint = new HashMap<>();
+    Map<String, NodeAddress> addresses = new LinkedHashMap<>();
+    for (String name : nodeNames) {
+      MatchResult line = lines.get(addresses.size() % lines.size());
+      String host = line.group(1);
+      int basePort = line.group(2) == null ? defaultPort : Integer.parseInt(line.group(2));
+      int port =
+          basePort + 2 * (nodeCountsByAddress.merge(host + ":" + basePort, 1, Integer::sum) - 1);
+      if (port < 1 || port >= MAX_PORT) {
+        throw new IOException(
+            "%s: port %d of %s must be from 1 to %d".formatted(file, port, name, MAX_PORT - 1));
+      }
+      for (String endpoint : List.of(host + ":" + port, host + ":" + (port + 1))) {
+        String other = nodesByEndpoint.put(endpoint, name);
+        if (other != null) {
+          throw new IOException(
+              "%s: %s and %s both need %s; each node takes two consecutive ports"
+                  .formatted(file, other, name, endpoint));
+        }
+      }
+      addresses.put(name, new NodeAddress(host, port, port + 1, line.group(3)));
+    }
+    return addresses;
+  }
+
+  private static List<MatchResult> parseLines(Path file) throws IOException {
+    List<MatchResult> results = new ArrayList<>();
+    List<String> lines = Files.readAllLines(file);
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index).replaceFirst("#.*", "").strip();
+      Matcher matcher = LINE.matcher(line);
+      if (matcher.matches()) {
+        results.add(matcher.toMatchResult());
+      } else if (!line.isEmpty()) {
+        throw new IOException(
+            "%s:%d: expected HOST[:PORT] [SITE], but found '%s'".formatted(file, index + 1, line));
+      }
+    }
+    if (results.isEmpty()) {
+      throw new IOException(file + " names no host; write one HOST[:PORT] [SITE] on each line");
+    }
+    return results;
+  }
+}

@@ -1,0 +1,88 @@
+package org.wuhollow.cli.cluster;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.node.NodeSettings;
+
+/** Starts node processes that outlive this one, with JVM options for their share of the machine. */
+final class NodeLauncher {
+  private static final String MAIN_CLASS = "org.wuhollow.cli.Main";
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+  private static final long MIN_HEAP_MIB = 192;
+  private static final long MAX_HEAP_MIB = 4096;
+
+  private final int nodeCount;
+
+  /** {@code nodeCount} is the number of nodes that share the machine. */
+  NodeLauncher(int nodeCount) {
+    this.nodeCount = nodeCount;
+  }
+
+  NodeProcess launchNode(NodeDirectory directory, List<String> extraJvmOptions) throws IOException {
+    NodeSettings settings = directory.loadSettings();
+    List<String> command = new ArrayList<>();
+    if (Files.isExecutable(SETSID)) {
+      // In a session of its own, the node gets no signal from the launcher's terminal.
+      command.add(SETSID.toString());
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(createJvmOptions(settings));
+    String userOptions =
+        Objects.requireNonNullElse(System.getenv("WUHOLLOW_NODE_JAVA_OPTIONS"), "");
+    Stream.of(userOptions.split("\\s+")).filter(option -> !option.isEmpty()).forEach(command::add);
+    command.addAll(extraJvmOptions);
+    command.addAll(
+        List.of(MAIN_CLASS, settings.role().toString(), "--dir", directory.path().toString()));
+
+    Path logDirectory = Files.createDirectories(directory.getLogDirectory());
+    File logFile = NodeProcess.getLogFile(directory).toFile();
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(logDirectory.toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile));
+    builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+    long logOffset = logFile.length();
+    return new NodeProcess(directory, builder.start(), logOffset);
+  }
+
+  private List<String> createJvmOptions(NodeSettings settings) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    long heapMib =
+        Math.clamp((settings.getMemoryBudgetBytes() >> 20) * 2 / 5, MIN_HEAP_MIB, MAX_HEAP_MIB);
+    // Twice the fair share, since the nodes are rarely all busy at once.
+    int processorCount = Math.min(coreCount, Math.max(2, 2 * coreCount / nodeCount));
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:ActiveProcessorCount=" + processorCount,
+                "-Xms64m",
+                "-Xmx" + heapMib + "m"));
+    if (nodeCount > coreCount) {
+      // With less than a core per node, collector threads and the optimizing compiler would take
+      // the time that the nodes need.
+      options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    }
+    return options;
+  }
+
+  private static String getAbsoluteClassPath() {
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

@@ -1,0 +1,63 @@
+package org.wuhollow.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.wuhollow.node.NodeDirectory;
+
+/** A node that this process launched. Its output starts at {@code logOffset} in the log file. */
+record NodeProcess(NodeDirectory directory, Process process, long logOffset) {
+  private static final int MAX_TAIL_BYTES = 256 << 10;
+  private static final int MAX_CAUSE_LINES = 5;
+
+  static Path getLogFile(NodeDirectory directory) {
+    return directory.getLogDirectory().resolve("node.log");
+  }
+
+  /** Throws, with the cause from the log, if the process has exited. */
+  void checkAlive() throws IOException {
+    if (!process.isAlive()) {
+      throw new IOException(
+          "%s exited with code %d: %s%nIts log is %s"
+              .formatted(
+                  directory.path().getFileName(),
+                  process.exitValue(),
+                  readExitCause(),
+                  getLogFile(directory)));
+    }
+  }
+
+  /** Returns the last error record, or else the last plain lines, which the JVM itself writes. */
+  private String readExitCause() throws IOException {
+    Path file = getLogFile(directory);
+    List<String> lines;
+    try (InputStream log = Files.newInputStream(file)) {
+      log.skipNBytes(Math.max(logOffset, Files.size(file) - MAX_TAIL_BYTES));
+      lines = new String(log.readAllBytes(), UTF_8).lines().toList();
+    }
+    for (String line : lines.reversed()) {
+      if (line.startsWith("{") && line.contains("\"level\":\"ERROR\"")) {
+        try {
+          JsonNode record = new ObjectMapper().readTree(line);
+          return record.path("formattedMessage").asText();
+        } catch (JsonProcessingException e) {
+          return line;
+        }
+      }
+    }
+    List<String> plainLines = lines.stream().filter(line -> !line.startsWith("{")).toList();
+    return plainLines.isEmpty()
+        ? "it logged no error"
+        : String.join(
+            "\n",
+            plainLines.subList(
+                Math.max(0, plainLines.size() - MAX_CAUSE_LINES), plainLines.size()));
+  }
+}

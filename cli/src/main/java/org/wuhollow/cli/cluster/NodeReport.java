@@ -1,0 +1,34 @@
+package org.wuhollow.cli.cluster;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.node.NodeRole;
+
+/**
+ * One node in {@code cluster status}. A value that is unknown because the node does not respond is
+ * null.
+ */
+public record NodeReport(
+    String name,
+    NodeRole role,
+    String organization,
+    State state,
+    @Nullable Long pid,
+    String dataDirectory,
+    @Nullable Long height,
+    @Nullable String commitHash,
+    boolean leader,
+    String metricsUrl,
+    JsonNode details) {
+
+  public enum State {
+    @JsonProperty("ready")
+    READY,
+    /** The process runs, but is not ready or does not respond. */
+    @JsonProperty("recovering")
+    RECOVERING,
+    @JsonProperty("down")
+    DOWN
+  }
+}

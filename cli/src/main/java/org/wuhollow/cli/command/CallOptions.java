@@ -1,0 +1,60 @@
+package org.wuhollow.cli.command;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.wuhollow.client.ClientIdentity;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The function call that {@code invoke} and {@code query} make. */
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class CallOptions {
+  @Parameters(index = "0", paramLabel = "CONTRACT", description = "Such as grain or identity.")
+  String contract;
+
+  @Parameters(index = "1", paramLabel = "FUNCTION", description = "Function of the contract.")
+  String function;
+
+  @Parameters(index = "2..*", paramLabel = "name=value", description = "Its arguments.")
+  private List<String> assignments = new ArrayList<>();
+
+  @Option(
+      names = "--identity",
+      paramLabel = "NAME",
+      description = "Signer (default: ${DEFAULT-VALUE}).")
+  String identity = ClientIdentity.ADMIN_NAME;
+
+  @Option(
+      names = "--min-height",
+      paramLabel = "H",
+      description = "Run on a state that includes this block.")
+  long minHeight;
+
+  @Option(
+      names = "--timeout-s",
+      paramLabel = "S",
+      description = "Timeout (default: ${DEFAULT-VALUE}).")
+  private int timeoutSeconds = 30;
+
+  Duration getTimeout() {
+    return Duration.ofSeconds(timeoutSeconds);
+  }
+
+  Map<String, String> parseArguments() {
+    Map<String, String> arguments = new LinkedHashMap<>();
+    for (String assignment : assignments) {
+      String[] parts = assignment.split("=", 2);
+      if (parts.length != 2) {
+        throw new IllegalArgumentException(
+            "argument '" + assignment + "' must have the form name=value");
+      }
+      if (arguments.put(parts[0], parts[1]) != null) {
+        throw new IllegalArgumentException("argument '" + parts[0] + "' is given twice");
+      }
+    }
+    return arguments;
+  }
+}

@@ -1,0 +1,54 @@
+package org.wuhollow.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.transport.OrganizationDirectory;
+import picocli.CommandLine.Option;
+
+/** The options that select the organization for which a command acts. */
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class ClientOptions {
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "D",
+      description = "Cluster directory, or one organization's directory.")
+  private Path path;
+
+  @Option(
+      names = "--as",
+      paramLabel = "ORG",
+      description = "Organization to act for. Required with a cluster directory.")
+  private @Nullable String organizationName;
+
+  OrganizationDirectory loadOrganization() throws IOException {
+    if (Files.isDirectory(path.resolve("keys"))) {
+      OrganizationDirectory organization = OrganizationDirectory.load(path);
+      if (organizationName != null && !organizationName.equals(organization.getName())) {
+        throw new IllegalArgumentException(
+            "%s belongs to %s, not to %s"
+                .formatted(path, organization.getName(), organizationName));
+      }
+      return organization;
+    }
+    var cluster = new ClusterDirectory(path);
+    if (organizationName == null) {
+      throw new IllegalArgumentException(
+          "--as must name one of " + String.join(", ", cluster.listOrganizationNames()));
+    }
+    return cluster.loadOrganization(organizationName);
+  }
+
+  LedgerClient openClient() throws IOException {
+    return LedgerClient.open(loadOrganization().getPath());
+  }
+
+  ClientIdentity loadIdentity(String name) throws IOException {
+    return new ClientIdentity(name, loadOrganization().loadIdentityKey(name));
+  }
+}

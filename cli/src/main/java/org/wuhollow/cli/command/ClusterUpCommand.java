@@ -1,0 +1,48 @@
+package org.wuhollow.cli.command;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.wuhollow.cli.cluster.LocalCluster;
+import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.node.generator.NetworkGenerator;
+import org.wuhollow.node.generator.NetworkSpecification;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    description =
+        "Creates the network if the directory is new, starts one process per node, and returns"
+            + " when all are ready.")
+final class ClusterUpCommand implements Callable<Integer> {
+  @Mixin private ClusterOption clusterOption = new ClusterOption();
+  @Mixin private NetworkOptions networkOptions = new NetworkOptions();
+  @Mixin private Output output = new Output();
+
+  @Option(
+      names = "--timeout-s",
+      paramLabel = "S",
+      description = "How long to wait for readiness (default: ${DEFAULT-VALUE}).")
+  private int timeoutSeconds = 1800;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterDirectory directory = clusterOption.getDirectory();
+    if (directory.hasGenesis()) {
+      networkOptions.checkMatches(directory.loadGenesisConfiguration());
+      output.printProgress("Using the existing network, data and settings in " + directory.path());
+    } else {
+      NetworkSpecification specification =
+          networkOptions.createSpecification(output::printProgress);
+      output.printProgress("Creating a network in " + directory.path());
+      NetworkGenerator.generate(directory.path(), specification);
+    }
+    LocalCluster cluster = clusterOption.openCluster();
+    output.printProgress("Starting " + cluster.listNodeNames().size() + " nodes");
+    cluster.startAll(Duration.ofSeconds(timeoutSeconds), output::printProgress);
+    ClusterStatusCommand.printStatus(output, cluster.fetchStatus());
+    return ExitCodes.SUCCESS;
+  }
+}

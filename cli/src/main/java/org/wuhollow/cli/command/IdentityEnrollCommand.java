@@ -1,0 +1,66 @@
+package org.wuhollow.cli.command;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.IdentityAdministration;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.crypto.VerifyingKey;
+import org.wuhollow.transport.OrganizationDirectory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "enroll",
+    description = "Enrolls a client identity, and generates its key if it has none.")
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class IdentityEnrollCommand implements Callable<Integer> {
+  @Mixin private ClientOptions clientOptions;
+  @Mixin private Output output;
+
+  @Parameters(paramLabel = "NAME", description = "Name of the identity.")
+  private String name;
+
+  @Option(
+      names = "--roles",
+      split = ",",
+      required = true,
+      paramLabel = "ROLE",
+      description = "Roles of the identity, from those of its organization.")
+  private List<String> roles;
+
+  @Option(
+      names = "--public-key",
+      paramLabel = "HEX",
+      description = "Enroll this Ed25519 key, whose private half stays with its owner.")
+  private @Nullable String publicKeyHex;
+
+  @Override
+  public Integer call() throws IOException {
+    ClientIdentity admin = clientOptions.loadIdentity(ClientIdentity.ADMIN_NAME);
+    VerifyingKey publicKey = getPublicKey();
+    try (LedgerClient client = clientOptions.openClient()) {
+      return OutcomePrinter.printOutcome(
+          output,
+          new IdentityAdministration(client, admin).enrollIdentity(name, publicKey, roles).join());
+    }
+  }
+
+  private VerifyingKey getPublicKey() throws IOException {
+    if (publicKeyHex != null) {
+      return VerifyingKey.fromBytes(ByteString.fromHex(publicKeyHex));
+    }
+    // The key is stored first: a crash must not leave an enrolled identity without one.
+    OrganizationDirectory organization = clientOptions.loadOrganization();
+    if (!organization.hasIdentityKey(name)) {
+      organization.saveIdentityKey(name, SigningKey.generate());
+    }
+    return organization.loadIdentityKey(name).getVerifyingKey();
+  }
+}

@@ -1,0 +1,31 @@
+package org.wuhollow.cli.command;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.IdentityAdministration;
+import org.wuhollow.client.LedgerClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "revoke",
+    description = "Revokes a client identity, also for its transactions in flight.")
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class IdentityRevokeCommand implements Callable<Integer> {
+  @Mixin private ClientOptions clientOptions;
+  @Mixin private Output output;
+
+  @Parameters(paramLabel = "NAME", description = "Name of the identity.")
+  private String name;
+
+  @Override
+  public Integer call() throws IOException {
+    ClientIdentity admin = clientOptions.loadIdentity(ClientIdentity.ADMIN_NAME);
+    try (LedgerClient client = clientOptions.openClient()) {
+      return OutcomePrinter.printOutcome(
+          output, new IdentityAdministration(client, admin).revokeIdentity(name).join());
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package org.wuhollow.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.cli.LoggingConfigurator;
+import org.wuhollow.node.FatalErrorHandler;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.node.NodeRole;
+import picocli.CommandLine.Option;
+
+/** Runs one node in the foreground, until a signal or a fatal error ends the process. */
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+abstract class NodeCommand implements Callable<Integer> {
+  /** Shifts the node's wall clock, for tests of clock skew. */
+  private static final String CLOCK_OFFSET_PROPERTY = "wuhollow.clockOffsetMs";
+
+  private final NodeRole role;
+
+  @Option(names = "--dir", required = true, paramLabel = "N", description = "Node directory.")
+  private Path path;
+
+  NodeCommand(NodeRole role) {
+    this.role = role;
+  }
+
+  abstract AutoCloseable startNode(NodeContext context) throws IOException;
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    var directory = new NodeDirectory(path);
+    NodeRole actualRole = directory.loadSettings().role();
+    if (actualRole != role) {
+      throw new IllegalArgumentException(
+          "%s has role %s; run 'wuhollow %s --dir %s'"
+              .formatted(path, actualRole, actualRole, path));
+    }
+    LoggingConfigurator.configureForNode();
+    // A node without one of its threads would look alive and do nothing.
+    Thread.setDefaultUncaughtExceptionHandler(
+        (_, cause) -> FatalErrorHandler.HALT.handleFatalError(cause));
+    Clock clock =
+        Clock.offset(Clock.systemUTC(), Duration.ofMillis(Long.getLong(CLOCK_OFFSET_PROPERTY, 0)));
+    NodeContext context = NodeContext.open(directory, clock, FatalErrorHandler.HALT);
+    AutoCloseable node = startNode(context);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
+    LoggerFactory.getLogger(NodeCommand.class)
+        .info(
+            "Started {} {} on port {}",
+            role,
+            context.getSettings().name(),
+            context.getSettings().listenPort());
+    new CountDownLatch(1).await();
+    return ExitCodes.SUCCESS;
+  }
+
+  /** Leaves the context open, so that the directory stays locked until the process has exited. */
+  private static void stopNode(AutoCloseable node) {
+    try {
+      node.close();
+      LoggerFactory.getLogger(NodeCommand.class).info("Stopped");
+    } catch (Exception e) {
+      FatalErrorHandler.HALT.handleFatalError(e);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package org.wuhollow.cli.command;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code --json} option, and the two output streams of a command. */
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class Output {
+  static final ObjectMapper JSON =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec specification;
+
+  @Option(names = "--json", description = "Print the result as one JSON document.")
+  private boolean isJson;
+
+  /** Prints {@code document} with {@code --json}, and otherwise {@code text} unless it is empty. */
+  void printResult(Object document, String text) throws IOException {
+    PrintWriter output = specification.commandLine().getOut();
+    if (isJson) {
+      output.println(JSON.writerWithDefaultPrettyPrinter().writeValueAsString(document));
+    } else if (!text.isEmpty()) {
+      output.println(text);
+    }
+  }
+
+  void printProgress(String text) {
+    specification.commandLine().getErr().println(text);
+  }
+
+  /** Aligns {@code rows}, of which the first is the header, in columns. */
+  static String formatTable(List<List<String>> rows) {
+    String format =
+        IntStream.range(0, rows.getFirst().size())
+            .map(column -> rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(0))
+            .mapToObj(width -> "%-" + Math.max(1, width) + "s")
+            .collect(Collectors.joining("  "));
+    return rows.stream()
+        .map(row -> format.formatted(row.toArray()).stripTrailing())
+        .collect(Collectors.joining(System.lineSeparator()));
+  }
+}

@@ -1,0 +1,91 @@
+package org.wuhollow.cli.command;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.ConfigurationException;
+import org.wuhollow.core.config.UnsupportedVersionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The root of the command tree, and the translation of exceptions into messages. */
+@Command(
+    name = "wuhollow",
+    description = "Runs and uses a Wuhollow Ledger network.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    versionProvider = WuhollowCommand.VersionProvider.class,
+    usageHelpAutoWidth = true,
+    subcommands = {
+      ClusterCommand.class,
+      PeerCommand.class,
+      InvokeCommand.class,
+      QueryCommand.class,
+      StatusCommand.class,
+      IdentityCommand.class,
+    })
+public final class WuhollowCommand {
+  private WuhollowCommand() {}
+
+  /** Runs one command line and returns its exit code. */
+  public static int execute(PrintWriter output, PrintWriter error, String... arguments) {
+    return new CommandLine(new WuhollowCommand())
+        .setOut(output)
+        .setErr(error)
+        // An argument that starts with '@' is the user's text, not a file to read.
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception, error))
+        .execute(arguments);
+  }
+
+  private static int reportFailure(Exception exception, PrintWriter error) {
+    Throwable failure = exception;
+    while (isWrapper(failure) && failure.getCause() != null) {
+      failure = failure.getCause();
+    }
+    error.println("error: " + describeFailure(failure));
+    boolean isExpected =
+        failure instanceof IOException
+            || failure instanceof IllegalArgumentException
+            || failure instanceof ConfigurationException
+            || failure instanceof UnsupportedVersionException
+            || failure instanceof MalformedDataException
+            || failure instanceof LedgerException;
+    if (!isExpected) {
+      exception.printStackTrace(error);
+    }
+    return ExitCodes.FAILURE;
+  }
+
+  private static boolean isWrapper(Throwable failure) {
+    return failure instanceof ExecutionException
+        || failure instanceof CompletionException
+        || failure instanceof UncheckedIOException;
+  }
+
+  private static String describeFailure(Throwable failure) {
+    return switch (failure) {
+      case NoSuchFileException e -> e.getFile() + " does not exist";
+      case AccessDeniedException e -> "no permission to access " + e.getFile();
+      case FileAlreadyExistsException e -> e.getFile() + " already exists";
+      default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    };
+  }
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = WuhollowCommand.class.getPackage().getImplementationVersion();
+      return new String[] {"wuhollow " + Objects.requireNonNullElse(version, "(not packaged)")};
+    }
+  }
+}

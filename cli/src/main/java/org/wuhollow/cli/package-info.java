@@ -1,0 +1,2 @@
+/** The entry point and process-wide setup of the {@code wuhollow} command. */
+package org.wuhollow.cli;

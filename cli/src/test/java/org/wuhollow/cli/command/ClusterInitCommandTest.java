@@ -1,0 +1,69 @@
+package org.wuhollow.cli.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.node.NodeSettings;
+
+class ClusterInitCommandTest {
+  @TempDir Path directory;
+  private final StringWriter error = new StringWriter();
+
+  @Test
+  void nodesTakeTheHostsInTurn() throws IOException {
+    assertThat(runInit("a.example east # first\n\nb.example:9000\n", "--orderers=1")).isZero();
+
+    var cluster = new ClusterDirectory(directory.resolve("cluster"));
+    NetworkConfiguration configuration = cluster.loadGenesisConfiguration();
+    assertThat(configuration.getOrderers().getFirst().getSite()).isEqualTo("east");
+    assertThat(configuration.getPeers())
+        .map(peer -> peer.getHost() + ":" + peer.getPort())
+        .containsExactly("b.example:9000", "a.example:7052", "b.example:9002", "a.example:7054");
+    NodeSettings settings = cluster.getNode("orderer1").loadSettings();
+    assertThat(settings.listenHost()).isEqualTo("0.0.0.0");
+    assertThat(settings.monitoringHost()).isEqualTo("127.0.0.1");
+    assertThat(configuration.findContract("grain")).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', --orgs=4, names no host",
+    "a b c, --orgs=4, hosts:1: expected HOST",
+    "a:65535, --orgs=4, port 65535",
+    "'a:7000\na:7001', --orgs=4, both need a:7001",
+    "a, --orgs=2, --orgs is 2",
+    "a, --orderers=0, --orderers is 0",
+    "a, --ordering=paxos, paxos",
+    "a, --set=colour=red, colour",
+    "a, --set=memory_budget_mib=1, memory_budget_mib is 1"
+  })
+  void badInputIsNamedAndCreatesNoNetwork(String hosts, String option, String expectedMessage)
+      throws IOException {
+    assertThat(runInit(hosts, option)).isEqualTo(ExitCodes.FAILURE);
+
+    assertThat(error.toString()).contains(expectedMessage).doesNotContain("\tat ");
+    assertThat(directory.resolve("cluster/nodes")).doesNotExist();
+  }
+
+  private int runInit(String hosts, String option) throws IOException {
+    Path hostsFile = Files.writeString(directory.resolve("hosts"), hosts);
+    return WuhollowCommand.execute(
+        new PrintWriter(new StringWriter()),
+        new PrintWriter(error, true),
+        "cluster",
+        "init",
+        "--dir=" + directory.resolve("cluster"),
+        "--hosts=" + hostsFile,
+        option);
+  }
+}
