@@ -1,0 +1,173 @@
+package org.wuhollow.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.testsupport.InMemoryFileSystem;
+
+class SegmentedLogTest {
+  private static final Path DIRECTORY = Path.of("/log");
+  private static final LogOptions OPTIONS = LogOptions.startingAt(1).withSegmentBytes(100);
+
+  private final InMemoryFileSystem disk = new InMemoryFileSystem();
+
+  @Test
+  void writesTheDocumentedFormat(@TempDir Path directory) throws IOException {
+    try (SegmentedLog log =
+        SegmentedLog.open(LocalFileSystem.INSTANCE, directory, LogOptions.startingAt(7))) {
+      log.append(new byte[] {1, 2, 3});
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(ByteBuffer.allocate(15).putLong(7).putInt(3).put(new byte[] {1, 2, 3}).flip());
+    ByteBuffer expected = ByteBuffer.allocate(19).put("WHLG".getBytes(UTF_8)).putInt(1);
+    expected.putInt(3).putInt((int) checksum.getValue()).put(new byte[] {1, 2, 3});
+    assertThat(Files.readAllBytes(directory.resolve("00000000000000000007.log")))
+        .isEqualTo(expected.array());
+  }
+
+  @Test
+  void crashKeepsSyncedRecordsAndDropsTheRest() {
+    SegmentedLog log = createLog(20);
+    log.append(createPayload(21));
+    disk.crash();
+    assertRecords(openLog(), 1, 21);
+  }
+
+  @Test
+  void damageInTheLastSegmentIsNotMistakenForATornTail() throws IOException {
+    long lastSegment = createLog(20).listSegmentFirstIndexes().getLast();
+    disk.flipBit(SegmentFormat.getLogPath(DIRECTORY, lastSegment), 17);
+    assertThatThrownBy(this::openLog)
+        .isInstanceOfSatisfying(
+            DamagedLogException.class, e -> assertThat(e.getIndex()).isEqualTo(lastSegment));
+    assertRecords(
+        SegmentedLog.open(disk, DIRECTORY, OPTIONS.withDamagedTailTruncation()), 1, lastSegment);
+  }
+
+  @Test
+  void damageInASealedSegmentAffectsOnlyItsRecord() throws IOException {
+    createLog(20).close();
+    disk.flipBit(SegmentFormat.getLogPath(DIRECTORY, 1), 11);
+    SegmentedLog log = openLog();
+    assertThatThrownBy(() -> log.read(1)).isInstanceOf(DamagedLogException.class);
+    assertThat(log.read(2)).isEqualTo(createPayload(2));
+  }
+
+  @Test
+  void missingOrDamagedOffsetFilesAreRebuilt() throws IOException {
+    long secondSegment = createLog(20).listSegmentFirstIndexes().get(1);
+    disk.deleteIfExists(SegmentFormat.getOffsetsPath(DIRECTORY, 1));
+    disk.flipBit(SegmentFormat.getOffsetsPath(DIRECTORY, secondSegment), 23);
+    assertRecords(openLog(), 1, 21);
+  }
+
+  @Test
+  void laterFormatVersionIsRefusedAndKept() throws IOException {
+    createLog(1).close();
+    disk.flipBit(SegmentFormat.getLogPath(DIRECTORY, 1), 6);
+    assertThatThrownBy(this::openLog).hasMessageContaining("format version is 257");
+    disk.flipBit(SegmentFormat.getLogPath(DIRECTORY, 1), 6);
+    assertRecords(openLog(), 1, 2);
+  }
+
+  @Test
+  void fullDiskPoisonsTheLogAndNeedsNoRepair() {
+    SegmentedLog log = createLog(3);
+    disk.setCapacityBytes(disk.getUsedBytes() + 10);
+    assertThatThrownBy(() -> log.append(createPayload(4))).hasMessageContaining("No space left");
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    assertThatThrownBy(() -> log.append(createPayload(4))).isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(log::sync).isInstanceOf(UncheckedIOException.class);
+    assertRecords(openLog(), 1, 4);
+  }
+
+  @Test
+  void archivedPrefixOpensAsALog() {
+    SegmentedLog log = createLog(20);
+    log.archivePrefix(15, Path.of("/archive"));
+    long firstIndex = log.getFirstIndex();
+    assertThat(firstIndex).isBetween(2L, 15L);
+    assertThatThrownBy(() -> log.read(1)).isInstanceOf(IndexOutOfBoundsException.class);
+    disk.crash();
+    assertRecords(openLog(), firstIndex, 21);
+    assertRecords(SegmentedLog.open(disk, Path.of("/archive"), OPTIONS), 1, firstIndex);
+  }
+
+  @Test
+  void resetContinuesAtAnyIndex() {
+    SegmentedLog log = createLog(20);
+    log.reset(1000);
+    assertThat(log.append(createPayload(1000))).isEqualTo(1000);
+    log.sync();
+    disk.crash();
+    assertRecords(openLog(), 1000, 1001);
+  }
+
+  @Test
+  void interruptedReaderDoesNotCloseTheLog(@TempDir Path directory) {
+    try (SegmentedLog log = SegmentedLog.open(LocalFileSystem.INSTANCE, directory, OPTIONS)) {
+      log.append(createPayload(1));
+      Thread.currentThread().interrupt();
+      assertThat(log.read(1)).isEqualTo(createPayload(1));
+      assertThat(Thread.interrupted()).isTrue();
+      log.append(createPayload(2));
+      log.sync();
+      assertRecords(log, 1, 3);
+    }
+  }
+
+  @Test
+  void readsAndSyncsRunConcurrentlyWithAppends() {
+    SegmentedLog log = createLog(1);
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              for (long index = 2; index <= 3000; index++) {
+                log.append(createPayload(index));
+              }
+            });
+    while (!writer.isDone()) {
+      long index = log.getNextIndex() - 1;
+      log.sync();
+      assertThat(log.getSyncedNextIndex()).isGreaterThan(index);
+      assertThat(log.read(index)).isEqualTo(createPayload(index));
+    }
+    writer.join();
+    assertRecords(log, 1, 3001);
+  }
+
+  private SegmentedLog openLog() {
+    return SegmentedLog.open(disk, DIRECTORY, OPTIONS);
+  }
+
+  private SegmentedLog createLog(int recordCount) {
+    SegmentedLog log = openLog();
+    for (long index = 1; index <= recordCount; index++) {
+      log.append(createPayload(index));
+    }
+    log.sync();
+    return log;
+  }
+
+  private static byte[] createPayload(long index) {
+    return ("record " + index).getBytes(UTF_8);
+  }
+
+  private static void assertRecords(SegmentedLog log, long firstIndex, long nextIndex) {
+    assertThat(log.getFirstIndex()).isEqualTo(firstIndex);
+    assertThat(log.getNextIndex()).isEqualTo(nextIndex);
+    for (long index = firstIndex; index < nextIndex; index++) {
+      assertThat(log.read(index)).isEqualTo(createPayload(index));
+    }
+  }
+}
