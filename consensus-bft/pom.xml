@@ -14,5 +14,9 @@
       <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-orderer</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,100 @@
+package org.wuhollow.consensus.bft;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.wuhollow.consensus.bft.message.Entry;
+import org.wuhollow.consensus.bft.message.EntryId;
+import org.wuhollow.consensus.bft.message.Message.FetchRequest;
+import org.wuhollow.consensus.bft.message.Message.FetchResponse;
+
+/** Fetches the missing ancestors of certified entries, from one orderer after another. */
+final class Fetcher {
+  /**
+   * The furthest above its last decision that a replica stores fetched entries. A larger gap is
+   * crossed in steps between commit certificates, or with final blocks.
+   */
+  static final int MAX_DISTANCE = 4096;
+
+  private static final long RETRY_MS = 2 * Timeouts.TICK_MS;
+
+  private final Environment environment;
+  private final Heartbeats heartbeats;
+  private final List<Integer> sourceIds;
+  private int sourceIndex;
+  private boolean isAwaitingResponse;
+  private long remainingWaitMs;
+
+  Fetcher(Environment environment, Heartbeats heartbeats) {
+    this.environment = environment;
+    this.heartbeats = heartbeats;
+    this.sourceIds = environment.membership().listOtherIds();
+  }
+
+  void onTick() {
+    remainingWaitMs -= Timeouts.TICK_MS;
+  }
+
+  /** Requests entries for the first incomplete target, unless a request is outstanding. */
+  void fetchAncestors(List<EntryId> targetIds) {
+    if (remainingWaitMs > 0 || sourceIds.isEmpty()) {
+      return;
+    }
+    List<EntryId> missingIds = listMissingIds(targetIds);
+    if (missingIds.isEmpty()) {
+      return;
+    }
+    selectNextSource();
+    isAwaitingResponse = true;
+    remainingWaitMs = RETRY_MS;
+    EntryId missingId = isNear(missingIds.getFirst()) ? missingIds.getFirst() : EntryId.ORIGIN;
+    environment
+        .outbox()
+        .send(
+            sourceIds.get(sourceIndex),
+            new FetchRequest(environment.chain().getDecidedSequence(), missingId));
+  }
+
+  /** Stores the entries that a target's hash chain authenticates, and ignores the others. */
+  void onResponse(int senderId, FetchResponse response, List<EntryId> targetIds) {
+    List<EntryId> missingIds = listMissingIds(targetIds);
+    for (Entry entry : response.entries()) {
+      if (missingIds.contains(entry.id()) && isNear(entry.id())) {
+        environment.store().addEntry(entry);
+        missingIds.remove(entry.id());
+        missingIds.addAll(listMissingIds(List.of(entry.parentId())));
+        remainingWaitMs = 0;
+      }
+    }
+    if (isAwaitingResponse && senderId == sourceIds.get(sourceIndex)) {
+      isAwaitingResponse = false;
+      if (response.isPruned()) {
+        environment.application().requestCatchUp();
+      }
+    }
+  }
+
+  private List<EntryId> listMissingIds(List<EntryId> targetIds) {
+    List<EntryId> missingIds = new ArrayList<>();
+    for (EntryId targetId : targetIds) {
+      EntryId missingId = environment.chain().findMissingAncestor(targetId);
+      if (missingId != null && !missingIds.contains(missingId)) {
+        missingIds.add(missingId);
+      }
+    }
+    return missingIds;
+  }
+
+  private boolean isNear(EntryId id) {
+    return id.sequence() - environment.chain().getDecidedSequence() <= MAX_DISTANCE;
+  }
+
+  /** Rotates even after a success, so that one slow source cannot hold up the catch-up. */
+  private void selectNextSource() {
+    for (int i = 0; i < sourceIds.size(); i++) {
+      sourceIndex = (sourceIndex + 1) % sourceIds.size();
+      if (!heartbeats.isSilent(sourceIds.get(sourceIndex))) {
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package org.wuhollow.consensus.bft;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.wuhollow.consensus.bft.message.Certificate;
+import org.wuhollow.consensus.bft.message.Message.Certified;
+import org.wuhollow.consensus.bft.message.Message.Heartbeat;
+import org.wuhollow.consensus.bft.message.Rank;
+import org.wuhollow.orderer.consensus.Scheduler;
+
+/**
+ * Exchanges heartbeats. They show which orderers are up, measure round trips, and make a replica
+ * send its certificates to one that is behind.
+ */
+final class Heartbeats {
+  private static final class Contact {
+    long silentMs;
+    long notVotingMs;
+    long lastSentAtMs;
+    long lastReceivedAtMs;
+    long roundTripMs = -1;
+    boolean isAnswered;
+  }
+
+  private final Environment environment;
+  private final Scheduler scheduler;
+  private final long originMs;
+  private final Map<Integer, Contact> contacts = new TreeMap<>();
+
+  /** The highest commit one interval ago. A replica below it has missed votes, not just a race. */
+  private Rank earlierCommitRank = Certificate.ORIGIN.getRank();
+
+  private Rank lastCommitRank = Certificate.ORIGIN.getRank();
+  private long quorumRoundTripMs;
+
+  Heartbeats(Environment environment, Scheduler scheduler) {
+    this.environment = environment;
+    this.scheduler = scheduler;
+    this.originMs = scheduler.getMonotonicTimeMs() - 1;
+    environment.membership().listOtherIds().forEach(id -> contacts.put(id, new Contact()));
+  }
+
+  boolean isSilent(int ordererId) {
+    Contact contact = contacts.get(ordererId);
+    return contact != null && contact.silentMs >= Timeouts.SILENCE_TIMEOUT_MS;
+  }
+
+  /** Returns whether the orderer has been down or rejoining for the whole silence timeout. */
+  boolean isUnableToLead(int ordererId) {
+    Contact contact = contacts.get(ordererId);
+    return contact != null && contact.notVotingMs >= Timeouts.SILENCE_TIMEOUT_MS;
+  }
+
+  /** Gives orderers that rejoined along with this one the time to finish. */
+  void onRejoinComplete() {
+    contacts.values().forEach(contact -> contact.notVotingMs = contact.silentMs);
+  }
+
+  /** Returns whether nothing committed between the last two heartbeats. */
+  boolean isStalled() {
+    return earlierCommitRank.equals(lastCommitRank);
+  }
+
+  /** Returns the round trip to the nearest quorum, which faulty orderers cannot inflate. */
+  long getQuorumRoundTripMs() {
+    return quorumRoundTripMs;
+  }
+
+  void onTick() {
+    for (Contact contact : contacts.values()) {
+      contact.silentMs += Timeouts.TICK_MS;
+      contact.notVotingMs += Timeouts.TICK_MS;
+    }
+  }
+
+  void sendHeartbeats(boolean isVoting) {
+    earlierCommitRank = lastCommitRank;
+    lastCommitRank = environment.chain().getHighestCommit().getRank();
+    long nowMs = getTimeMs();
+    long view = environment.store().getView();
+    contacts.forEach(
+        (ordererId, contact) -> {
+          long echoMs =
+              contact.lastSentAtMs == 0
+                  ? 0
+                  : contact.lastSentAtMs + (nowMs - contact.lastReceivedAtMs);
+          contact.isAnswered = false;
+          environment
+              .outbox()
+              .send(ordererId, new Heartbeat(view, lastCommitRank, isVoting, nowMs, echoMs));
+        });
+    quorumRoundTripMs =
+        contacts.values().stream()
+            .mapToLong(contact -> contact.roundTripMs)
+            .filter(roundTripMs -> roundTripMs >= 0)
+            .sorted()
+            .limit(environment.membership().quorumSize() - 1L)
+            .max()
+            .orElse(0);
+  }
+
+  void onHeartbeat(int senderId, Heartbeat heartbeat) {
+    Contact contact = contacts.get(senderId);
+    if (contact == null) {
+      return;
+    }
+    contact.silentMs = 0;
+    if (heartbeat.isVoting()) {
+      contact.notVotingMs = 0;
+    }
+    contact.lastSentAtMs = heartbeat.sentAtMs();
+    contact.lastReceivedAtMs = getTimeMs();
+    if (heartbeat.echoMs() > 0 && heartbeat.echoMs() <= getTimeMs()) {
+      long sampleMs = Math.min(getTimeMs() - heartbeat.echoMs(), Timeouts.PROGRESS_TIMEOUT_MS);
+      contact.roundTripMs =
+          contact.roundTripMs < 0 ? sampleMs : (3 * contact.roundTripMs + sampleMs) / 4;
+    }
+    if (!contact.isAnswered) {
+      sendMissingCertificates(senderId, contact, heartbeat);
+    }
+  }
+
+  private void sendMissingCertificates(int ordererId, Contact contact, Heartbeat heartbeat) {
+    if (heartbeat.view() < environment.store().getView()) {
+      environment.outbox().send(ordererId, new Certified(environment.store().getViewCertificate()));
+      contact.isAnswered = true;
+    }
+    if (earlierCommitRank.isAbove(heartbeat.commitRank())) {
+      environment.outbox().send(ordererId, new Certified(environment.chain().getHighestCommit()));
+      contact.isAnswered = true;
+    }
+  }
+
+  private long getTimeMs() {
+    return scheduler.getMonotonicTimeMs() - originMs;
+  }
+}

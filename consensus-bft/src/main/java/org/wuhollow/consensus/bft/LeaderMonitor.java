@@ -1,0 +1,114 @@
+package org.wuhollow.consensus.bft;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.consensus.bft.message.Message.Equivocation;
+
+/** Decides when this replica suspects the leader. A suspicion only leads to a wish. */
+final class LeaderMonitor {
+  /** A correct leader needs two round trips from forwarding to decision, plus three fsyncs. */
+  private static final int EXPECTED_ROUND_TRIPS = 2;
+
+  private static final long EXPECTED_PROCESSING_MS = 100;
+
+  /** A leader may be slower than expected for one tick in this many. */
+  private static final int SLOWNESS_DECAY_DIVISOR = 10;
+
+  /** Why the leader should be replaced. */
+  enum Suspicion {
+    EQUIVOCATED,
+    DOWN_OR_REJOINING,
+    VIEW_NOT_STARTED,
+    WORK_NOT_DECIDED,
+    PERSISTENTLY_SLOW
+  }
+
+  private final Environment environment;
+  private final Heartbeats heartbeats;
+
+  /** Recent views in which a timeout expired. More than f show that the timeouts are too short. */
+  private int timedOutViewCount;
+
+  private long healthyMs;
+  private boolean hasTimedOut;
+  private long viewAgeMs;
+  private long undecidedMs;
+  private long slownessMs;
+  private long lastDecidedSequence;
+
+  LeaderMonitor(Environment environment, Heartbeats heartbeats) {
+    this.environment = environment;
+    this.heartbeats = heartbeats;
+  }
+
+  void onViewEntered() {
+    if (hasTimedOut) {
+      timedOutViewCount++;
+    }
+    hasTimedOut = false;
+    viewAgeMs = 0;
+    undecidedMs = 0;
+    slownessMs = 0;
+  }
+
+  /** Returns a suspicion that needs no waiting, so that a known bad leader costs no timeout. */
+  @Nullable Suspicion findKnownFault(ViewState viewState) {
+    Map<Integer, Equivocation> proofs = environment.store().getEquivocations();
+    Equivocation proof = proofs.get(viewState.getLeaderId());
+    // Beyond f proofs, excluding all of those orderers for good could leave no leader.
+    if (proof != null
+        && (proofs.size() <= environment.membership().getMaxFaultyCount()
+            || proof.first().statement().view() == viewState.getView())) {
+      return Suspicion.EQUIVOCATED;
+    }
+    return heartbeats.isUnableToLead(viewState.getLeaderId()) ? Suspicion.DOWN_OR_REJOINING : null;
+  }
+
+  /** Advances the timeouts by one tick, and returns the one that has expired, if any. */
+  @Nullable Suspicion checkTimeouts(ViewState viewState) {
+    viewAgeMs += Timeouts.TICK_MS;
+    Suspicion suspicion = isFarBehind() ? null : findExpiredTimeout(viewState);
+    hasTimedOut |= suspicion != null;
+    healthyMs = suspicion == null ? healthyMs + Timeouts.TICK_MS : 0;
+    if (healthyMs >= Timeouts.STABLE_VIEW_MS) {
+      timedOutViewCount = 0;
+      hasTimedOut = false;
+    }
+    return suspicion;
+  }
+
+  /** A replica that is catching up cannot judge the leader. */
+  private boolean isFarBehind() {
+    Chain chain = environment.chain();
+    return chain.getHighestCommit().getSequence() - chain.getDecidedSequence()
+        > environment.settings().getBufferedSequenceCount();
+  }
+
+  private @Nullable Suspicion findExpiredTimeout(ViewState viewState) {
+    long timeoutMs = Timeouts.PROGRESS_TIMEOUT_MS * getBackoffFactor();
+    if (!viewState.isOpen()) {
+      return viewAgeMs > timeoutMs ? Suspicion.VIEW_NOT_STARTED : null;
+    }
+    long decidedSequence = environment.chain().getDecidedSequence();
+    boolean isWaiting =
+        decidedSequence == lastDecidedSequence && viewState.getTipId().sequence() > decidedSequence;
+    lastDecidedSequence = decidedSequence;
+    undecidedMs = isWaiting ? undecidedMs + Timeouts.TICK_MS : 0;
+    long pendingMs = Math.min(environment.application().getOldestPendingAgeMs(), viewAgeMs);
+    if (Math.max(pendingMs, undecidedMs) > timeoutMs) {
+      return Suspicion.WORK_NOT_DECIDED;
+    }
+    long expectedMs =
+        EXPECTED_PROCESSING_MS + EXPECTED_ROUND_TRIPS * heartbeats.getQuorumRoundTripMs();
+    slownessMs =
+        pendingMs > expectedMs * getBackoffFactor()
+            ? Math.min(slownessMs + Timeouts.TICK_MS, 2 * timeoutMs)
+            : Math.max(0, slownessMs - Timeouts.TICK_MS / SLOWNESS_DECAY_DIVISOR);
+    return slownessMs > timeoutMs ? Suspicion.PERSISTENTLY_SLOW : null;
+  }
+
+  private int getBackoffFactor() {
+    int excessCount = timedOutViewCount - environment.membership().getMaxFaultyCount();
+    return Math.clamp(1L + excessCount, 1, Timeouts.MAX_BACKOFF_FACTOR);
+  }
+}

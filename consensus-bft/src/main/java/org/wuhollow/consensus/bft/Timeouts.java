@@ -1,0 +1,25 @@
+package org.wuhollow.consensus.bft;
+
+/**
+ * The protocol's timing. Safety depends on none of it. Durations are counted in ticks that actually
+ * ran, so a replica that was paused does not blame the others for its pause.
+ */
+final class Timeouts {
+  static final long TICK_MS = 100;
+
+  /** Also the interval of retransmissions. */
+  static final long HEARTBEAT_INTERVAL_MS = 200;
+
+  /** An orderer that sends no heartbeat for this long is presumed down. */
+  static final long SILENCE_TIMEOUT_MS = 1_000;
+
+  /** The time for a view to start, and for pending work to be decided, before backoff. */
+  static final long PROGRESS_TIMEOUT_MS = 1_000;
+
+  static final int MAX_BACKOFF_FACTOR = 4;
+
+  /** A view that gives no cause for suspicion for this long resets the backoff. */
+  static final long STABLE_VIEW_MS = 10_000;
+
+  private Timeouts() {}
+}

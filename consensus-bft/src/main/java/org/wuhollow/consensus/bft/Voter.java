@@ -1,0 +1,181 @@
+package org.wuhollow.consensus.bft;
+
+import com.google.protobuf.ByteString;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.consensus.bft.message.Certificate;
+import org.wuhollow.consensus.bft.message.Entry;
+import org.wuhollow.consensus.bft.message.EntryId;
+import org.wuhollow.consensus.bft.message.Message;
+import org.wuhollow.consensus.bft.message.Message.PrePrepare;
+import org.wuhollow.consensus.bft.message.Phase;
+import org.wuhollow.consensus.bft.message.SignedVote;
+import org.wuhollow.consensus.bft.message.Statement;
+import org.wuhollow.consensus.bft.store.ReplicaStore;
+
+/**
+ * Casts this replica's votes in one view. Exists only while the replica may vote in that view.
+ *
+ * <pre>
+ * AWAITING_NEW_VIEW -> AWAITING_BASE   a valid new-view message names the base
+ * AWAITING_BASE     -> BASE_PREPARED   the base and its ancestors are here
+ * any other state   -> OPEN            a commit certificate of this view is applied
+ * </pre>
+ *
+ * New entries are accepted only in {@code OPEN}, so a view that fails to start stores nothing.
+ */
+final class Voter {
+  private enum State {
+    AWAITING_NEW_VIEW,
+    AWAITING_BASE,
+    BASE_PREPARED,
+    OPEN
+  }
+
+  private final Environment environment;
+  private final ReplicaStore store;
+  private final Chain chain;
+  private final long view;
+  private final Consumer<SignedVote> ownVoteConsumer;
+  private final NavigableMap<Long, PrePrepare> bufferedProposals = new TreeMap<>();
+  private final NavigableSet<Long> committedSequences = new TreeSet<>();
+  private State state = State.AWAITING_NEW_VIEW;
+
+  /** The base, then the last accepted entry. All PREPARE votes of this view lie on its chain. */
+  private EntryId tipId = EntryId.ORIGIN;
+
+  private Message.@Nullable Vote lastPrepare;
+  private Message.@Nullable Vote lastCommit;
+
+  Voter(Environment environment, long view, Consumer<SignedVote> ownVoteConsumer) {
+    this.environment = environment;
+    this.store = environment.store();
+    this.chain = environment.chain();
+    this.view = view;
+    this.ownVoteConsumer = ownVoteConsumer;
+  }
+
+  boolean isOpen() {
+    return state == State.OPEN;
+  }
+
+  boolean isAwaitingNewView() {
+    return state == State.AWAITING_NEW_VIEW;
+  }
+
+  EntryId getTipId() {
+    return tipId;
+  }
+
+  boolean isWindowFull() {
+    return tipId.sequence() - chain.getDecidedSequence() >= environment.settings().windowSize();
+  }
+
+  void setBase(EntryId baseId) {
+    if (isAwaitingNewView()) {
+      tipId = baseId;
+      state = State.AWAITING_BASE;
+    }
+  }
+
+  boolean isNewProposal(long sequence) {
+    return sequence > Math.max(tipId.sequence(), chain.getDecidedSequence())
+        && !bufferedProposals.containsKey(sequence);
+  }
+
+  void addProposal(PrePrepare proposal) {
+    bufferedProposals.put(proposal.entry().getSequence(), proposal);
+  }
+
+  /** Casts the votes that have become possible. */
+  void advance() {
+    if (!isOpen() && chain.getDecidedView() >= view) {
+      state = State.OPEN;
+      tipId = chain.getDecidedId();
+      // No later view can start from a lock of an earlier view any more.
+      chain.removeOtherBranches(store.getLock().getEntryId());
+    }
+    if (state == State.AWAITING_BASE && chain.findMissingAncestor(tipId) == null) {
+      state = State.BASE_PREPARED;
+      castVote(Phase.PREPARE, tipId, ByteString.EMPTY);
+    }
+    if (isOpen()) {
+      acceptProposals();
+    }
+    onPrepared(store.getLock());
+  }
+
+  /** Votes to commit. The store's lock must rank at least as high as the certificate. */
+  void onPrepared(Certificate prepared) {
+    if (prepared.getView() == view
+        && prepared.getRank().isAbove(chain.getHighestCommit().getRank())
+        && committedSequences.add(prepared.getSequence())) {
+      committedSequences.headSet(chain.getHighestCommit().getSequence()).clear();
+      castVote(Phase.COMMIT, prepared.getEntryId(), ByteString.EMPTY);
+    }
+  }
+
+  /** Accepts the leader's own next value. Its PREPARE vote travels as the proposal. */
+  void propose(ByteString value, Consumer<PrePrepare> proposalConsumer) {
+    Entry entry = Entry.create(tipId, value);
+    appendEntry(entry);
+    SignedVote vote = environment.outbox().signVote(new Statement(Phase.PREPARE, view, tipId));
+    store.runWhenDurable(
+        () -> {
+          proposalConsumer.accept(new PrePrepare(view, entry, vote.signature()));
+          ownVoteConsumer.accept(vote);
+        });
+  }
+
+  /** A vote also stands for the entry's ancestors, so only the last of each phase is repeated. */
+  void retransmit() {
+    retransmitUnlessCommitted(lastPrepare);
+    retransmitUnlessCommitted(lastCommit);
+  }
+
+  private void acceptProposals() {
+    if (tipId.sequence() < chain.getDecidedSequence()) {
+      tipId = chain.getDecidedId();
+    }
+    while (!bufferedProposals.isEmpty()
+        && bufferedProposals.firstKey() <= tipId.sequence() + 1
+        && !isWindowFull()) {
+      PrePrepare proposal = bufferedProposals.pollFirstEntry().getValue();
+      if (proposal.entry().parentId().equals(tipId)) {
+        appendEntry(proposal.entry());
+        castVote(Phase.PREPARE, tipId, proposal.signature());
+      }
+    }
+  }
+
+  private void appendEntry(Entry entry) {
+    store.addEntry(entry);
+    tipId = entry.id();
+  }
+
+  private void castVote(Phase phase, EntryId entryId, ByteString leaderSignature) {
+    SignedVote vote = environment.outbox().signVote(new Statement(phase, view, entryId));
+    Message.Vote message = new Message.Vote(vote.statement(), vote.signature(), leaderSignature);
+    store.runWhenDurable(
+        () -> {
+          if (phase == Phase.PREPARE) {
+            lastPrepare = message;
+          } else if (lastCommit == null
+              || entryId.sequence() > lastCommit.statement().getSequence()) {
+            lastCommit = message;
+          }
+          environment.outbox().broadcast(message);
+          ownVoteConsumer.accept(vote);
+        });
+  }
+
+  private void retransmitUnlessCommitted(Message.@Nullable Vote vote) {
+    if (vote != null && vote.statement().getRank().isAbove(chain.getHighestCommit().getRank())) {
+      environment.outbox().broadcast(vote);
+    }
+  }
+}

@@ -1,0 +1,289 @@
+package org.wuhollow.consensus.bft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.consensus.bft.message.Certificate;
+import org.wuhollow.consensus.bft.message.Entry;
+import org.wuhollow.consensus.bft.message.EntryId;
+import org.wuhollow.consensus.bft.message.Message;
+import org.wuhollow.consensus.bft.message.Message.Certified;
+import org.wuhollow.consensus.bft.message.Message.Equivocation;
+import org.wuhollow.consensus.bft.message.Message.FetchRequest;
+import org.wuhollow.consensus.bft.message.Message.FetchResponse;
+import org.wuhollow.consensus.bft.message.Message.Heartbeat;
+import org.wuhollow.consensus.bft.message.Message.LockReport;
+import org.wuhollow.consensus.bft.message.Message.NewView;
+import org.wuhollow.consensus.bft.message.Message.PrePrepare;
+import org.wuhollow.consensus.bft.message.Message.RejoinRequest;
+import org.wuhollow.consensus.bft.message.Message.RejoinResponse;
+import org.wuhollow.consensus.bft.message.Message.ViewChange;
+import org.wuhollow.consensus.bft.message.Message.Vote;
+import org.wuhollow.consensus.bft.message.MessageCodec;
+import org.wuhollow.consensus.bft.message.Phase;
+import org.wuhollow.consensus.bft.message.Rank;
+import org.wuhollow.consensus.bft.message.SignaturePayloads;
+import org.wuhollow.consensus.bft.message.SignedVote;
+import org.wuhollow.consensus.bft.message.Statement;
+import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.testsupport.InMemoryFileSystem;
+
+/** One real replica, orderer 7, against six scripted ones. Orderer v leads view v. */
+class ScriptedPeerTest {
+  private static final SignaturePayloads PAYLOADS = new SignaturePayloads(TestReplica.EPOCH);
+  private static final Entry ENTRY_A = createEntry(EntryId.ORIGIN, "a");
+  private static final Entry ENTRY_B = createEntry(EntryId.ORIGIN, "b");
+  private static final Statement PREPARE_A = new Statement(Phase.PREPARE, 1, ENTRY_A.id());
+  private static final Statement COMMIT_A = new Statement(Phase.COMMIT, 1, ENTRY_A.id());
+
+  private final TestCluster cluster = new TestCluster(7);
+  private TestReplica replica;
+
+  @BeforeEach
+  void openFirstView() {
+    replica = cluster.start(7, new InMemoryFileSystem(), true);
+    cluster.events.runFor(10);
+    deliver(1, new Certified(certify(new Statement(Phase.COMMIT, 1, EntryId.ORIGIN))));
+  }
+
+  @Test
+  void preparesCommitsAndDecidesAtExactlyAQuorum() {
+    propose(ENTRY_A);
+    assertThat(listOwnVotes()).containsExactly(PREPARE_A);
+    vote(PREPARE_A, 2, 3, 3, 3);
+    assertThat(listOwnVotes()).doesNotContain(COMMIT_A);
+    vote(PREPARE_A, 4);
+    assertThat(listOwnVotes()).contains(COMMIT_A);
+    vote(COMMIT_A, 1, 2, 3, 3);
+    assertThat(replica.decidedValues).isEmpty();
+    vote(COMMIT_A, 4);
+    assertThat(replica.decidedValues).containsExactly("a");
+  }
+
+  @Test
+  void lockIsDurableWhenTheCommitVoteLeaves() {
+    InMemoryFileSystem[] diskAtVote = new InMemoryFileSystem[1];
+    cluster.setDelayFunction(
+        envelope -> {
+          if (diskAtVote[0] == null
+              && envelope.message() instanceof Vote vote
+              && vote.statement().equals(COMMIT_A)) {
+            diskAtVote[0] = replica.disk.copy();
+          }
+          return TestCluster.DROP;
+        });
+    propose(ENTRY_A);
+    vote(PREPARE_A, 2, 3, 4);
+    cluster.crash(7);
+    replica = cluster.start(7, diskAtVote[0], false);
+    deliver(1, new RejoinRequest(9, 0));
+    deliver(1, new FetchRequest(0, ENTRY_A.id()));
+    assertThat(listSent(RejoinResponse.class).getLast().lock().statement()).isEqualTo(PREPARE_A);
+    assertThat(listSent(FetchResponse.class).getLast().entries()).containsExactly(ENTRY_A);
+  }
+
+  @Test
+  void ignoresProposalsThatAreInvalidUnchainedOrNotFromTheLeader() {
+    deliver(2, new PrePrepare(1, ENTRY_A, sign(2, PREPARE_A).signature()));
+    propose(createEntry(ENTRY_B.id(), "orphan"));
+    propose(createEntry(EntryId.ORIGIN, TestReplica.INVALID_VALUE));
+    assertThat(listOwnVotes()).isEmpty();
+  }
+
+  @Test
+  void relayedLeaderSignatureProvesEquivocationAndTheProofSurvivesARestart() {
+    propose(ENTRY_A);
+    Statement prepareB = new Statement(Phase.PREPARE, 1, ENTRY_B.id());
+    deliver(2, new Vote(prepareB, sign(2, prepareB).signature(), sign(1, prepareB).signature()));
+    propose(ENTRY_B);
+    assertThat(listOwnVotes()).containsExactly(PREPARE_A, Statement.createWish(2));
+    assertThat(listSent(Equivocation.class)).isNotEmpty();
+    replica = cluster.start(7, cluster.crash(7), false);
+    assertThat(replica.getStatus().equivocationProofs())
+        .singleElement()
+        .matches(proof -> proof.ordererId() == 1 && proof.view() == 1);
+  }
+
+  @Test
+  void votesOfDifferentViewsProveNoEquivocation() {
+    Statement later = new Statement(Phase.PREPARE, 2, ENTRY_B.id());
+    deliver(2, new Equivocation(sign(1, PREPARE_A), sign(1, later)));
+    deliver(3, new Equivocation(sign(1, PREPARE_A), sign(1, PREPARE_A)));
+    assertThat(replica.getStatus().equivocationProofs()).isEmpty();
+  }
+
+  @Test
+  void certificatesWithRepeatedMissingOrForeignSignersAreRefused() {
+    propose(ENTRY_A);
+    deliver(2, new Certified(certify(COMMIT_A, 1, 2, 3, 4, 4)));
+    deliver(3, new Certified(certify(COMMIT_A, 1, 2, 3, 4)));
+    deliver(4, new Certified(certify(COMMIT_A, 1, 2, 3, 4, 8)));
+    deliver(5, new Certified(new Certificate(COMMIT_A, certify(PREPARE_A).signatures())));
+    assertThat(replica.decidedValues).isEmpty();
+    deliver(6, new Certified(certify(COMMIT_A)));
+    assertThat(replica.decidedValues).containsExactly("a");
+  }
+
+  @Test
+  void joinsAViewChangeOnlyWhenACorrectReplicaMustHaveWished() {
+    vote(Statement.createWish(2), 2, 3);
+    assertThat(listOwnVotes()).isEmpty();
+    vote(Statement.createWish(2), 4);
+    assertThat(listOwnVotes()).containsExactly(Statement.createWish(2));
+    assertThat(replica.getStatus().view()).isEqualTo(1);
+    vote(Statement.createWish(2), 5);
+    assertThat(replica.getStatus().view()).isEqualTo(2);
+  }
+
+  @Test
+  void newViewMustStartFromTheHighestReportedLock() {
+    propose(ENTRY_A);
+    deliver(3, new Certified(certify(Statement.createWish(2))));
+    deliver(2, new NewView(2, reportLocks(2, PREPARE_A.getRank()), Certificate.ORIGIN));
+    deliver(4, new Certified(certify(Statement.createWish(3))));
+    deliver(3, new NewView(3, reportLocks(3, PREPARE_A.getRank()), certify(PREPARE_A)));
+    assertThat(listOwnVotes())
+        .containsExactly(PREPARE_A, new Statement(Phase.PREPARE, 3, ENTRY_A.id()));
+  }
+
+  @Test
+  void fenceAnswerWaitsForTheViewAndCarriesALockTakenMeanwhile() {
+    deliver(6, new RejoinRequest(9, 3));
+    propose(ENTRY_A);
+    vote(PREPARE_A, 2, 3, 4);
+    assertThat(listSent(RejoinResponse.class)).isEmpty();
+    deliver(2, new Certified(certify(Statement.createWish(3))));
+    assertThat(listSent(RejoinResponse.class).getLast().lock().statement()).isEqualTo(PREPARE_A);
+  }
+
+  @Test
+  void rejoinNeedsFiveFreshAnswersAndAdoptsTheHighestLock() {
+    replica = cluster.start(7, cluster.crash(7), false);
+    long queryNonce = listSent(RejoinRequest.class).getLast().nonce();
+    Certificate fence = certify(Statement.createWish(3));
+    IntStream.rangeClosed(1, 5)
+        .forEach(id -> answer(id, queryNonce, Certificate.ORIGIN, Certificate.ORIGIN));
+    RejoinRequest request = listSent(RejoinRequest.class).getLast();
+    assertThat(request.minView()).isEqualTo(3);
+    cluster.sentMessages.clear();
+    IntStream.rangeClosed(1, 4)
+        .forEach(id -> answer(id, request.nonce(), fence, Certificate.ORIGIN));
+    answer(5, queryNonce, fence, Certificate.ORIGIN);
+    answer(6, request.nonce(), Certificate.ORIGIN, Certificate.ORIGIN);
+    assertThat(listSent(ViewChange.class)).isEmpty();
+    answer(5, request.nonce(), fence, certify(PREPARE_A));
+    assertThat(listSent(ViewChange.class)).isEmpty();
+    deliver(5, new FetchResponse(false, Certificate.ORIGIN, List.of(ENTRY_A)));
+    assertThat(listSent(ViewChange.class).getLast().lock().statement()).isEqualTo(PREPARE_A);
+  }
+
+  @Test
+  void floodOfSignedMessagesCostsBoundedDiskAndVerifications() {
+    long usedBytes = replica.disk.getUsedBytes();
+    Entry entry = ENTRY_A;
+    for (int i = 0; i < 5_000; i++) {
+      Statement prepare = new Statement(Phase.PREPARE, 1, entry.id());
+      for (Message message :
+          List.of(
+              new PrePrepare(1, entry, sign(1, prepare).signature()),
+              createVote(2, new Statement(Phase.COMMIT, 2 + i, entry.id())),
+              createVote(1, Statement.createWish(3 + i)),
+              new FetchRequest(0, ENTRY_A.id()),
+              new FetchResponse(false, Certificate.ORIGIN, List.of(entry)))) {
+        replica.consensus.onMessage(1, MessageCodec.encode(message));
+      }
+      entry = createEntry(entry.id(), "v" + i);
+    }
+    cluster.events.runFor(10);
+    assertThat(listOwnVotes()).hasSize(16);
+    assertThat(listSent(FetchResponse.class)).hasSizeLessThan(10);
+    assertThat(replica.verificationCount).isLessThan(100);
+    assertThat(replica.disk.getUsedBytes() - usedBytes).isLessThan(4_096);
+  }
+
+  @Test
+  void mutatedMessagesNeverThrowOrDecide() {
+    List<Message> messages =
+        List.of(
+            new PrePrepare(1, ENTRY_A, sign(1, PREPARE_A).signature()),
+            createVote(1, PREPARE_A),
+            new Certified(certify(COMMIT_A, 1, 2, 3, 4)),
+            new NewView(1, reportLocks(1, new Rank(0, 0)), Certificate.ORIGIN),
+            new Heartbeat(Long.MAX_VALUE, new Rank(1, 1), true, Long.MAX_VALUE, Long.MIN_VALUE),
+            new FetchRequest(Long.MAX_VALUE, new EntryId(Long.MAX_VALUE, ENTRY_A.id().hash())),
+            new FetchResponse(true, Certificate.ORIGIN, List.of(ENTRY_A)),
+            new RejoinRequest(1, Long.MAX_VALUE),
+            new Equivocation(sign(2, PREPARE_A), sign(2, COMMIT_A)));
+    SplittableRandom random = new SplittableRandom(1);
+    for (int i = 0; i < 2_000; i++) {
+      byte[] bytes = MessageCodec.encode(messages.get(i % messages.size())).toByteArray();
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+      int length = random.nextInt(4) == 0 ? random.nextInt(bytes.length) : bytes.length;
+      replica.consensus.onMessage(1, ByteString.copyFrom(bytes, 0, length));
+      cluster.events.runFor(5_100);
+      cluster.sentMessages.clear();
+    }
+    assertThat(replica.decidedValues).isEmpty();
+    assertThat(replica.getStatus().view()).isEqualTo(1);
+  }
+
+  private void deliver(int senderId, Message message) {
+    replica.consensus.onMessage(senderId, MessageCodec.encode(message));
+    cluster.events.runFor(3 * TestCluster.FSYNC_MS);
+  }
+
+  private void propose(Entry entry) {
+    Statement statement = new Statement(Phase.PREPARE, 1, entry.id());
+    deliver(1, new PrePrepare(1, entry, sign(1, statement).signature()));
+  }
+
+  private void vote(Statement statement, int... senderIds) {
+    IntStream.of(senderIds).forEach(id -> deliver(id, createVote(id, statement)));
+  }
+
+  private void answer(int senderId, long nonce, Certificate viewCertificate, Certificate lock) {
+    deliver(senderId, new RejoinResponse(nonce, Standing.ESTABLISHED, viewCertificate, lock));
+  }
+
+  private <T> List<T> listSent(Class<T> type) {
+    return cluster.sentMessages.stream()
+        .map(TestCluster.Envelope::message)
+        .filter(type::isInstance)
+        .map(type::cast)
+        .toList();
+  }
+
+  private List<Statement> listOwnVotes() {
+    return listSent(Vote.class).stream().map(Vote::statement).distinct().toList();
+  }
+
+  private static Entry createEntry(EntryId parentId, String value) {
+    return Entry.create(parentId, ByteString.copyFromUtf8(value));
+  }
+
+  private static SignedVote sign(int id, Statement statement) {
+    return new SignedVote(
+        id, statement, TestReplica.computeSignature(id, PAYLOADS.encodeStatement(statement)));
+  }
+
+  private static Vote createVote(int id, Statement statement) {
+    return new Vote(statement, sign(id, statement).signature(), ByteString.EMPTY);
+  }
+
+  private static Certificate certify(Statement statement, int... signerIds) {
+    IntStream ids = signerIds.length == 0 ? IntStream.rangeClosed(1, 5) : IntStream.of(signerIds);
+    return Certificate.create(statement, ids.mapToObj(id -> sign(id, statement)).toList());
+  }
+
+  private static List<LockReport> reportLocks(long view, Rank rank) {
+    ByteString payload = PAYLOADS.encodeViewChange(view, rank);
+    return IntStream.rangeClosed(1, 5)
+        .mapToObj(id -> new LockReport(id, rank, TestReplica.computeSignature(id, payload)))
+        .toList();
+  }
+}
