@@ -12,6 +12,8 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -75,11 +77,24 @@ public final class NodeContext implements AutoCloseable {
 
   private void acquireResources() throws IOException {
     resources.push(DirectoryLock.acquire(directory.path()));
+    checkListenPort();
     Files.createDirectories(directory.getDataDirectory());
     resources.push(registry::close);
     registerMetrics();
     resources.push(new MonitoringServer(settings, registry, this::getStatus));
     resources.push(transport);
+  }
+
+  /** The node opens this port only after its recovery, which can take minutes. */
+  private void checkListenPort() throws IOException {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(new InetSocketAddress(settings.listenHost(), settings.listenPort()));
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot listen on %s:%d (%s); stop the process that uses the port, or correct listen_host and listen_port in node.yaml"
+              .formatted(settings.listenHost(), settings.listenPort(), e.getMessage()),
+          e);
+    }
   }
 
   private void registerMetrics() {
