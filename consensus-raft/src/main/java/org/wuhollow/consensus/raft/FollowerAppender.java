@@ -156,7 +156,7 @@ final class FollowerAppender extends LogAppenderBase {
     LogPosition previous = findPreviousPosition();
     if (previous == null) {
       // The next heartbeat finds out how far the follower has got with final blocks.
-      messenger.sendMessage(followerId, new CatchUpRequired());
+      messenger.sendMessage(followerId, new CatchUpRequired(state.getBaseIndex()));
       startProbing(getRaftLog().getNextIndex());
       return;
     }

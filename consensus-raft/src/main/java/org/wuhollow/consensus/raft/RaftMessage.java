@@ -35,6 +35,8 @@ sealed interface RaftMessage {
   /** On success, the reply's match index is set for heartbeats too, and is durable. */
   record AppendReply(long requestTerm, AppendEntriesReplyProto reply) implements RaftMessage {}
 
-  /** Tells a follower that the leader has purged the entries it needs. */
-  record CatchUpRequired() implements RaftMessage {}
+  /**
+   * Tells a follower that the leader has purged the entries it needs, up to {@code purgedIndex}.
+   */
+  record CatchUpRequired(long purgedIndex) implements RaftMessage {}
 }

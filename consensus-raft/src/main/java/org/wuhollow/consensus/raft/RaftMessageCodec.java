@@ -79,7 +79,8 @@ final class RaftMessageCodec {
               startMessage(APPEND_REPLY, reply.getSerializedSize())
                   .putLong(requestTerm)
                   .put(reply.toByteArray());
-          case CatchUpRequired() -> startMessage(CATCH_UP_REQUIRED);
+          case CatchUpRequired(long purgedIndex) ->
+              startMessage(CATCH_UP_REQUIRED).putLong(purgedIndex);
         };
     return ByteString.copyFrom(buffer.flip());
   }
@@ -119,7 +120,7 @@ final class RaftMessageCodec {
           new AppendRequest(AppendEntriesRequestProto.parseFrom(readRemainder(input)));
       case APPEND_REPLY ->
           new AppendReply(readTerm(input), AppendEntriesReplyProto.parseFrom(readRemainder(input)));
-      case CATCH_UP_REQUIRED -> new CatchUpRequired();
+      case CATCH_UP_REQUIRED -> new CatchUpRequired(input.getLong());
       default -> throw new MalformedDataException("unknown message type " + type);
     };
   }

@@ -62,6 +62,11 @@ final class RaftState implements AutoCloseable {
     return lastEntry == null ? base.getPosition() : LogPosition.fromTermIndex(lastEntry);
   }
 
+  /** Returns the index up to which entries may have been purged. */
+  long getBaseIndex() {
+    return base.getPosition().index();
+  }
+
   LogPosition getDurableLogEnd() {
     LogPosition flushed = findPosition(getServer().getLog().getFlushIndex());
     return flushed == null ? base.getPosition() : flushed;

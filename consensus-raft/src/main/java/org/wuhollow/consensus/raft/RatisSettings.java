@@ -49,6 +49,9 @@ final class RatisSettings {
         properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES));
     RaftServerConfigKeys.Log.setWriteBufferSize(
         properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES + 1024));
+    // A torn write ends the log. The rejoin rule treats the shorter log like any old disk.
+    RaftServerConfigKeys.Log.setCorruptionPolicy(
+        properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
     // A commit record after every commit would double the fsyncs and messages.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
     // An append must be in the log when the call returns: a fence reads the log's end next.

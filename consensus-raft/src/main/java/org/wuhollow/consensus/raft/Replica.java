@@ -122,7 +122,7 @@ final class Replica {
       case VoteReply reply -> voteCalls.onReply(senderId, reply);
       case RejoinQuestion question -> gate.onQuestion(senderId, question);
       case RejoinReply reply -> gate.onReply(senderId, reply);
-      case CatchUpRequired() -> listener.onCatchUpRequired();
+      case CatchUpRequired(long purgedIndex) -> onCatchUpRequired(purgedIndex);
     }
   }
 
@@ -147,9 +147,12 @@ final class Replica {
     state.purgeLog(Math.min(finalIndex, decisionReader.getLastRead().index()), retainedEntryCount);
   }
 
-  void skipTo(LogPosition position) throws IOException {
-    state.skipTo(position);
-    decisionReader.skipTo(position);
+  /** Skips delivery only. The log is replaced later, and only if the leader cannot extend it. */
+  void skipTo(LogPosition position) {
+    // A leader matches each of its own values with a delivered decision, so it skips none of them.
+    if (!state.isLeader() || position.term() != state.getTerm()) {
+      decisionReader.skipTo(position);
+    }
   }
 
   void vouchForDisk() throws IOException {
@@ -180,6 +183,14 @@ final class Replica {
     gate.onTick();
     replication.checkQuorum();
     if (decisionReader.isBehindLog()) {
+      listener.onCatchUpRequired();
+    }
+  }
+
+  private void onCatchUpRequired(long purgedIndex) throws IOException {
+    if (decisionReader.getLastRead().index() >= purgedIndex) {
+      state.skipTo(decisionReader.getLastRead());
+    } else {
       listener.onCatchUpRequired();
     }
   }

@@ -1,5 +1,15 @@
 package org.wuhollow.consensus.conformance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.wuhollow.consensus.raft.RaftConsensusFactory;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
 
@@ -20,5 +30,71 @@ final class RaftConformanceTest extends ConformanceSuite {
   int getPruningDistance() {
     // Several log segments.
     return 400;
+  }
+
+  @Test
+  void purgesTheLogBehindFinalBlocks() {
+    List<Integer> allIds = startCluster(3);
+    cluster.decideValues(allIds, getPruningDistance());
+
+    for (int id : allIds) {
+      cluster.waitUntil(
+          id + " deletes its first segment",
+          () ->
+              listSegments(id).stream()
+                  .noneMatch(path -> path.getFileName().toString().startsWith("log_0-")));
+      assertThat(listSegments(id)).isNotEmpty();
+    }
+  }
+
+  @Test
+  void restartsAfterATornWrite() throws IOException {
+    List<Integer> allIds = startCluster(3);
+    List<String> values = cluster.decideValues(allIds, 3);
+    cluster.stopOrderers(allIds);
+    Path openSegment =
+        listSegments(1).stream()
+            .filter(path -> path.getFileName().toString().startsWith("log_inprogress"))
+            .findFirst()
+            .orElseThrow();
+    byte[] content = Files.readAllBytes(openSegment);
+    // The file is preallocated with zeros, so a torn entry has its full length and a bad checksum.
+    Arrays.fill(content, content.length - 10, content.length, (byte) 0);
+    Files.write(openSegment, Arrays.copyOf(content, content.length + 100));
+    cluster.startOrderers(allIds);
+
+    cluster.waitUntilApplied(allIds, values);
+    cluster.decideValues(allIds, 3);
+    cluster.stopOrderers(List.of(1));
+    cluster.startOrderers(List.of(1));
+    cluster.decideValues(allIds, 3);
+  }
+
+  @Test
+  void electsWithTheVoteOfAnEmptyLog() {
+    List<Integer> allIds = startCluster(3);
+    List<String> values = cluster.decideValues(allIds, getPruningDistance());
+    cluster.stopOrderers(allIds);
+    cluster.replaceDisk(2, cluster.createEmptyDisk());
+    // Without the third orderer, only a vouch lets the empty one vote.
+    List<Integer> presentIds = List.of(1, 2);
+    cluster.startOrderers(presentIds);
+    presentIds.forEach(id -> cluster.getOrderer(id).vouchForDisk());
+
+    cluster.decideValues(presentIds, 3);
+    assertThat(cluster.getOrderer(2).getAppliedValues()).containsAll(values);
+  }
+
+  private List<Path> listSegments(int ordererId) {
+    Path logDirectory =
+        cluster
+            .getDisk(ordererId)
+            .directory()
+            .resolve("epoch-0/ratis/00000000-0000-0000-0000-000000000001/current");
+    try (Stream<Path> paths = Files.list(logDirectory)) {
+      return paths.filter(path -> path.getFileName().toString().startsWith("log_")).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }
