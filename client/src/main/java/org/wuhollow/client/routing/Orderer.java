@@ -16,6 +16,8 @@ public final class Orderer {
   private final LatencyEstimator commitLatency = new LatencyEstimator();
   private final OrdererConnection connection;
   private long lastDisconnectMs = -1;
+  private long lastCommitMs = -1;
+  private long latestCommittedSendTimeMs = -1;
 
   Orderer(EventLoop loop, Connector connector, NodeDefinition definition) {
     this.loop = loop;
@@ -38,6 +40,20 @@ public final class Orderer {
 
   public boolean hasDisconnectedSince(long timeMs) {
     return lastDisconnectMs >= timeMs;
+  }
+
+  /**
+   * Returns whether a bundle sent at {@code sendTimeMs} seems to wait in a queue: earlier bundles
+   * have committed since {@code sinceMs}, and no later one has overtaken it.
+   */
+  public boolean isWorkingThroughQueue(long sendTimeMs, long sinceMs) {
+    return lastCommitMs >= sinceMs && latestCommittedSendTimeMs <= sendTimeMs;
+  }
+
+  void recordCommit(long sendTimeMs) {
+    lastCommitMs = loop.getTimeMs();
+    latestCommittedSendTimeMs = Math.max(latestCommittedSendTimeMs, sendTimeMs);
+    commitLatency.recordSample(lastCommitMs - sendTimeMs);
   }
 
   NodeHealth getHealth() {

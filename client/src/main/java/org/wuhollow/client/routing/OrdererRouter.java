@@ -10,9 +10,8 @@ import org.wuhollow.client.runtime.EventLoop;
 import org.wuhollow.protocol.NodeDefinition;
 
 /**
- * Chooses orderers: those at the client's site first, rotated by organization ID to spread the
- * load. An orderer can accept a bundle and then drop or delay it, so only commits count in its
- * favor.
+ * Chooses orderers: those at the client's site first, rotated per organization to spread the load.
+ * An orderer can accept a bundle and then drop or delay it, so only commits count in its favor.
  */
 public final class OrdererRouter {
   /** Above this commit latency, an orderer is compared with the others. */
@@ -76,10 +75,10 @@ public final class OrdererRouter {
         && currentLatencyMs > Math.max(SLOW_COMMIT_MS, 2 * latencyMs)) {
       current.suspend();
     }
-    orderer.getCommitLatency().recordSample(latencyMs);
+    orderer.recordCommit(sendTimeMs);
   }
 
-  void updateOrderers(List<NodeDefinition> definitions, int organizationId, String site) {
+  void updateOrderers(List<NodeDefinition> definitions, String site, int indexAtSite) {
     List<Orderer> nearOrderers = new ArrayList<>();
     List<Orderer> farOrderers = new ArrayList<>();
     for (NodeDefinition definition : definitions) {
@@ -90,8 +89,8 @@ public final class OrdererRouter {
               .orElseGet(() -> new Orderer(loop, connector, definition));
       (definition.getSite().equals(site) ? nearOrderers : farOrderers).add(orderer);
     }
-    Collections.rotate(nearOrderers, 1 - organizationId);
-    Collections.rotate(farOrderers, 1 - organizationId);
+    Collections.rotate(nearOrderers, -indexAtSite);
+    Collections.rotate(farOrderers, -indexAtSite);
     nearOrderers.addAll(farOrderers);
     List<Orderer> previousOrderers = orderers;
     orderers = List.copyOf(nearOrderers);

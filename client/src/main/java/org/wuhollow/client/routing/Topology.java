@@ -109,7 +109,16 @@ public final class Topology {
         peer.getConnection().close("the configuration has changed");
       }
     }
-    ordererRouter.updateOrderers(next.getOrderers(), organizationId, getOwnGroup().getSite());
+    String site = getOwnGroup().getSite();
+    ordererRouter.updateOrderers(next.getOrderers(), site, countEarlierOrganizationsAt(site));
+  }
+
+  private int countEarlierOrganizationsAt(String site) {
+    return (int)
+        configuration.getOrganizations().stream()
+            .map(Organization::getId)
+            .filter(id -> id < organizationId && getGroup(id).getSite().equals(site))
+            .count();
   }
 
   private PeerGroup createGroup(int id) {

@@ -17,6 +17,8 @@ final class AdmissionController {
   private static final long FAST_LATENCY_MS = 700;
   private static final long TARGET_LATENCY_MS = 1_200;
   private static final long CONGESTED_LATENCY_MS = 1_500;
+  // A limit that grows while unused would admit seconds of work when overload begins.
+  private static final double MIN_USE_FOR_GROWTH = 0.8;
   private static final double OVERLOAD_FACTOR = 0.8;
   private static final double MIN_DECREASE_FACTOR = 0.5;
   private static final long MIN_DECREASE_INTERVAL_MS = 500;
@@ -74,7 +76,7 @@ final class AdmissionController {
         // Little's law: at the same throughput, latency is proportional to the work in flight.
         decreaseLimit(Math.max(MIN_DECREASE_FACTOR, (double) TARGET_LATENCY_MS / latencyMs));
       }
-    } else if (latencyMs < TARGET_LATENCY_MS && inFlightCount >= limit / 2) {
+    } else if (latencyMs < TARGET_LATENCY_MS && inFlightCount >= limit * MIN_USE_FOR_GROWTH) {
       // Per round trip, these steps raise the limit by 100% and by 10%.
       limit = Math.min(MAX_LIMIT, limit + (latencyMs < FAST_LATENCY_MS ? 1 : 0.1));
     }

@@ -18,6 +18,7 @@ final class BundleSubmitter {
   final RandomGenerator random;
   private final LatencyEstimator commitLatency = new LatencyEstimator();
   private long stallProbeTimeMs;
+  private long resubmittingSinceMs = Long.MAX_VALUE;
 
   BundleSubmitter(
       Topology topology,
@@ -51,12 +52,20 @@ final class BundleSubmitter {
   }
 
   long getCommitTimeoutMs() {
-    return Math.clamp(
-        commitLatency.getUpperBoundMs(), MIN_COMMIT_TIMEOUT_MS, MAX_COMMIT_TIMEOUT_MS);
+    return topology.getConfiguration().getLimits().getBlockTimeoutMs()
+        + Math.clamp(commitLatency.getUpperBoundMs(), MIN_COMMIT_TIMEOUT_MS, MAX_COMMIT_TIMEOUT_MS);
   }
 
-  void recordCommitLatency(long latencyMs) {
-    commitLatency.recordSample(latencyMs);
+  /**
+   * Ignores resubmitted bundles, or a censor could raise the timeout, unless all bundles have been
+   * resubmitted for a while: then the timeout is too short.
+   */
+  void recordCommitLatency(long latencyMs, boolean wasResubmitted) {
+    long nowMs = topology.getLoop().getTimeMs();
+    resubmittingSinceMs = wasResubmitted ? Math.min(resubmittingSinceMs, nowMs) : Long.MAX_VALUE;
+    if (!wasResubmitted || nowMs - resubmittingSinceMs > MAX_COMMIT_TIMEOUT_MS) {
+      commitLatency.recordSample(latencyMs);
+    }
   }
 
   /**

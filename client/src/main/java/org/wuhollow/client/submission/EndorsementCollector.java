@@ -264,8 +264,8 @@ final class EndorsementCollector {
         // Equal states gave different results, so ask another of its peers next time.
         peer.suspend();
       }
-      return new RetryCause(
-          RetryCause.Kind.CONFLICT,
+      return RetryCause.createConflict(
+          failure.getCode(),
           "organization " + group.getName() + " did not endorse: " + failure.getMessage(),
           organizationId);
     }

@@ -173,7 +173,7 @@ final class ExecutionRound implements PeerCall.Listener {
                 holderId, holder.getHeight(), holder.getIndex(), attemptCount));
       }
       case KEY_BUSY, RESULT_MISMATCH ->
-          listener.retry(operation, new RetryCause(RetryCause.Kind.CONFLICT, message, 0));
+          listener.retry(operation, RetryCause.createConflict(failure.getCode(), message, 0));
       case OVERLOADED, BEHIND, UNAVAILABLE, CODE_UNSPECIFIED, UNRECOGNIZED -> {
         if (peer != null) {
           peer.suspend();

@@ -24,6 +24,7 @@ final class OpenOperation {
   EventLoop.Timer timeoutTimer = EventLoop.Timer.NONE;
   int orderedAttemptCount;
   int retryCount;
+  int keyBusyCount;
   long startTimeMs;
   long admissionTimeMs;
   boolean isAdmitted;

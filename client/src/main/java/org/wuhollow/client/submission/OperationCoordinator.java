@@ -141,8 +141,13 @@ public final class OperationCoordinator {
       operation.timeoutTimer.cancel();
       return;
     }
-    if (operation.retryCount == 0) {
-      long latencyMs = loop.getTimeMs() - operation.admissionTimeMs - attempt.foreignWaitMs;
+    if (operation.retryCount + operation.keyBusyCount == 0) {
+      // Waiting for a block to be cut is no sign of congestion either.
+      long latencyMs =
+          loop.getTimeMs()
+              - operation.admissionTimeMs
+              - attempt.foreignWaitMs
+              - topology.getConfiguration().getLimits().getBlockTimeoutMs();
       admission.recordLatency(operation.admissionTimeMs, latencyMs);
     }
     int attemptCount = operation.orderedAttemptCount;

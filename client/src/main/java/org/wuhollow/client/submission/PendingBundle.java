@@ -19,6 +19,7 @@ final class PendingBundle {
   private static final Backoff REFUSAL_BACKOFF = new Backoff(10, 1_000);
   private static final long MAX_RETRY_AFTER_MS = 1_000;
   private static final long MAX_CHECK_INTERVAL_MS = 8_000;
+  private static final long MAX_QUEUE_WAIT_MS = 5_000;
   // Two censoring orderers in a row cost two timeouts, and no backoff.
   private static final int PROMPT_RESUBMISSION_COUNT = 2;
 
@@ -41,6 +42,7 @@ final class PendingBundle {
   private int checkCount;
   private long heightAtLastCheck = -1;
   private boolean isCommitRecorded;
+  private boolean isCheckingStatus;
 
   /** Takes {@code attempts} over from the bundles that hold them now. */
   PendingBundle(
@@ -87,9 +89,10 @@ final class PendingBundle {
   }
 
   void recordCommit() {
-    if (!isCommitRecorded) {
+    // A verdict that only a check has found measures the watching peer, not the orderer.
+    if (!isCommitRecorded && !isCheckingStatus) {
       isCommitRecorded = true;
-      submitter.recordCommitLatency(loop.getTimeMs() - firstSendTimeMs);
+      submitter.recordCommitLatency(loop.getTimeMs() - firstSendTimeMs, timeoutCount > 0);
       // After a timeout it is unknown which copy committed.
       if (timeoutCount == 0) {
         router.recordCommit(orderer, sendTimeMs);
@@ -134,10 +137,12 @@ final class PendingBundle {
   /** Asks another peer first, since the watching peer can be the one that is stuck. */
   private void checkStatus() {
     int sendNumber = sendCount;
+    isCheckingStatus = true;
     submitter.tracker.watch(
         List.copyOf(attempts),
         ++checkCount,
         () -> {
+          isCheckingStatus = false;
           if (sendNumber == sendCount && !attempts.isEmpty()) {
             handleTimeout();
           }
@@ -145,14 +150,7 @@ final class PendingBundle {
   }
 
   private void handleTimeout() {
-    boolean areBlocksArriving =
-        heightAtLastCheck < 0
-            ? loop.getTimeMs() - topology.getHeightAdvanceTimeMs()
-                < (loop.getTimeMs() - sendTimeMs) / 2
-            : topology.getHeight() > heightAtLastCheck;
-    if (areBlocksArriving
-        || orderer.hasDisconnectedSince(sendTimeMs)
-        || submitter.tryStartStallProbe()) {
+    if (isProbablyLost()) {
       timeoutCount++;
       orderer.suspend();
       resubmit();
@@ -160,6 +158,24 @@ final class PendingBundle {
       heightAtLastCheck = topology.getHeight();
       scheduleCheck();
     }
+  }
+
+  /** A needless copy takes capacity just when the network is short of it. */
+  private boolean isProbablyLost() {
+    if (orderer.hasDisconnectedSince(sendTimeMs)) {
+      return true;
+    }
+    long nowMs = loop.getTimeMs();
+    long recentMs = nowMs - submitter.getCommitTimeoutMs() / 2;
+    if (nowMs - sendTimeMs < MAX_QUEUE_WAIT_MS
+        && orderer.isWorkingThroughQueue(sendTimeMs, recentMs)) {
+      return false;
+    }
+    boolean areBlocksArriving =
+        heightAtLastCheck < 0
+            ? topology.getHeightAdvanceTimeMs() >= recentMs
+            : topology.getHeight() > heightAtLastCheck;
+    return areBlocksArriving || submitter.tryStartStallProbe();
   }
 
   private void resubmit() {

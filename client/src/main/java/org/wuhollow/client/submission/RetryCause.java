@@ -14,6 +14,8 @@ record RetryCause(Kind kind, String message, int organizationId) {
   enum Kind {
     /** Another peer, witness or expiry height is at hand, so waiting gains nothing. */
     REROUTE,
+    /** An endorser holds a key for another transaction in flight. */
+    KEY_BUSY,
     CONFLICT,
     OVERLOADED,
     UNAVAILABLE
@@ -21,6 +23,11 @@ record RetryCause(Kind kind, String message, int organizationId) {
 
   static RetryCause createUnavailable(String message, int organizationId) {
     return new RetryCause(Kind.UNAVAILABLE, message, organizationId);
+  }
+
+  static RetryCause createConflict(Failure.Code code, String message, int organizationId) {
+    return new RetryCause(
+        code == Failure.Code.KEY_BUSY ? Kind.KEY_BUSY : Kind.CONFLICT, message, organizationId);
   }
 
   /** Classifies a failure that says nothing about the proposal itself. */
@@ -47,7 +54,7 @@ record RetryCause(Kind kind, String message, int organizationId) {
   Outcome toOutcome(String reason, int orderedAttemptCount) {
     String text = reason + ": " + message;
     return switch (kind) {
-      case CONFLICT -> new Outcome.Failed(ErrorCode.CONFLICT, text, orderedAttemptCount);
+      case KEY_BUSY, CONFLICT -> new Outcome.Failed(ErrorCode.CONFLICT, text, orderedAttemptCount);
       case OVERLOADED -> new Outcome.Refused(ErrorCode.OVERLOADED, text, orderedAttemptCount);
       case REROUTE, UNAVAILABLE ->
           new Outcome.Refused(ErrorCode.UNAVAILABLE, text, orderedAttemptCount);

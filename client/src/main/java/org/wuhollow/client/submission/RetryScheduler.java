@@ -15,6 +15,8 @@ final class RetryScheduler {
   private static final int MAX_PROMPT_REROUTE_COUNT = 8;
   // Leaves time for one more answer within the second in which overload must be reported.
   private static final long MAX_OVERLOAD_RETRY_AGE_MS = 500;
+  // Shorter than the turn that an endorser keeps open for a refused transaction.
+  private static final Backoff KEY_BUSY_BACKOFF = new Backoff(40, 100);
   private static final Backoff CONFLICT_BACKOFF = new Backoff(20, 250);
   private static final Backoff OVERLOAD_BACKOFF = new Backoff(100, 200);
   private static final Backoff OUTAGE_BACKOFF = new Backoff(100, 2_000);
@@ -41,7 +43,11 @@ final class RetryScheduler {
   /** Schedules a retry and returns null, or returns the outcome with which the operation ends. */
   @Nullable Outcome scheduleRetry(OpenOperation operation, RetryCause cause) {
     operation.lastCause = cause;
-    int retryCount = operation.retryCount++;
+    // Waiting for a key takes no budget: only the timeout bounds it.
+    int retryCount =
+        cause.kind() == RetryCause.Kind.KEY_BUSY
+            ? operation.keyBusyCount++
+            : operation.retryCount++;
     int attemptCount = operation.orderedAttemptCount;
     if (attemptCount >= MAX_ORDERED_ATTEMPT_COUNT) {
       return cause.toOutcome("not applied in " + attemptCount + " ordered attempts", attemptCount);
@@ -54,6 +60,7 @@ final class RetryScheduler {
           executeAfter(operation, CONFLICT_BACKOFF, retryCount);
         }
       }
+      case KEY_BUSY -> executeAfter(operation, KEY_BUSY_BACKOFF, retryCount);
       case CONFLICT -> {
         if (retryCount >= MAX_CONFLICT_RETRY_COUNT) {
           return cause.toOutcome("not applied after " + retryCount + " retries", attemptCount);

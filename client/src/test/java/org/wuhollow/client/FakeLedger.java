@@ -1,0 +1,191 @@
+package org.wuhollow.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Endorsement;
+import org.wuhollow.core.transaction.EndorsementVerifier;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.TransactionStatus;
+import org.wuhollow.protocol.ValidityFlag;
+
+/** Orders and validates bundles for a contract of counters. Asserts that every bundle is sound. */
+final class FakeLedger {
+  static final long BLOCK_INTERVAL_MS = 25;
+
+  record Counter(long value, long version) {}
+
+  final List<Bundle> orderedBundles = new ArrayList<>();
+  final List<ByteString> updates = new ArrayList<>();
+  final Map<ByteString, Hash> referenceHolders = new HashMap<>();
+  final Map<Hash, TransactionStatus> verdicts = new HashMap<>();
+
+  /** Verdicts to give, in turn, to transactions that would be valid. */
+  final Queue<ValidityFlag> scriptedFlags = new ArrayDeque<>();
+
+  NetworkConfiguration configuration = TestConfigurations.GENESIS;
+  long height;
+  int blockCapacity = 2_000;
+
+  private final EventLoop loop;
+  private final Runnable commitListener;
+  private final EndorsementVerifier verifier = new EndorsementVerifier();
+  private final Map<String, Counter> counters = new HashMap<>();
+  private final Queue<ByteString> backlog = new ArrayDeque<>();
+  private int availableCapacity;
+  private boolean isBlockScheduled;
+  private boolean isStalled;
+
+  FakeLedger(EventLoop loop, Runnable commitListener) {
+    this.loop = loop;
+    this.commitListener = commitListener;
+  }
+
+  Counter getCounter(String key) {
+    return counters.getOrDefault(key, new Counter(0, Versions.ABSENT));
+  }
+
+  void setStalled(boolean isStalled) {
+    this.isStalled = isStalled;
+    scheduleBlock();
+  }
+
+  void order(ByteString bundle) {
+    backlog.add(bundle);
+    scheduleBlock();
+  }
+
+  void applyUpdate(SignedConfigurationUpdate update) {
+    configuration = configuration.applyUpdate(update);
+    updates.add(update.toByteString());
+    height++;
+    commitListener.run();
+  }
+
+  private void scheduleBlock() {
+    if (!isBlockScheduled && !isStalled && !backlog.isEmpty()) {
+      isBlockScheduled = true;
+      loop.schedule(BLOCK_INTERVAL_MS, this::commitBlock);
+    }
+  }
+
+  private void commitBlock() {
+    isBlockScheduled = false;
+    height++;
+    // A bundle that exceeds the capacity borrows from the next blocks.
+    availableCapacity = Math.min(0, availableCapacity) + blockCapacity;
+    int index = 0;
+    while (!backlog.isEmpty() && availableCapacity > 0) {
+      ByteString bytes = backlog.remove();
+      assertThat(bytes.size()).isLessThanOrEqualTo(configuration.getLimits().getMaxBundleBytes());
+      Bundle bundle = Bundle.decode(bytes);
+      validateBundle(bundle, index);
+      index += bundle.countTransactions();
+      availableCapacity -= bundle.countTransactions();
+    }
+    commitListener.run();
+    scheduleBlock();
+  }
+
+  private void validateBundle(Bundle bundle, int firstIndex) {
+    orderedBundles.add(bundle);
+    assertThat(bundle.entries())
+        .hasSizeLessThanOrEqualTo(configuration.getLimits().getMaxBundleTransactions());
+    List<Hash> leafHashes = bundle.entries().stream().map(this::computeLeafHash).toList();
+    for (Endorsement endorsement : bundle.endorsements()) {
+      assertThat(verifier.verify(configuration, endorsement, leafHashes)).isTrue();
+    }
+    int index = firstIndex;
+    for (int position = 0; position < leafHashes.size(); position++) {
+      if (bundle.entries().get(position) instanceof BundleEntry.Transaction transaction) {
+        validateTransaction(transaction, getEndorsers(bundle, position), index++);
+      }
+    }
+  }
+
+  OrganizationSet getEndorsers(Bundle bundle, int position) {
+    return OrganizationSet.copyOf(
+        bundle.endorsements().stream()
+            .filter(endorsement -> endorsement.subset().get(position))
+            .map(endorsement -> configuration.findPeer(endorsement.peerId()).getOrganizationId())
+            .toList());
+  }
+
+  private Hash computeLeafHash(BundleEntry entry) {
+    return switch (entry) {
+      case BundleEntry.BareHash bare -> bare.leafHash();
+      case BundleEntry.Transaction transaction ->
+          BundleEntry.computeLeafHash(
+              transaction.computeId(configuration.getNetworkId()),
+              transaction.signature(),
+              transaction.result());
+    };
+  }
+
+  private void validateTransaction(
+      BundleEntry.Transaction transaction, OrganizationSet endorsers, int index) {
+    Hash id = transaction.computeId(configuration.getNetworkId());
+    Proposal proposal = Proposal.decode(transaction.proposal());
+    assertThat(endorsers.contains(proposal.organizationId())).isTrue();
+    if (verdicts.containsKey(id) || proposal.expiryHeight() < height) {
+      return;
+    }
+    ValidityFlag flag = ValidityFlag.CANCELLED;
+    if (!transaction.isCancellation()) {
+      TransactionResult result =
+          TransactionResult.decode(proposal.contractId(), transaction.result());
+      ContractDefinition contract = configuration.findContract(proposal.contractId());
+      if (result.contractVersion() != contract.getVersion()) {
+        return;
+      }
+      assertThat(endorsers.containsAll(result.requiredOrganizations())).isTrue();
+      assertThat(configuration.isSatisfied(contract.getPolicy(), endorsers)).isTrue();
+      flag = applyTransaction(id, proposal, result.keys().getFirst(), index);
+    }
+    verdicts.put(
+        id,
+        TransactionStatus.newBuilder()
+            .setTransactionId(id.toByteString())
+            .setState(TransactionStatus.State.DECIDED)
+            .setFlag(flag)
+            .setHeight(height)
+            .setIndex(index)
+            .build());
+  }
+
+  private ValidityFlag applyTransaction(Hash id, Proposal proposal, KeyEntry entry, int index) {
+    String key = proposal.arguments().getFirst().orElseThrow().toStringUtf8();
+    Counter counter = getCounter(key);
+    if (referenceHolders.containsKey(proposal.reference())) {
+      return ValidityFlag.REFERENCE_USED;
+    }
+    if (entry.readVersion() != counter.version()) {
+      return ValidityFlag.READ_CONFLICT;
+    }
+    if (!scriptedFlags.isEmpty()) {
+      return scriptedFlags.remove();
+    }
+    counters.put(key, new Counter(counter.value() + 1, Versions.of(height, index)));
+    if (!proposal.reference().isEmpty()) {
+      referenceHolders.put(proposal.reference(), id);
+    }
+    return ValidityFlag.VALID;
+  }
+}

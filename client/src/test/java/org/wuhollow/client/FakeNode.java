@@ -1,0 +1,82 @@
+package org.wuhollow.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.wuhollow.client.connection.Connector;
+import org.wuhollow.client.runtime.EventLoop;
+
+/** The streams, latency and liveness of a scripted node. */
+abstract class FakeNode<Q, R> {
+  /** One way. */
+  long latencyMs = 1;
+
+  /** A paused node keeps its connections, and discards requests. */
+  boolean isPaused;
+
+  int requestCount;
+
+  final EventLoop loop;
+  private final List<Session> sessions = new ArrayList<>();
+  private boolean isDown;
+
+  FakeNode(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  abstract void handleRequest(Q request, Session session);
+
+  Session openSession(Connector.StreamListener<R> listener) {
+    Session session = new Session(listener);
+    sessions.add(session);
+    if (isDown) {
+      kill();
+    }
+    return session;
+  }
+
+  void kill() {
+    isDown = true;
+    for (Session session : sessions) {
+      session.isOpen = false;
+      loop.schedule(latencyMs, () -> session.listener.onClose("connection refused"));
+    }
+    sessions.clear();
+  }
+
+  void restart() {
+    isDown = false;
+  }
+
+  final class Session implements Connector.RequestStream<Q> {
+    private final Connector.StreamListener<R> listener;
+    private boolean isOpen = true;
+
+    Session(Connector.StreamListener<R> listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    public boolean trySend(Q request) {
+      loop.schedule(
+          latencyMs,
+          () -> {
+            if (isOpen && !isPaused) {
+              requestCount++;
+              handleRequest(request, this);
+            }
+          });
+      return true;
+    }
+
+    @Override
+    public void close() {
+      isOpen = false;
+    }
+
+    void respond(R response) {
+      if (isOpen && !isPaused) {
+        loop.schedule(latencyMs, () -> listener.onResponse(response));
+      }
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package org.wuhollow.client;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Endorsement;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.EndorseRequest;
+import org.wuhollow.protocol.EndorseResponse;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.ProposalOutcome;
+import org.wuhollow.protocol.QueryOutcome;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+import org.wuhollow.protocol.SignedProposal;
+import org.wuhollow.protocol.SignedQuery;
+import org.wuhollow.protocol.StatusResponse;
+import org.wuhollow.protocol.TransactionLocator;
+import org.wuhollow.protocol.TransactionStatus;
+
+/** A peer that runs the counter contract on the fake ledger, with scripted faults. */
+final class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
+  private record Watch(TransactionLocator locator, Session session) {}
+
+  final List<ByteString> executedNonces = new ArrayList<>();
+
+  /** Failures to give, in turn, to single proposals. */
+  final Queue<Failure.Code> scriptedFailures = new ArrayDeque<>();
+
+  /** If set, fails each endorsement request as a whole. */
+  Failure.Code requestFailure;
+
+  /** Caps the height that the peer has committed. */
+  long maxHeight = Long.MAX_VALUE;
+
+  long heightExaggeration;
+  boolean signsWrongly;
+  boolean alwaysMismatches;
+  int proposalCount;
+  int queryCount;
+
+  private final FakeLedger ledger;
+  private final int peerId;
+  private final SigningKey key;
+  private final List<Watch> watches = new ArrayList<>();
+
+  FakePeer(EventLoop loop, FakeLedger ledger, int peerId) {
+    super(loop);
+    this.ledger = ledger;
+    this.peerId = peerId;
+    this.key = TestConfigurations.createKey(peerId);
+  }
+
+  void notifyWatchers() {
+    Map<Session, StatusResponse.Builder> notifications = new LinkedHashMap<>();
+    watches.removeIf(
+        watch -> {
+          TransactionStatus status = getStatus(watch.locator());
+          boolean isFinal = status.getState() != TransactionStatus.State.PENDING;
+          if (isFinal) {
+            notifications
+                .computeIfAbsent(watch.session(), _ -> StatusResponse.newBuilder())
+                .addStatuses(status);
+          }
+          return isFinal;
+        });
+    notifications.forEach(
+        (session, statuses) -> session.respond(createResponse().setStatus(statuses).build()));
+  }
+
+  @Override
+  void handleRequest(SessionRequest request, Session session) {
+    SessionResponse.Builder response = createResponse().setRequestId(request.getRequestId());
+    if (request.getMinHeight() > getHeight()) {
+      response.setFailure(createFailure(Failure.Code.BEHIND));
+    } else if (request.hasEndorse() && requestFailure != null) {
+      response.setFailure(createFailure(requestFailure));
+    } else if (request.hasEndorse()) {
+      response.setEndorse(endorse(request.getEndorse()));
+    } else if (request.hasQuery()) {
+      request
+          .getQuery()
+          .getQueriesList()
+          .forEach(query -> response.getQueryBuilder().addOutcomes(evaluate(query)));
+    } else if (request.hasStatus()) {
+      for (TransactionLocator locator : request.getStatus().getTransactionsList()) {
+        TransactionStatus status = getStatus(locator);
+        response.getStatusBuilder().addStatuses(status);
+        if (request.getStatus().getWatch()
+            && status.getState() == TransactionStatus.State.PENDING) {
+          watches.add(new Watch(locator, session));
+        }
+      }
+    } else {
+      // One at a time, as from a peer that truncates a long list.
+      ledger.updates.stream()
+          .skip(request.getConfiguration().getKnownNumber())
+          .limit(1)
+          .forEach(response.getConfigurationBuilder()::addUpdates);
+    }
+    session.respond(response.build());
+  }
+
+  private long getHeight() {
+    return Math.min(ledger.height, maxHeight);
+  }
+
+  private SessionResponse.Builder createResponse() {
+    return SessionResponse.newBuilder()
+        .setHeight(getHeight() + heightExaggeration)
+        .setConfigurationNumber(ledger.configuration.getNumber());
+  }
+
+  private TransactionStatus getStatus(TransactionLocator locator) {
+    TransactionStatus verdict = ledger.verdicts.get(Hash.fromBytes(locator.getTransactionId()));
+    if (verdict != null && verdict.getHeight() <= getHeight()) {
+      return verdict;
+    }
+    boolean isExpired = locator.getExpiryHeight() > 0 && locator.getExpiryHeight() <= getHeight();
+    return TransactionStatus.newBuilder()
+        .setTransactionId(locator.getTransactionId())
+        .setState(isExpired ? TransactionStatus.State.EXPIRED : TransactionStatus.State.PENDING)
+        .build();
+  }
+
+  private QueryOutcome evaluate(SignedQuery query) {
+    queryCount++;
+    String counterKey =
+        Proposal.decode(query.getQuery()).arguments().getFirst().orElseThrow().toStringUtf8();
+    long value = ledger.getCounter(counterKey).value();
+    return value == 0
+        ? QueryOutcome.newBuilder().setFailure(createFailure(Failure.Code.REJECTED)).build()
+        : QueryOutcome.newBuilder().setValue(ByteString.copyFromUtf8(Long.toString(value))).build();
+  }
+
+  private EndorseResponse endorse(EndorseRequest request) {
+    Hash networkId = ledger.configuration.getNetworkId();
+    EndorseResponse.Builder response = EndorseResponse.newBuilder();
+    List<Hash> leafHashes = new ArrayList<>();
+    for (SignedProposal signed : request.getProposalsList()) {
+      proposalCount++;
+      Hash id =
+          Proposal.computeTransactionId(
+              networkId, Hash.fromBytes(signed.getNonce()), signed.getProposal());
+      ProposalOutcome.Builder outcome = execute(signed);
+      Hash leafHash = BundleEntry.computeLeafHash(id, signed.getSignature(), outcome.getResult());
+      if (!signed.getExpectedLeafHash().isEmpty()) {
+        outcome.clearResult();
+        if (alwaysMismatches || !signed.getExpectedLeafHash().equals(leafHash.toByteString())) {
+          outcome.setFailure(createFailure(Failure.Code.RESULT_MISMATCH));
+        }
+      } else if (!signed.getIsCancellation()) {
+        executedNonces.add(signed.getNonce());
+      }
+      if (!outcome.hasFailure()) {
+        leafHashes.add(leafHash);
+      }
+      response.addOutcomes(outcome);
+    }
+    if (!leafHashes.isEmpty()) {
+      Hash root = signsWrongly ? networkId : Endorsement.computeSubsetDigest(leafHashes);
+      response
+          .getRootSignatureBuilder()
+          .setPeerId(peerId)
+          .setLeafCount(1)
+          .setSignature(key.sign(SignatureDomain.ENDORSEMENT_ROOT, networkId, root));
+    }
+    return response.build();
+  }
+
+  private ProposalOutcome.Builder execute(SignedProposal signed) {
+    ProposalOutcome.Builder outcome = ProposalOutcome.newBuilder();
+    if (signed.getIsCancellation()) {
+      return outcome;
+    }
+    Proposal proposal = Proposal.decode(signed.getProposal());
+    ContractDefinition contract = ledger.configuration.findContract(proposal.contractId());
+    Map<String, String> arguments =
+        proposal.getNamedArguments(contract.getFunctions(proposal.functionId()));
+    Hash holderId = ledger.referenceHolders.get(proposal.reference());
+    if (!scriptedFailures.isEmpty()) {
+      return outcome.setFailure(createFailure(scriptedFailures.remove()));
+    }
+    if (proposal.expiryHeight() <= getHeight()) {
+      return outcome.setFailure(createFailure(Failure.Code.RESULT_MISMATCH));
+    }
+    if (holderId != null) {
+      return outcome.setFailure(
+          createFailure(Failure.Code.REFERENCE_COMMITTED)
+              .setReferenceHolder(ledger.verdicts.get(holderId)));
+    }
+    if (arguments.containsKey("refusal")) {
+      return outcome.setFailure(
+          createFailure(Failure.Code.REJECTED).setMessage(arguments.get("refusal")));
+    }
+    return outcome.setResult(createResult(proposal, contract, arguments).encode());
+  }
+
+  private TransactionResult createResult(
+      Proposal proposal, ContractDefinition contract, Map<String, String> arguments) {
+    FakeLedger.Counter counter = ledger.getCounter(arguments.get("key"));
+    int guardId = Integer.parseInt(arguments.getOrDefault("guard", "" + proposal.organizationId()));
+    ByteString value =
+        ByteString.copyFrom(new byte[Integer.parseInt(arguments.getOrDefault("value_bytes", "8"))]);
+    KeyEntry entry =
+        new KeyEntry(
+            StateKeys.create(contract.getId(), "counter/" + arguments.get("key")),
+            counter.version(),
+            new Change.Write(value, null));
+    return new TransactionResult(
+        contract.getVersion(),
+        Versions.INITIAL,
+        OrganizationSet.of(proposal.organizationId(), guardId),
+        List.of(entry),
+        List.of(),
+        List.of(),
+        ByteString.copyFromUtf8(Long.toString(counter.value() + 1)));
+  }
+
+  private static Failure.Builder createFailure(Failure.Code code) {
+    return Failure.newBuilder().setCode(code).setMessage("scripted " + code);
+  }
+}

@@ -1,0 +1,150 @@
+package org.wuhollow.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.wuhollow.client.FakeNetwork.createIncrement;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.client.FakeNetwork.Completion;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.protocol.SubmitResponse;
+import org.wuhollow.protocol.TransactionStatus;
+import org.wuhollow.protocol.ValidityFlag;
+
+class OrdererFaultTest extends SimulatedClientTest {
+  private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
+
+  private static boolean isCancellation(ByteString bundle) {
+    return Bundle.decode(bundle).entries().getFirst() instanceof BundleEntry.Transaction transaction
+        && transaction.isCancellation();
+  }
+
+  @Test
+  void failsOverFromDeadOrdererAtOnce() {
+    network.getOrderer(101).kill();
+    assertAllCommitted(
+        network.runLoad(client, 500, 100, index -> createIncrement("k" + index)), 100);
+  }
+
+  @Test
+  void resubmitsSameBytesPastTwoCensors() {
+    network.getOrderer(101).censor();
+    network.getOrderer(103).censor();
+    assertAllCommitted(List.of(network.run(client, createIncrement("a"))), 2_100);
+    assertThat(network.getOrderer(102).receivedBundles)
+        .isEqualTo(network.getOrderer(101).receivedBundles);
+  }
+
+  @Test
+  void avoidsCensorApartFromRareTrials() {
+    network.getOrderer(101).censor();
+    List<Completion> completions =
+        network.runLoad(client, 4_000, 200, index -> createIncrement("k" + index));
+    assertAllCommitted(completions, 2_100);
+    assertThat(completions.subList(400, 4_000))
+        .filteredOn(completion -> completion.latencyMs() > 100)
+        .hasSizeLessThan(18);
+  }
+
+  @Test
+  void leavesOrdererThatDelaysBelowTimeout() {
+    network.getOrderer(101).orderingDelayMs = 800;
+    List<Completion> completions =
+        network.runLoad(client, 4_000, 200, index -> createIncrement("k" + index));
+    assertAllCommitted(completions, 900);
+    assertThat(completions.subList(400, 4_000))
+        .filteredOn(completion -> completion.latencyMs() > 100)
+        .hasSizeLessThan(36);
+  }
+
+  @Test
+  void stopsResubmittingOnNetworkThatIsAlwaysSlow() {
+    network.getOrderers().forEach(orderer -> orderer.orderingDelayMs = 1_400);
+    assertAllCommitted(
+        network.runLoad(client, 100, 10, index -> createIncrement("a" + index)), 1_500);
+    int submissionCount = network.countSubmissions();
+    assertAllCommitted(
+        network.runLoad(client, 100, 10, index -> createIncrement("b" + index)), 1_500);
+    assertThat(network.countSubmissions() - submissionCount).isEqualTo(100);
+  }
+
+  @Test
+  void treatsRefusalAsPending() {
+    for (FakeOrderer orderer : network.getOrderers()) {
+      orderer.status = SubmitResponse.Status.INVALID;
+      orderer.orderingDelayMs = 3_000;
+    }
+    assertThat(runExpecting(Outcome.Committed.class, createIncrement("a")).orderedAttemptCount())
+        .isEqualTo(1);
+    loop.advanceTime(10_000);
+    assertThat(ledger.getCounter("a").value()).isEqualTo(1);
+  }
+
+  @Test
+  void doesNotMultiplyBacklogDuringStall() {
+    loop.schedule(1_000, () -> ledger.setStalled(true));
+    loop.schedule(5_000, () -> ledger.setStalled(false));
+    assertAllCommitted(
+        network.runLoad(client, 6_000, 1_000, index -> createIncrement("k" + index)), 4_500);
+    int copyCount = ledger.orderedBundles.stream().mapToInt(Bundle::countTransactions).sum();
+    assertThat(copyCount).isLessThan(6_600);
+  }
+
+  @Test
+  void cancelsOnTimeoutSoThatWithheldCopyNeverApplies() {
+    network
+        .getOrderers()
+        .forEach(orderer -> orderer.ordersBundle = OrdererFaultTest::isCancellation);
+    runExpecting(Outcome.Refused.class, createIncrement("a").withTimeout(SHORT_TIMEOUT));
+    ledger.order(network.getOrderer(101).receivedBundles.getFirst());
+    loop.advanceTime(1_000);
+    assertThat(ledger.getCounter("a").value()).isZero();
+  }
+
+  @Test
+  void reportsCommitThatOvertakesCancellation() {
+    ledger.setStalled(true);
+    loop.schedule(3_000, () -> ledger.setStalled(false));
+    runExpecting(Outcome.Committed.class, createIncrement("a").withTimeout(SHORT_TIMEOUT));
+  }
+
+  @Test
+  void reportsUnresolvedAndGoesOnCancelling() {
+    network.getOrderers().forEach(FakeOrderer::kill);
+    var unresolved =
+        runExpecting(Outcome.Unresolved.class, createIncrement("a").withTimeout(SHORT_TIMEOUT));
+    assertThat(unresolved.message()).contains("orderer node");
+    Supplier<TransactionStatus> status =
+        () -> loop.await(client.getStatus(unresolved.transactionId(), unresolved.expiryHeight()));
+    assertThat(status.get().getState()).isEqualTo(TransactionStatus.State.PENDING);
+    network.getOrderers().forEach(FakeOrderer::restart);
+    loop.advanceTime(5_000);
+    assertThat(status.get().getFlag()).isEqualTo(ValidityFlag.CANCELLED);
+    loop.advanceTime(10);
+    assertThat(loop.getTaskCount()).isZero();
+  }
+
+  @Test
+  void signsNewProposalAfterExpiry() {
+    network.getOrderer(101).censor();
+    loop.schedule(500, () -> ledger.height += 5_000);
+    assertThat(runExpecting(Outcome.Committed.class, createIncrement("a")).orderedAttemptCount())
+        .isEqualTo(2);
+    assertThat(ledger.getCounter("a").value()).isEqualTo(1);
+  }
+
+  @Test
+  void cancelsAndRepeatsTransactionVoidedByUpgrade() {
+    loop.schedule(
+        15, () -> network.changeConfiguration(next -> next.getContractsBuilder(1).setVersion(2)));
+    assertThat(runExpecting(Outcome.Committed.class, createIncrement("a")).orderedAttemptCount())
+        .isEqualTo(2);
+    assertThat(ledger.verdicts.values())
+        .extracting(TransactionStatus::getFlag)
+        .containsExactlyInAnyOrder(ValidityFlag.CANCELLED, ValidityFlag.VALID);
+  }
+}

@@ -1,0 +1,63 @@
+package org.wuhollow.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.wuhollow.client.FakeNetwork.createIncrement;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.client.FakeNetwork.Completion;
+import org.wuhollow.protocol.Failure;
+
+class OverloadTest extends SimulatedClientTest {
+  private static final int CAPACITY_PER_SECOND = 2_000;
+
+  @Test
+  void keepsGoodputAndRefusesExcessBeforeSigning() {
+    ledger.blockCapacity = (int) (CAPACITY_PER_SECOND * FakeLedger.BLOCK_INTERVAL_MS / 1_000);
+    List<Completion> completions =
+        network.runLoad(client, 100_000, 5_000, index -> createIncrement("k" + index));
+    List<Completion> committed =
+        completions.stream().filter(item -> item.outcome() instanceof Outcome.Committed).toList();
+    List<Completion> refused =
+        completions.stream().filter(item -> item.outcome() instanceof Outcome.Refused).toList();
+    assertThat(committed.size() + refused.size()).isEqualTo(completions.size());
+    assertThat(refused).allMatch(item -> item.latencyMs() <= 1_000);
+    assertThat(network.getPeer(11).proposalCount).isEqualTo(committed.size());
+    List<Completion> steadyState =
+        committed.stream().filter(item -> item.startTimeMs() >= 10_000).toList();
+    assertAllCommitted(committed, 3_000);
+    assertThat(steadyState).hasSizeGreaterThan(9 * CAPACITY_PER_SECOND);
+
+    List<Completion> afterwards =
+        network.runLoad(client, 2_000, 1_000, index -> createIncrement("l" + index));
+    assertAllCommitted(afterwards, 1_000);
+  }
+
+  @Test
+  void raisesLimitWhenNetworkKeepsUp() {
+    network.getOrderers().forEach(orderer -> orderer.orderingDelayMs = 300);
+    assertAllCommitted(
+        network.runLoad(client, 30_000, 20_000, index -> createIncrement("k" + index)), 1_000);
+  }
+
+  @Test
+  void movesOnFromOverloadedPeer() {
+    network.getPeer(11).requestFailure = Failure.Code.OVERLOADED;
+    network.getPeer(21).requestFailure = Failure.Code.OVERLOADED;
+    assertAllCommitted(List.of(network.run(client, createIncrement("a", "guard", "2"))), 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesQuicklyWhenOrganizationIsOverloaded(int organizationId) {
+    network.getPeers(organizationId).forEach(peer -> peer.requestFailure = Failure.Code.OVERLOADED);
+    for (Completion completion :
+        network.runLoad(client, 500, 500, index -> createIncrement("k" + index, "guard", "2"))) {
+      assertThat(((Outcome.Refused) completion.outcome()).code()).isEqualTo(ErrorCode.OVERLOADED);
+      assertThat(completion.latencyMs()).isLessThanOrEqualTo(1_000);
+    }
+    assertThat(network.getPeer(11).proposalCount).isLessThanOrEqualTo(1_000);
+  }
+}

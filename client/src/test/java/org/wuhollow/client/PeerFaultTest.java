@@ -1,0 +1,152 @@
+package org.wuhollow.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.wuhollow.client.FakeNetwork.createIncrement;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.client.FakeNetwork.Completion;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.Endorsement;
+
+class PeerFaultTest extends SimulatedClientTest {
+  /** Every fifth operation needs organization 2. */
+  private static Operation createMixedOperation(int index) {
+    return createIncrement("k" + index, "guard", index % 5 == 0 ? "2" : "4");
+  }
+
+  private static List<Completion> selectIndependent(List<Completion> completions) {
+    return IntStream.range(0, completions.size())
+        .filter(index -> index % 5 != 0)
+        .mapToObj(completions::get)
+        .toList();
+  }
+
+  @Test
+  void usesFreshProposalAtSecondOwnPeer() {
+    network.getPeer(11).latencyMs = 800;
+    runExpecting(Outcome.Committed.class, createIncrement("a"));
+    loop.advanceTime(5_000);
+    assertThat(network.getPeer(12).executedNonces)
+        .hasSize(1)
+        .doesNotContainAnyElementsOf(network.getPeer(11).executedNonces);
+    assertThat(ledger.verdicts).hasSize(1);
+  }
+
+  @Test
+  void failsOverAndReturnsToPreferredPeer() {
+    network.getPeer(11).kill();
+    assertAllCommitted(network.runLoad(client, 50, 50, index -> createIncrement("a" + index)), 100);
+    network.getPeer(11).restart();
+    assertAllCommitted(
+        network.runLoad(client, 250, 50, index -> createIncrement("b" + index)), 100);
+    assertThat(network.getPeer(11).proposalCount).isGreaterThan(100);
+  }
+
+  @Test
+  void watchesAgainAfterWatchingPeerDies() {
+    loop.schedule(15, network.getPeer(11)::kill);
+    assertAllCommitted(List.of(network.run(client, createIncrement("a"))), 50);
+  }
+
+  @Test
+  void watchesAgainAfterAllOwnPeersRestart() {
+    loop.schedule(15, () -> network.getPeers(1).forEach(FakePeer::kill));
+    loop.schedule(5_000, () -> network.getPeers(1).forEach(FakePeer::restart));
+    assertAllCommitted(List.of(network.run(client, createIncrement("a"))), 6_000);
+    assertThat(ledger.verdicts).hasSize(1);
+  }
+
+  @Test
+  void leavesOwnPeerThatStopsCommitting() {
+    network.getPeer(11).maxHeight = 0;
+    List<Completion> completions =
+        network.runLoad(client, 300, 100, index -> createIncrement("k" + index));
+    assertAllCommitted(completions, 1_100);
+    assertAllCommitted(completions.subList(110, 300), 100);
+    assertThat(network.countSubmissions()).isEqualTo(network.getOrderer(101).requestCount);
+  }
+
+  @Test
+  void hedgesToSecondPeerOfPausedEndorserOnlyOnce() {
+    runExpecting(Outcome.Committed.class, createIncrement("a", "guard", "2"));
+    network.getPeer(21).isPaused = true;
+    List<Completion> completions =
+        network.runLoad(client, 2_000, 100, index -> createIncrement("k" + index, "guard", "2"));
+    assertAllCommitted(completions, 350);
+    assertAllCommitted(completions.subList(30, 2_000), 100);
+  }
+
+  @Test
+  void neverSubmitsWrongSignature() {
+    network.getPeer(11).signsWrongly = true;
+    network.getPeer(21).signsWrongly = true;
+    runExpecting(Outcome.Committed.class, createIncrement("a", "guard", "2"));
+    assertThat(ledger.orderedBundles.getFirst().endorsements())
+        .extracting(Endorsement::peerId)
+        .contains(12, 22);
+  }
+
+  @Test
+  void replacesWitnessesThatAreDeadPausedOrDisagree() {
+    network.getPeers(3).forEach(FakePeer::kill);
+    network.getPeers(5).forEach(peer -> peer.isPaused = true);
+    network.getPeers(2).forEach(peer -> peer.alwaysMismatches = true);
+    runExpecting(Outcome.Committed.class, createIncrement("a"));
+    assertThat(ledger.getEndorsers(ledger.orderedBundles.getLast(), 0))
+        .isEqualTo(OrganizationSet.of(1, 4, 6));
+  }
+
+  @Test
+  void deadOrganizationDelaysOnlyOperationsThatNeedIt() {
+    network.getPeers(2).forEach(FakePeer::kill);
+    List<Completion> completions =
+        network.runLoad(client, 2_000, 1_000, PeerFaultTest::createMixedOperation);
+    assertAllCommitted(selectIndependent(completions), 150);
+    Outcome.Refused refused = (Outcome.Refused) completions.getFirst().outcome();
+    assertThat(refused.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(refused.message()).contains("member2");
+    // Waiting operations are not executed again during the outage.
+    assertThat(network.getPeer(11).proposalCount).isLessThan(2_100);
+  }
+
+  @Test
+  void slowOrganizationDelaysOnlyOperationsThatNeedIt() {
+    network.getPeers(2).forEach(peer -> peer.latencyMs = 400);
+    List<Completion> completions =
+        network.runLoad(client, 6_000, 2_000, PeerFaultTest::createMixedOperation);
+    assertAllCommitted(completions, 2_000);
+    assertAllCommitted(selectIndependent(completions).subList(2_000, 4_800), 200);
+    for (Bundle bundle : ledger.orderedBundles) {
+      assertThat(bundle.entries()).hasSizeLessThanOrEqualTo(16 + 5 * bundle.countTransactions());
+    }
+    assertThat(ledger.verdicts).hasSize(6_000);
+  }
+
+  @Test
+  void resumesWhenRequiredOrganizationReturns() {
+    network.getPeers(2).forEach(FakePeer::kill);
+    loop.schedule(20_000, network.getPeer(22)::restart);
+    assertAllCommitted(List.of(network.run(client, createIncrement("a", "guard", "2"))), 21_500);
+  }
+
+  @Test
+  void keepsSaltSecretWhenEndorsementArrivesAfterTimeout() {
+    network.getPeers(2).forEach(peer -> peer.latencyMs = 400);
+    runExpecting(
+        Outcome.Refused.class,
+        createIncrement("a", "guard", "2").withTimeout(Duration.ofMillis(500)));
+    loop.advanceTime(20_000);
+    assertThat(network.countSubmissions()).isZero();
+  }
+
+  @Test
+  void ignoresHeightOfOtherOrganization() {
+    network.getPeer(21).heightExaggeration = 1_000_000;
+    runExpecting(Outcome.Committed.class, createIncrement("a", "guard", "2"));
+    assertThat(client.getHeight()).isEqualTo(ledger.height);
+  }
+}
