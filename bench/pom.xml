@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>
-      <artifactId>wuhollow-storage</artifactId>
+      <artifactId>wuhollow-node</artifactId>
     </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>

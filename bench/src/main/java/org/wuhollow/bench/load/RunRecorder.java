@@ -1,0 +1,104 @@
+package org.wuhollow.bench.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.wuhollow.bench.preload.Members;
+import org.wuhollow.bench.report.Outcome;
+import org.wuhollow.bench.report.RunStatistics;
+import org.wuhollow.bench.report.RunStatistics.Series;
+import org.wuhollow.bench.report.Tally;
+
+/** Assigns each call to the tallies that count it. Times are since the start of the run. */
+final class RunRecorder {
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  /** An offered call and its tallies. */
+  record Entry(long arrivalNanos, boolean isMeasured, boolean isWrite, List<Tally> tallies) {}
+
+  private final RunStatistics statistics;
+  private final Members members;
+  private final int windowCount;
+  private Tally recentWrites = new Tally();
+
+  RunRecorder(RunStatistics statistics, Members members, double durationS) {
+    this.statistics = statistics;
+    this.members = members;
+    // The subtraction keeps a rounding error in a scaled duration from adding an empty window.
+    this.windowCount = Math.max(1, (int) Math.ceil(durationS - 1e-6));
+  }
+
+  Entry recordOffer(Call call, long arrivalNanos, long sentNanos, boolean isMeasured) {
+    Series series =
+        switch (call.kind()) {
+          case GET_RECEIPT, GET_BALANCE -> Series.POINT_READS;
+          case LIST_RECEIPTS -> Series.RANGE_READS;
+          default -> Series.WRITES;
+        };
+    boolean isWrite = series == Series.WRITES;
+    List<Tally> tallies = new ArrayList<>(5);
+    if (isWrite) {
+      int second = (int) Math.min(arrivalNanos / SECOND_NANOS, windowCount - 1);
+      tallies.add(statistics.getWindow(second).arrivals);
+    }
+    if (isMeasured) {
+      statistics.recordDelay(Series.DISPATCH_DELAY, sentNanos - arrivalNanos);
+      tallies.add(statistics.getTally(series));
+      if (isWrite) {
+        addWriteTallies(call, tallies);
+      }
+    }
+    tallies.forEach(Tally::recordOffer);
+    return new Entry(arrivalNanos, isMeasured, isWrite, tallies);
+  }
+
+  private void addWriteTallies(Call call, List<Tally> tallies) {
+    String organization = members.getOrganization(call.organization()).getName();
+    tallies.add(statistics.getOrganizationTally(organization));
+    tallies.add(statistics.getFunctionTally(call.kind().getFunctionName()));
+    switch (call.kind()) {
+      case ISSUE_RECEIPT, REDEEM_RECEIPT -> tallies.add(statistics.getTally(Series.HOT));
+      case ADJUST_STOCK -> tallies.add(statistics.getTally(Series.EXACT));
+      default -> {}
+    }
+  }
+
+  void recordResult(Entry entry, CallResult result, long completedNanos) {
+    long latencyNanos = completedNanos - entry.arrivalNanos;
+    Outcome outcome = result.outcome();
+    for (Tally tally : entry.tallies) {
+      tally.recordOutcome(outcome, latencyNanos, result.orderedAttempts());
+    }
+    if (entry.isMeasured && outcome != Outcome.COMMITTED && outcome != Outcome.RACE_LOST) {
+      statistics.recordReason(outcome, (entry.isWrite ? "" : "read: ") + result.message());
+    }
+    if (!entry.isWrite) {
+      return;
+    }
+    recentWrites.recordOffer();
+    recentWrites.recordOutcome(outcome, latencyNanos, 0);
+    if (outcome == Outcome.COMMITTED && completedNanos / SECOND_NANOS < windowCount) {
+      statistics.getWindow((int) (completedNanos / SECOND_NANOS)).notifiedCommitCount++;
+    } else if (outcome == Outcome.REFUSED && entry.isMeasured) {
+      statistics.recordDelay(Series.REFUSAL_DELAY, latencyNanos);
+    }
+  }
+
+  /** Creates the windows up to elapsedNanos in which nothing arrived. */
+  void completeWindows(long elapsedNanos) {
+    statistics.getWindow(Math.clamp(elapsedNanos / SECOND_NANOS, 0, windowCount - 1));
+  }
+
+  /** Describes the writes that ended since the previous call. */
+  String formatProgress() {
+    Tally tally = recentWrites;
+    recentWrites = new Tally();
+    Double p99 = tally.getAdmittedPercentileMs(99);
+    return "committed %d (p99 %s ms), rejected %d, refused %d, unresolved %d"
+        .formatted(
+            tally.getCount(Outcome.COMMITTED),
+            p99 == null ? "infinite" : Long.toString(Math.round(p99)),
+            tally.getCount(Outcome.REJECTED),
+            tally.getCount(Outcome.REFUSED),
+            tally.getCount(Outcome.UNRESOLVED));
+  }
+}

@@ -1,0 +1,2 @@
+/** Samples the peers' metrics during a run. */
+package org.wuhollow.bench.monitor;

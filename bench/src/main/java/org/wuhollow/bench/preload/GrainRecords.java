@@ -1,0 +1,238 @@
+package org.wuhollow.bench.preload;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.wuhollow.bench.BenchException;
+import org.wuhollow.bench.preload.ReceiptState.Status;
+import org.wuhollow.bench.workload.Workload;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Delta;
+import org.wuhollow.core.transaction.IntegerValues;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.grain.GrainContract;
+import org.wuhollow.grain.model.Goods;
+import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.Holding;
+import org.wuhollow.grain.model.Money;
+import org.wuhollow.grain.model.Offer;
+import org.wuhollow.grain.model.Receipt;
+import org.wuhollow.grain.model.Site;
+import org.wuhollow.grain.model.TitleStatus;
+import org.wuhollow.grain.model.WeightUnit;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.storage.StateRecord;
+
+/** Translates between the generator's model and the grain contract's keys and values. */
+public final class GrainRecords {
+  public static final int MAX_MEMO_BYTES = 16_384;
+  public static final String GRADE = "US2";
+  private static final long INITIAL_VERSION = 1;
+  private static final long PRELOADED_OFFER_EXPIRY_MS =
+      Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
+  private static final Duration MIN_OFFER_VALIDITY = Duration.ofHours(6);
+  private static final long TOTAL_CASH = 1_000_000_000_000_000_000L;
+  private static final Pattern BALANCE_KEY = Pattern.compile("balance/(\\d+)/s(\\d{1,8})/\\w+");
+
+  private final Population population;
+  private final Members members;
+  private final Serials serials;
+  private final ContractDefinition contract;
+
+  public GrainRecords(Population population, Configuration configuration) {
+    this.population = population;
+    members = population.getMembers();
+    serials = new Serials(population.getPlan().receiptCount());
+    contract =
+        configuration.getContractsList().stream()
+            .filter(definition -> definition.getName().equals(GrainContract.NAME))
+            .findFirst()
+            .orElseThrow(
+                () -> new BenchException("the genesis does not define the grain contract"));
+  }
+
+  /** Refuses a median that the contract rejects, and reports a tail that will be truncated. */
+  public static void checkMemoBytes(Workload workload, Consumer<String> progress) {
+    String limit = "; the grain contract stores memos of at most " + MAX_MEMO_BYTES + " bytes";
+    if (workload.memoBytes().p50() > MAX_MEMO_BYTES) {
+      throw new BenchException("memo_bytes.p50 is " + workload.memoBytes().p50() + limit);
+    }
+    if (workload.memoBytes().p99() > MAX_MEMO_BYTES) {
+      progress.accept("warning: longer memos are truncated" + limit);
+    }
+  }
+
+  public static String getAccountName(int account) {
+    return "a" + account;
+  }
+
+  public static String getTicket(long serial) {
+    return "t" + Long.toString(serial, Character.MAX_RADIX);
+  }
+
+  public Population getPopulation() {
+    return population;
+  }
+
+  public Serials getSerials() {
+    return serials;
+  }
+
+  public ContractDefinition getContract() {
+    return contract;
+  }
+
+  StateRecord createAccountRecord(int account) {
+    Accounts accounts = population.getAccounts();
+    String key =
+        GrainKeys.buildAccountKey(
+            members.getId(accounts.getBank(account)),
+            members.getId(accounts.getOwner(account)),
+            Money.DEFAULT_CURRENCY,
+            getAccountName(account));
+    long cash = TOTAL_CASH / Math.max(1000, population.getPlan().accountCount());
+    return createRecord(key, OrganizationSet.EMPTY, IntegerValues.encode(cash));
+  }
+
+  StateRecord createBalanceRecord(int balance) {
+    ByteString stock = IntegerValues.encode(population.computeOpeningStock(balance));
+    return createRecord(buildBalanceKey(balance), OrganizationSet.EMPTY, stock);
+  }
+
+  StateRecord createSiteRecord(int balance) {
+    String name = population.getSite(balance);
+    int warehouseId = getWarehouseId(balance);
+    var site = new Site("Elevator " + name, "W-" + warehouseId + "-" + name, WeightUnit.LB);
+    String key = GrainKeys.buildSiteKey(warehouseId, name);
+    return createRecord(key, OrganizationSet.EMPTY, ByteString.copyFrom(site.encode()));
+  }
+
+  StateRecord createReceiptRecord(int slot) {
+    Population.InitialReceipt initial = population.deriveReceipt(slot);
+    ReceiptState state = initial.state();
+    int balance = population.getBalance(slot);
+    long serial = serials.getSerial(slot, 0);
+    var goods =
+        new Goods(
+            population.getSite(balance), population.getCommodity(balance), GRADE, WeightUnit.LB);
+    int holderId = members.getId(state.holder());
+    int bankId = members.getId(state.bank());
+    Receipt receipt = Receipt.ofLot(goods, state.quantity(), holderId, getTicket(serial));
+    if (state.status() == Status.PLEDGED) {
+      receipt = receipt.withHolding(Holding.ofPledge(holderId, bankId));
+    } else if (state.status() == Status.OFFERED) {
+      String account = getAccountName(initial.sellerAccount());
+      int buyerId = members.getId(state.buyer());
+      receipt =
+          receipt.withOffer(
+              new Offer(buyerId, getPrice(slot), bankId, account, PRELOADED_OFFER_EXPIRY_MS));
+    }
+    return createRecord(
+        GrainKeys.buildReceiptKey(getWarehouseId(balance), serial),
+        OrganizationSet.copyOf(receipt.holding().getGuards()),
+        UnsafeByteOperations.unsafeWrap(receipt.encode()));
+  }
+
+  public Money getPrice(int slot) {
+    return new Money(Money.DEFAULT_CURRENCY, population.computePrice(slot));
+  }
+
+  /** Returns nothing for a key that the generator does not track. */
+  public Optional<RecordChange> decodeChange(KeyEntry entry) {
+    if (entry.change() == null || (entry.stateKey().byteAt(0) & 0xff) != contract.getId()) {
+      return Optional.empty();
+    }
+    String key = StateKeys.getContractKey(entry.stateKey()).toStringUtf8();
+    if (entry.change() instanceof Change.Write write && key.startsWith("receipt/")) {
+      return decodeReceipt(key, write.value());
+    }
+    if (entry.change() instanceof Change.Add add && key.startsWith("balance/")) {
+      return decodeInflow(key, add.deltas().stream().mapToLong(Delta::amount).sum());
+    }
+    return Optional.empty();
+  }
+
+  private Optional<RecordChange> decodeReceipt(String key, ByteString value) {
+    Serials.Position position = serials.findPosition(GrainKeys.parseSerial(key));
+    if (position == null) {
+      return Optional.empty();
+    }
+    int slot = position.slot();
+    int generation = position.generation();
+    Receipt receipt = Receipt.decode(value.toByteArray());
+    // Other users' receipts can have a serial of the same form.
+    boolean isTracked =
+        key.startsWith(GrainKeys.buildReceiptPrefix(getWarehouseId(population.getBalance(slot))))
+            && (generation == 0
+                || receipt
+                    .parentSerials()
+                    .equals(List.of(serials.getSerial(slot, generation - 1))));
+    return isTracked
+        ? Optional.of(new RecordChange.Receipt(slot, toState(receipt, slot, generation)))
+        : Optional.empty();
+  }
+
+  private ReceiptState toState(Receipt receipt, int slot, int generation) {
+    Holding holding = receipt.holding();
+    int holder = members.findIndex(holding.holderId());
+    if (holder >= 0) {
+      var free = ReceiptState.createFree(holder, generation, (int) receipt.quantity());
+      if (holding.status() == TitleStatus.LIVE) {
+        Offer offer = receipt.offer();
+        return offer != null && isAcceptable(offer, slot)
+            ? free.offerTo(members.findIndex(offer.buyerId()), members.findIndex(offer.bankId()))
+            : free;
+      }
+      int bank = members.findIndex(holding.bankId());
+      if (holding.status() == TitleStatus.PLEDGED && holding.agreement().isEmpty() && bank >= 0) {
+        return free.pledgeTo(bank);
+      }
+    }
+    return new ReceiptState(Status.UNUSABLE, 0, 0, 0, generation, 0);
+  }
+
+  /** The holder can replace any other offer, so its receipt counts as free. */
+  private boolean isAcceptable(Offer offer, int slot) {
+    return offer.price().equals(getPrice(slot))
+        && offer.expiryMs() > System.currentTimeMillis() + MIN_OFFER_VALIDITY.toMillis()
+        && population
+            .getAccounts()
+            .hasAccount(members.findIndex(offer.buyerId()), members.findIndex(offer.bankId()));
+  }
+
+  private Optional<RecordChange> decodeInflow(String key, long quantity) {
+    Matcher matcher = BALANCE_KEY.matcher(key);
+    if (quantity <= 0 || !matcher.matches()) {
+      return Optional.empty();
+    }
+    return population
+        .listBalancesOfSite(
+            members.findIndex(Integer.parseInt(matcher.group(1))),
+            Integer.parseInt(matcher.group(2)))
+        .filter(balance -> buildBalanceKey(balance).equals(key))
+        .<RecordChange>mapToObj(balance -> new RecordChange.Inflow(balance, quantity))
+        .findFirst();
+  }
+
+  private String buildBalanceKey(int balance) {
+    return GrainKeys.buildBalanceKey(
+        getWarehouseId(balance), population.getSite(balance), population.getCommodity(balance));
+  }
+
+  private int getWarehouseId(int balance) {
+    return members.getId(population.getWarehouse(balance));
+  }
+
+  private StateRecord createRecord(String key, OrganizationSet guards, ByteString value) {
+    return new StateRecord(StateKeys.create(contract.getId(), key), INITIAL_VERSION, guards, value);
+  }
+}

@@ -1,0 +1,167 @@
+package org.wuhollow.bench.preload;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.bench.BenchException;
+import org.wuhollow.bench.workload.Workload;
+import org.wuhollow.bench.workload.WorkloadParser;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.node.generator.InitialStateWriter;
+import org.wuhollow.protocol.ClientRecord;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.Organization;
+import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.storage.StateChunk;
+import org.wuhollow.storage.StateFileWriter;
+import org.wuhollow.storage.StateRecord;
+
+/** Writes the initial state that a workload needs, and each organization's plan and secret. */
+public final class Preloader implements InitialStateWriter {
+  private static final String DEFAULT_WORKLOAD = "phases: [{duration_s: 1, rate: 0}]";
+  private static final int RECEIPTS_PER_TASK = 64 * 1024;
+  private static final int MAX_PENDING_TASKS = 16;
+  private static final Comparator<StateRecord> KEY_ORDER =
+      Comparator.comparing(StateRecord::key, StateKeys::compare);
+
+  private final Workload workload;
+  private final int keyCount;
+  private final Consumer<String> progress;
+
+  public Preloader(Workload workload, int keyCount, Consumer<String> progress) {
+    if (keyCount < 1 || keyCount > Workload.MAX_KEY_COUNT) {
+      throw new BenchException(
+          "--keys is " + keyCount + "; it must be from 1 to " + Workload.MAX_KEY_COUNT);
+    }
+    this.workload = workload;
+    this.keyCount = keyCount;
+    this.progress = progress;
+  }
+
+  /** Without a file, every field has its default. keyCount overrides the field key_count. */
+  public static Preloader create(
+      @Nullable Path workloadFile, @Nullable Integer keyCount, Consumer<String> progress)
+      throws IOException {
+    Workload workload =
+        workloadFile == null
+            ? WorkloadParser.parseText(DEFAULT_WORKLOAD)
+            : WorkloadParser.parseFile(workloadFile);
+    return new Preloader(workload, keyCount == null ? workload.keyCount() : keyCount, progress);
+  }
+
+  @Override
+  public Hash writeInitialState(Configuration configuration, ClusterDirectory cluster)
+      throws IOException {
+    var members = new Members(configuration.getOrganizationsList());
+    Population population = Population.planPopulation(workload, keyCount, members);
+    PreloadPlan plan = population.getPlan();
+    progress.accept(
+        "preloading %d keys: %d receipts, %d balances, %d accounts, %d identities"
+            .formatted(
+                population.getKeyCount(),
+                plan.receiptCount(),
+                plan.balanceCount(),
+                plan.accountCount(),
+                plan.clientCount()));
+    var records = new GrainRecords(population, configuration);
+    try (var writer =
+        new StateFileWriter(LocalFileSystem.INSTANCE, cluster.getInitialStateFile())) {
+      // The sections are in the order of their keys: client, account, balance, receipt, site.
+      for (int organization : sortByKeySegment(IntStream.range(0, members.getCount()), members)) {
+        Path directory =
+            cluster.getOrganizationPath(members.getOrganization(organization).getName());
+        plan.writeFile(directory);
+        int count =
+            BenchIdentities.countIdentities(plan.clientCount(), organization, members.getCount());
+        writeIdentities(writer, members.getOrganization(organization), directory, count);
+      }
+      writeSorted(writer, IntStream.range(0, plan.accountCount()), records::createAccountRecord);
+      writeSorted(writer, IntStream.range(0, plan.balanceCount()), records::createBalanceRecord);
+      for (int warehouse : sortByKeySegment(Arrays.stream(members.warehouses), members)) {
+        writeReceipts(writer, records, warehouse);
+      }
+      writeSorted(writer, population.listSiteBalances(), records::createSiteRecord);
+      return writer.finish();
+    }
+  }
+
+  /** Keys hold IDs as decimal text, where 10 precedes 2. */
+  private static List<Integer> sortByKeySegment(IntStream organizations, Members members) {
+    return organizations
+        .boxed()
+        .sorted(Comparator.comparing(index -> GrainKeys.buildReceiptPrefix(members.getId(index))))
+        .toList();
+  }
+
+  private static void writeIdentities(
+      StateFileWriter writer, Organization organization, Path directory, int count)
+      throws IOException {
+    BenchIdentities identities = BenchIdentities.generate(directory);
+    writeSorted(
+        writer,
+        IntStream.range(0, count),
+        number ->
+            new StateRecord(
+                StateKeys.createIdentityKey(organization.getId(), BenchIdentities.getName(number)),
+                1,
+                OrganizationSet.EMPTY,
+                ClientRecord.newBuilder()
+                    .setPublicKey(identities.derivePublicKey(number))
+                    .addAllRoles(organization.getRolesList())
+                    .build()
+                    .toByteString()));
+  }
+
+  private static void writeSorted(
+      StateFileWriter writer, IntStream numbers, IntFunction<StateRecord> createRecord) {
+    numbers.parallel().mapToObj(createRecord).sorted(KEY_ORDER).toList().forEach(writer::add);
+  }
+
+  /** Encodes and hashes ranges of slots in parallel, and writes them in order. */
+  private static void writeReceipts(StateFileWriter writer, GrainRecords records, int warehouse) {
+    Population population = records.getPopulation();
+    int slotCount = population.getPlan().receiptCount();
+    int rangeSize = RECEIPTS_PER_TASK * population.getMembers().warehouses.length;
+    Queue<CompletableFuture<List<StateChunk>>> pending = new ArrayDeque<>();
+    for (int start = 0; start < slotCount; start += rangeSize) {
+      IntStream slots =
+          IntStream.range(start, Math.min(slotCount, start + rangeSize))
+              .filter(slot -> population.getWarehouse(population.getBalance(slot)) == warehouse);
+      pending.add(CompletableFuture.supplyAsync(() -> encodeReceipts(records, slots)));
+      if (pending.size() == MAX_PENDING_TASKS) {
+        pending.remove().join().forEach(writer::addChunk);
+      }
+    }
+    pending.forEach(task -> task.join().forEach(writer::addChunk));
+  }
+
+  private static List<StateChunk> encodeReceipts(GrainRecords records, IntStream slots) {
+    List<StateChunk> chunks = new ArrayList<>();
+    var builder = new StateChunk.Builder();
+    slots.forEach(
+        slot -> {
+          builder.add(records.createReceiptRecord(slot));
+          if (builder.isFull()) {
+            chunks.add(builder.build());
+          }
+        });
+    if (!builder.isEmpty()) {
+      chunks.add(builder.build());
+    }
+    return chunks;
+  }
+}

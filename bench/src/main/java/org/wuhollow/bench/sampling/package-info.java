@@ -1,0 +1,2 @@
+/** Seeded random distributions and arrival schedules. */
+package org.wuhollow.bench.sampling;
