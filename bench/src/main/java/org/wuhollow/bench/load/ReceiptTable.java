@@ -61,10 +61,10 @@ final class ReceiptTable {
   ReceiptState getState(int slot) {
     long packed = packedStates[slot];
     return new ReceiptState(
-        STATUSES[(int) (packed >> 3 * FIELD_BITS) & 3],
+        STATUSES[(int) (packed >> (3 * FIELD_BITS)) & 3],
         (int) packed & FIELD_MASK,
         (int) (packed >> FIELD_BITS) & FIELD_MASK,
-        (int) (packed >> 2 * FIELD_BITS) & FIELD_MASK,
+        (int) (packed >> (2 * FIELD_BITS)) & FIELD_MASK,
         (int) (packed >> (3 * FIELD_BITS + 2)),
         quantities[slot]);
   }

@@ -27,7 +27,7 @@ public final class Members {
 
   public Members(List<Organization> genesisOrganizations) {
     organizations =
-        genesisOrganizations.stream().sorted(Comparator.comparing(Organization::getId)).toList();
+        genesisOrganizations.stream().sorted(Comparator.comparingInt(Organization::getId)).toList();
     ids = organizations.stream().mapToInt(Organization::getId).toArray();
     warehouses = findWithAnyRole(Roles.WAREHOUSE);
     banks = findWithAnyRole(Roles.BANK);

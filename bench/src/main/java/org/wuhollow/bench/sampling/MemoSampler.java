@@ -30,7 +30,7 @@ public final class MemoSampler {
     byte[] text = new byte[Math.clamp(length, 0, maxBytes)];
     random.nextBytes(text);
     for (int i = 0; i < text.length; i++) {
-      text[i] = (byte) (FIRST_CHARACTER + ((text[i] & 0xff) * CHARACTER_COUNT >> 8));
+      text[i] = (byte) (FIRST_CHARACTER + (text[i] & 0xff) * CHARACTER_COUNT / 256);
     }
     return new String(text, StandardCharsets.US_ASCII);
   }

@@ -72,10 +72,13 @@ class GeneratorTest {
     assertThat(getShare(statistics.getCount(Counter.CHAINED))).isCloseTo(0.1, within(0.015));
     assertThat(getShare(statistics.getCount(Counter.RACES))).isCloseTo(0.05, within(0.01));
     assertThat(getShare(statistics.getCount(Counter.DUPLICATES))).isCloseTo(0.2, within(0.02));
-    assertThat(getShare(statistics.getTally(Series.HOT).getOfferedCount())).isCloseTo(0.09, within(0.01));
-    assertThat(getShare(statistics.getTally(Series.EXACT).getOfferedCount())).isCloseTo(0.01, within(0.003));
+    assertThat(getShare(statistics.getTally(Series.HOT).getOfferedCount()))
+        .isCloseTo(0.09, within(0.01));
+    assertThat(getShare(statistics.getTally(Series.EXACT).getOfferedCount()))
+        .isCloseTo(0.01, within(0.003));
     assertThat(statistics.getCount(Counter.REDRAWS)).isPositive();
-    assertThat(statistics.getTally(Series.POINT_READS).getCount(Outcome.COMMITTED)).isBetween(1800L, 2200L);
+    assertThat(statistics.getTally(Series.POINT_READS).getCount(Outcome.COMMITTED))
+        .isBetween(1800L, 2200L);
     assertThat(statistics.getTally(Series.RANGE_READS).getCount(Outcome.COMMITTED)).isPositive();
   }
 
@@ -96,10 +99,13 @@ class GeneratorTest {
             CallKind.RELEASE_PLEDGE, 10)
         .forEach(
             (kind, weight) ->
-                assertThat(getShare(counts.get(kind))).isCloseTo(0.97 * weight / 130, within(0.015)));
-    List<Call> settlements = run.calls.stream().filter(c -> c.kind() == CallKind.SETTLE_TRADE).toList();
+                assertThat(getShare(counts.get(kind)))
+                    .isCloseTo(0.97 * weight / 130, within(0.015)));
+    List<Call> settlements =
+        run.calls.stream().filter(c -> c.kind() == CallKind.SETTLE_TRADE).toList();
     // The first of 100 Zipf ranks has a share of 0.19. No organization buys from itself.
-    assertThat(findTopShare(settlements, call -> call.arguments().get("account"))).isBetween(0.13, 0.22);
+    assertThat(findTopShare(settlements, call -> call.arguments().get("account")))
+        .isBetween(0.13, 0.22);
   }
 
   @ParameterizedTest
@@ -124,10 +130,12 @@ class GeneratorTest {
 
   @Test
   void shiftsTheHottestBalance() throws IOException {
-    Workload workload = parseWorkload("hot: {fraction: 1, read_fraction: 1, zipf: 3, shift_interval_s: 10}");
+    Workload workload =
+        parseWorkload("hot: {fraction: 1, read_fraction: 1, zipf: 3, shift_interval_s: 10}");
     var run = new SimulatedRun(workload, 4, directory);
     run.runWorkload(workload, 1);
-    Function<Call, Object> getKey = call -> List.of(call.organization(), call.arguments().get("site"));
+    Function<Call, Object> getKey =
+        call -> List.of(call.organization(), call.arguments().get("site"));
     assertThat(findTopShare(run.calls.subList(0, 4500), getKey)).isCloseTo(0.83, within(0.03));
     assertThat(findTopShare(run.calls, getKey)).isCloseTo(0.42, within(0.03));
   }
@@ -142,7 +150,8 @@ class GeneratorTest {
     assertThat(writes.getCount(Outcome.REJECTED)).isZero();
 
     run.unresolvedShare = 0;
-    assertAllSucceeded(run.runWorkload(parseWorkload(IRREGULAR_TRAFFIC + "seed: 7\naccount_count: 3"), 2));
+    assertAllSucceeded(
+        run.runWorkload(parseWorkload(IRREGULAR_TRAFFIC + "seed: 7\naccount_count: 3"), 2));
   }
 
   @Test

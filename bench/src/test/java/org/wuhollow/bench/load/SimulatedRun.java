@@ -68,10 +68,12 @@ final class SimulatedRun {
 
   SimulatedRun(Workload workload, int organizationCount, Path directory) throws IOException {
     Configuration.Builder builder =
-        ConfigurationDefaults.createBuilder()
+        ConfigurationDefaults.createBuilder("raft")
             .addContracts(ContractDefinition.newBuilder().setId(CONTRACT_ID).setName("grain"));
     for (var organization : OrganizationSpecification.createDefaults(organizationCount)) {
-      callers.add(harness.addOrganization(organization.name(), organization.roles().toArray(String[]::new)));
+      callers.add(
+          harness.addOrganization(
+              organization.name(), organization.roles().toArray(String[]::new)));
       builder.addOrganizations(
           Organization.newBuilder()
               .setId(callers.size())
@@ -94,7 +96,8 @@ final class SimulatedRun {
           row -> {
             preloadedKeyCount++;
             String key = StateKeys.getContractKey(row.key()).toStringUtf8();
-            harness.putEntry(new StateEntry(key, row.value().toByteArray(), row.storedGuards().toList()));
+            harness.putEntry(
+                new StateEntry(key, row.value().toByteArray(), row.storedGuards().toList()));
           });
     }
   }
@@ -160,14 +163,18 @@ final class SimulatedRun {
 
   private void commitCall(Call call) {
     var outcome =
-        harness.invoke(callers.get(call.organization()), call.kind().getFunctionName(), formatArguments(call));
+        harness.invoke(
+            callers.get(call.organization()), call.kind().getFunctionName(), formatArguments(call));
     long blockHeight = ++height;
     for (var access : outcome.result().keys()) {
       String key = new String(access.key(), UTF_8);
       if (access.change() != null && key.startsWith("receipt/")) {
-        var write = new Change.Write(ByteString.copyFrom(harness.findEntry(key).orElseThrow().value()), null);
+        var write =
+            new Change.Write(
+                ByteString.copyFrom(harness.findEntry(key).orElseThrow().value()), null);
         records
-            .decodeChange(new KeyEntry(StateKeys.create(CONTRACT_ID, key), KeyEntry.NOT_READ, write))
+            .decodeChange(
+                new KeyEntry(StateKeys.create(CONTRACT_ID, key), KeyEntry.NOT_READ, write))
             .ifPresent(change -> publishChange((RecordChange.Receipt) change, blockHeight));
       }
     }
