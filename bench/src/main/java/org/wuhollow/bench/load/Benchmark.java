@@ -211,6 +211,7 @@ public final class Benchmark {
         measuredS,
         getInstanceCount(),
         isInterrupted,
+        population.getMembers().getCount(),
         names);
   }
 }

@@ -33,6 +33,11 @@ enum CallKind {
     };
   }
 
+  /** Returns whether it touches a warehouse balance. */
+  boolean isHot() {
+    return this == ISSUE_RECEIPT || this == REDEEM_RECEIPT || this == ADJUST_STOCK;
+  }
+
   /** Returns whether the contract rejects a second such operation once the first has committed. */
   boolean isExclusive() {
     return switch (this) {

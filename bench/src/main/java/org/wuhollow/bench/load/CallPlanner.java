@@ -99,7 +99,7 @@ final class CallPlanner {
   /** Plans the next step of a receipt, or returns null if no local organization has one. */
   @Nullable Call planFollowUp(int slot) {
     ReceiptState state = table.getState(slot);
-    if (table.isBusy(slot) || !table.isLocal(state.getActor())) {
+    if (table.isBusy(slot) || !table.isLocal(state.getActor()) || workload.hot().fraction() == 1) {
       return null;
     }
     CallKind kind =

@@ -16,7 +16,7 @@ import org.wuhollow.bench.workload.Workload;
  * Turns arrivals into calls, and results into receipt states and statistics. It runs on one thread.
  *
  * <p>The second operation of a race and a chained operation are sent outside the schedule. Each
- * replaces a later arrival, so that the workload's rate still counts every operation.
+ * replaces a later arrival of the mix, so that the workload's rate still counts every operation.
  */
 final class Dispatcher {
   /** Bounds how far chains run ahead of the schedule, and how many they make up after a stall. */
@@ -90,7 +90,7 @@ final class Dispatcher {
     if (random.nextDouble() < workload.chainFraction() && dueChainCount < getMaxAdvance()) {
       dueChainCount++;
     }
-    if (advancedCount > 0) {
+    if (advancedCount > 0 && !call.kind().isHot()) {
       advancedCount--;
       return;
     }

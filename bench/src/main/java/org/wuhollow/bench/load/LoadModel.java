@@ -45,7 +45,7 @@ record LoadModel(
     long availableMib = Runtime.getRuntime().maxMemory() >> 20;
     if (requiredMib > availableMib) {
       throw new BenchException(
-          "%d receipts need a heap of %d MiB, but it is %d MiB; set JDK_JAVA_OPTIONS=-Xmx%dm"
+          "%d receipts need a heap of %d MiB, but it is %d MiB; set WUHOLLOW_JAVA_OPTIONS=-Xmx%dm"
               .formatted(slotCount, requiredMib, availableMib, requiredMib + 1024));
     }
   }

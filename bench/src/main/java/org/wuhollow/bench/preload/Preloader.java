@@ -99,6 +99,21 @@ public final class Preloader implements InitialStateWriter {
     }
   }
 
+  /** Checks that an existing network supports the workload, and reports another key count. */
+  public void checkExisting(ClusterDirectory cluster) throws IOException {
+    var members = new Members(cluster.loadGenesisConfiguration().getOrganizations());
+    List<String> names = cluster.listOrganizationNames();
+    if (names.isEmpty()) {
+      return;
+    }
+    PreloadPlan plan = PreloadPlan.readFile(cluster.getOrganizationPath(names.getFirst()));
+    plan.checkSupports(workload);
+    long existingCount = new Population(plan, members).getKeyCount();
+    if (existingCount != Population.planPopulation(workload, keyCount, members).getKeyCount()) {
+      progress.accept("the existing network keeps the " + existingCount + " keys of its preload");
+    }
+  }
+
   /** Keys hold IDs as decimal text, where 10 precedes 2. */
   private static List<Integer> sortByKeySegment(IntStream organizations, Members members) {
     return organizations

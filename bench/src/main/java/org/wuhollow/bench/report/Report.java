@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -47,6 +48,14 @@ public record Report(RunDescription run, RunStatistics statistics) {
     }
   }
 
+  public static List<Report> readFiles(List<Path> files) throws IOException {
+    List<Report> reports = new ArrayList<>();
+    for (Path file : files) {
+      reports.add(readFile(file));
+    }
+    return reports;
+  }
+
   /** Adds up the reports that several load hosts wrote for one run. */
   public static Report mergeReports(List<Report> parts) throws IOException {
     RunDescription first = parts.getFirst().run;
@@ -74,6 +83,7 @@ public record Report(RunDescription run, RunStatistics statistics) {
             parts.stream().mapToDouble(part -> part.run.measuredS()).max().orElseThrow(),
             parts.stream().mapToInt(part -> part.run.sdkInstances()).sum(),
             parts.stream().anyMatch(part -> part.run.interrupted()),
+            first.networkOrganizations(),
             List.copyOf(organizations));
     return new Report(run, statistics);
   }

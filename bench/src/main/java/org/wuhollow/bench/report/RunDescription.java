@@ -19,4 +19,5 @@ public record RunDescription(
     double measuredS,
     int sdkInstances,
     boolean interrupted,
+    int networkOrganizations,
     List<String> organizations) {}

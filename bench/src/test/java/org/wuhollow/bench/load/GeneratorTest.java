@@ -54,7 +54,7 @@ class GeneratorTest {
     Tally writes = statistics.getTally(Series.WRITES);
     assertThat(statistics.getReasons()).isEmpty();
     assertThat(getShare(writes.getOfferedCount())).isCloseTo(1, within(0.05));
-    assertThat(writes.getCount(Outcome.RACE_LOST)).isEqualTo(statistics.getCount(Counter.RACES));
+
     assertThat(writes.getCount(Outcome.COMMITTED) + writes.getCount(Outcome.RACE_LOST))
         .isEqualTo(writes.getOfferedCount());
   }
@@ -76,6 +76,9 @@ class GeneratorTest {
         .isCloseTo(0.09, within(0.01));
     assertThat(getShare(statistics.getTally(Series.EXACT).getOfferedCount()))
         .isCloseTo(0.01, within(0.003));
+    // Another host can return a receipt before the second operation of a race runs.
+    assertThat(statistics.getTally(Series.WRITES).getCount(Outcome.RACE_LOST))
+        .isCloseTo(statistics.getCount(Counter.RACES), within(hostCount == 1 ? 0L : 5L));
     assertThat(statistics.getCount(Counter.REDRAWS)).isPositive();
     assertThat(statistics.getTally(Series.POINT_READS).getCount(Outcome.COMMITTED))
         .isBetween(1800L, 2200L);

@@ -60,7 +60,8 @@ final class SimulatedRun {
   private final List<LedgerChange> ledger = new ArrayList<>();
   private final List<Dispatcher> followers = new ArrayList<>();
   private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparing(Event::timeNanos).thenComparing(Event::sequence));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
   private final SplittableRandom random = new SplittableRandom(1);
   private long nowNanos;
   private long eventCount;

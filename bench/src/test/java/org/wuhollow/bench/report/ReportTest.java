@@ -20,7 +20,7 @@ class ReportTest {
   private static Report createReport(String organization, long startTimeMs) {
     var run =
         new RunDescription(
-            "n", "<w>", "d", 1, 1, 100, startTimeMs, 10, 1, false, List.of(organization));
+            "n", "<w>", "d", 1, 1, 100, startTimeMs, 10, 1, false, 2, List.of(organization));
     return new Report(run, new RunStatistics());
   }
 

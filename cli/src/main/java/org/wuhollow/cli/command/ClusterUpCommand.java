@@ -32,6 +32,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     ClusterDirectory directory = clusterOption.getDirectory();
     if (directory.hasGenesis()) {
       networkOptions.checkMatches(directory.loadGenesisConfiguration());
+      networkOptions.checkPreload(directory, output::printProgress);
       output.printProgress("Using the existing network, data and settings in " + directory.path());
     } else {
       NetworkSpecification specification =

@@ -1,12 +1,15 @@
 package org.wuhollow.cli.command;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.bench.preload.Preloader;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.generator.NetworkSpecification;
 import picocli.CommandLine.Option;
 
@@ -52,6 +55,18 @@ final class NetworkOptions {
       description = "A setting for every node.yaml, such as monitoring_host=0.0.0.0.")
   private Map<String, String> nodeSettings = new LinkedHashMap<>();
 
+  @Option(
+      names = "--workload",
+      paramLabel = "F",
+      description = "Preload the state and identities that this workload file needs.")
+  private @Nullable Path workloadFile;
+
+  @Option(
+      names = "--keys",
+      paramLabel = "N",
+      description = "Preload this many keys instead of the workload's key_count.")
+  private @Nullable Integer keyCount;
+
   int getBasePort(int defaultPort) {
     return Objects.requireNonNullElse(basePort, defaultPort);
   }
@@ -76,7 +91,9 @@ final class NetworkOptions {
       specification.updateLimits(limits -> limits.setBlockTimeoutMs(timeoutMs));
     }
     nodeSettings.forEach(specification::setNodeSetting);
-    // PRELOAD
+    if (workloadFile != null || keyCount != null) {
+      specification.setInitialStateWriter(Preloader.create(workloadFile, keyCount, progress));
+    }
     return specification;
   }
 
@@ -89,6 +106,13 @@ final class NetworkOptions {
     checkEqual("--ordering", orderingPlugin, genesis.getMessage().getOrderingPlugin());
     checkEqual("--base-port", basePort, genesis.getOrderers().getFirst().getPort());
     checkEqual("--block-timeout-ms", blockTimeoutMs, genesis.getLimits().getBlockTimeoutMs());
+  }
+
+  /** Refuses a preload that the directory's network was not created with. */
+  void checkPreload(ClusterDirectory directory, Consumer<String> progress) throws IOException {
+    if (workloadFile != null || keyCount != null) {
+      Preloader.create(workloadFile, keyCount, progress).checkExisting(directory);
+    }
   }
 
   private static void checkEqual(String option, @Nullable Object requested, Object actual) {

@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
       QueryCommand.class,
       StatusCommand.class,
       IdentityCommand.class,
+      BenchCommand.class,
     })
 public final class WuhollowCommand {
   private WuhollowCommand() {}

@@ -1,0 +1,120 @@
+package org.wuhollow.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.bench.load.BenchOptions;
+import org.wuhollow.bench.load.Benchmark;
+import org.wuhollow.bench.report.Report;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Picocli would demand a required option for the subcommands too, so this class checks them. */
+@Command(
+    name = "bench",
+    description = "Sends a workload through the SDK as open-loop load, and reports the result.",
+    subcommands = {BenchMergeCommand.class, BenchPlotCommand.class})
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class BenchCommand implements Callable<Integer> {
+  private static final long SHUTDOWN_TIMEOUT_S = 20;
+
+  @Mixin private BenchTargetOptions target;
+  @Mixin private BenchReportOptions reportOptions;
+  @Mixin private Output output;
+
+  @Option(names = "--workload", paramLabel = "F", description = "Workload file. Required.")
+  private @Nullable Path workloadFile;
+
+  @Option(names = "--rate-scale", paramLabel = "X", description = "Multiplies every rate.")
+  private double rateScale = 1;
+
+  @Option(names = "--time-scale", paramLabel = "X", description = "Multiplies every duration.")
+  private double timeScale = 1;
+
+  @Option(
+      names = "--sdk-instances",
+      paramLabel = "N",
+      description = "Independent SDK instances (default and minimum: one per organization).")
+  private int sdkInstances = 1;
+
+  @Option(
+      names = "--history",
+      paramLabel = "H",
+      description = "Record all that clients send and receive, for audit --history.")
+  private @Nullable Path historyFile;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "TIME",
+      converter = StartTimeConverter.class,
+      description = "Start that all load hosts share: Unix seconds, or 2030-01-31T12:00:00Z.")
+  private @Nullable Instant startTime;
+
+  @Option(
+      names = "--timeout-s",
+      paramLabel = "S",
+      description = "Timeout of each operation and read (default: ${DEFAULT-VALUE}).")
+  private int timeoutSeconds = 30;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (workloadFile == null) {
+      throw new IllegalArgumentException("--workload is required; see wuhollow bench --help");
+    }
+    reportOptions.checkWritable(workloadFile, historyFile);
+    var options =
+        new BenchOptions(
+            target.listOrganizationDirectories(),
+            workloadFile,
+            rateScale,
+            timeScale,
+            sdkInstances,
+            startTime,
+            Duration.ofSeconds(timeoutSeconds),
+            historyFile,
+            target.listPeers());
+    if (options.peers().isEmpty()) {
+      output.printProgress("no node directory or --metrics-url: the peers' figures will be null");
+    }
+    return runBenchmark(new Benchmark(options, output::printProgress));
+  }
+
+  /** A signal ends the run early, but the report and the history are still written. */
+  private int runBenchmark(Benchmark benchmark) throws IOException, InterruptedException {
+    var finished = new CountDownLatch(1);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopRun(benchmark, finished)));
+    try {
+      Report report = benchmark.runWorkload();
+      reportOptions.publishReport(report, output);
+      return ExitCodes.SUCCESS;
+    } finally {
+      finished.countDown();
+    }
+  }
+
+  private static void stopRun(Benchmark benchmark, CountDownLatch finished) {
+    try {
+      if (finished.getCount() > 0 && benchmark.requestStop()) {
+        var _ = finished.await(SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  static final class StartTimeConverter implements ITypeConverter<Instant> {
+    @Override
+    public Instant convert(String text) {
+      return text.matches("\\d{1,12}")
+          ? Instant.ofEpochSecond(Long.parseLong(text))
+          : Instant.parse(text);
+    }
+  }
+}
