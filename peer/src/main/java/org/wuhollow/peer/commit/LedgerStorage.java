@@ -43,7 +43,7 @@ record LedgerStorage(
       opened.push(blockLog);
       StateStore store = openStateStore(environment);
       opened.push(store);
-      Savepoint savepoint = Savepoint.decode(store.getSavepoint());
+      Savepoint savepoint = readSavepoint(store, environment);
       var configurations = ConfigurationHistory.open(environment, savepoint.configurationNumber());
       opened.push(configurations);
       ChainHead head = readHead(blockLog, savepoint, configurations);
@@ -101,6 +101,17 @@ record LedgerStorage(
           });
       finishIndexing(height);
     }
+  }
+
+  private static Savepoint readSavepoint(StateStore store, LedgerEnvironment environment)
+      throws IOException {
+    Savepoint savepoint = Savepoint.decode(store.getSavepoint());
+    if (!savepoint.networkId().equals(environment.genesisConfiguration().getNetworkId())) {
+      throw new IOException(
+          "%s does not belong to the network of this node's genesis, but to network %s"
+              .formatted(environment.dataDirectory(), savepoint.networkId()));
+    }
+    return savepoint;
   }
 
   private static ChainHead readHead(

@@ -7,11 +7,15 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.state.StateDamagedException;
 
 /** The last block whose changes a state store holds. The commit hash ties it to one block log. */
-record Savepoint(long height, long configurationNumber, Hash commitHash) {
+record Savepoint(Hash networkId, long height, long configurationNumber, Hash commitHash) {
   private static final int FORMAT_VERSION = 1;
 
   static Savepoint of(ChainHead head) {
-    return new Savepoint(head.height(), head.configuration().getNumber(), head.commitHash());
+    return new Savepoint(
+        head.configuration().getNetworkId(),
+        head.height(),
+        head.configuration().getNumber(),
+        head.commitHash());
   }
 
   static Savepoint decode(byte[] bytes) {
@@ -19,7 +23,8 @@ record Savepoint(long height, long configurationNumber, Hash commitHash) {
       ByteReader reader = new ByteReader(bytes);
       reader.readInt("savepoint version", FORMAT_VERSION, FORMAT_VERSION);
       var savepoint =
-          new Savepoint(reader.readUvarint(), reader.readUvarint(), Hash.decode(reader));
+          new Savepoint(
+              Hash.decode(reader), reader.readUvarint(), reader.readUvarint(), Hash.decode(reader));
       reader.requireEnd();
       return savepoint;
     } catch (MalformedDataException e) {
@@ -29,6 +34,7 @@ record Savepoint(long height, long configurationNumber, Hash commitHash) {
 
   byte[] encode() {
     ByteWriter writer = new ByteWriter().writeUvarint(FORMAT_VERSION);
+    networkId.encode(writer);
     commitHash.encode(writer.writeUvarint(height).writeUvarint(configurationNumber));
     return writer.toByteArray();
   }

@@ -1,0 +1,218 @@
+package org.wuhollow.peer.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.wuhollow.peer.fixture.Conditions.waitUntil;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.wuhollow.core.block.Batches;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.HeadResponse;
+
+/** Runs peer 1, whose parent is orderer 11, against scripted nodes. */
+class SynchronizerTest {
+  private static final int PARENT_ID = 11;
+
+  private final TestChain chain = new TestChain();
+  private final ScriptedNetwork network = new ScriptedNetwork(chain);
+  private TestLedger ledger;
+  private Synchronizer synchronizer;
+
+  @BeforeEach
+  void createPeer() throws Exception {
+    ledger = TestLedger.openInMemory(chain);
+    synchronizer =
+        new Synchronizer(
+            1,
+            ledger.get(),
+            network,
+            1 << 20,
+            new SimpleMeterRegistry(),
+            _ -> {},
+            ledger.getFatalErrors()::add);
+  }
+
+  @AfterEach
+  void closePeer() throws Exception {
+    synchronizer.close();
+    ledger.close();
+    assertThat(ledger.getFatalErrors()).isEmpty();
+  }
+
+  private void appendBlocks(int count) {
+    for (int i = 0; i < count; i++) {
+      long height = chain.getHeight() + 1;
+      chain.appendTransactions(
+          new TestTransaction(1, height),
+          new TestTransaction(2, height),
+          new TestTransaction(3, height));
+    }
+    network.deliverBlocks();
+  }
+
+  private void waitUntilCurrent() throws InterruptedException {
+    waitUntil(
+        "the peer is current",
+        () -> ledger.get().getHeight() == chain.getHeight() && ledger.get().isReady());
+    for (long height = 1; height <= chain.getHeight(); height++) {
+      assertThat(ledger.get().readBlock(height).getBlock()).isEqualTo(chain.getBlock(height));
+    }
+  }
+
+  static Stream<Named<UnaryOperator<Block>>> listAlterations() {
+    return Stream.of(
+        Named.of(
+            "bundle moved to the other batch",
+            block -> {
+              List<ByteString> second = Batches.decode(block.getPayloads(1));
+              List<ByteString> first = new ArrayList<>(Batches.decode(block.getPayloads(0)));
+              first.add(second.getFirst());
+              return block.toBuilder()
+                  .setPayloads(0, Batches.encode(first))
+                  .setPayloads(1, Batches.encode(second.subList(1, second.size())))
+                  .build();
+            }),
+        Named.of(
+            "batch added", block -> block.toBuilder().addPayloads(block.getPayloads(0)).build()),
+        Named.of(
+            "one orderer signs twice",
+            block -> {
+              var header = block.getSignedHeader();
+              return block.toBuilder()
+                  .setSignedHeader(header.toBuilder().setSignatures(1, header.getSignatures(0)))
+                  .build();
+            }),
+        Named.of("empty message", _ -> Block.getDefaultInstance()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAlterations")
+  void alteredBlockIsRefusedAndFetchedElsewhere(UnaryOperator<Block> alteration) throws Exception {
+    network.getNode(PARENT_ID).blockFilter = alteration;
+    appendBlocks(5);
+
+    synchronizer.start();
+
+    waitUntilCurrent();
+    assertThat(synchronizer.getStatus().sourceId()).isNotEqualTo(PARENT_ID);
+  }
+
+  @Test
+  void withholdingSourceIsReplaced() throws Exception {
+    network.getNode(PARENT_ID).maxDeliveredHeight = 3;
+    appendBlocks(3);
+    synchronizer.start();
+    waitUntilCurrent();
+
+    appendBlocks(3);
+
+    waitUntilCurrent();
+  }
+
+  @Test
+  void sourceThatWithholdsAConfigurationBlockIsReplaced() throws Exception {
+    network.getNode(PARENT_ID).maxDeliveredHeight = 0;
+    chain.appendWindowUpdate(30);
+    appendBlocks(2);
+
+    synchronizer.start();
+
+    waitUntilCurrent();
+  }
+
+  @Test
+  void deadSourceIsReplacedAndPreferredAgainOnceItReturns() throws Exception {
+    appendBlocks(2);
+    synchronizer.start();
+    waitUntilCurrent();
+
+    network.getNode(PARENT_ID).isDown = true;
+    appendBlocks(2);
+    waitUntilCurrent();
+    network.getNode(PARENT_ID).isDown = false;
+
+    waitUntil("the parent is the source", () -> synchronizer.getStatus().sourceId() == PARENT_ID);
+    appendBlocks(2);
+    waitUntilCurrent();
+    waitUntil(
+        "the parent knows the progress", () -> network.getNode(PARENT_ID).reportedHeight == 6);
+  }
+
+  @Test
+  void peersServeWhatTheOrderersHavePruned() throws Exception {
+    List.of(11, 12, 13, 14).forEach(ordererId -> network.getNode(ordererId).firstHeight = 8);
+    appendBlocks(10);
+
+    synchronizer.start();
+
+    waitUntilCurrent();
+  }
+
+  static Stream<Named<UnaryOperator<HeadResponse.Builder>>> listUselessAnswers() {
+    return Stream.of(
+        Named.of("not current", head -> head.setIsCurrent(false)),
+        Named.of("replayed", head -> head.setNonce(ByteString.copyFromUtf8("earlier nonce"))),
+        Named.of("malformed", head -> head.setHead(head.getHead().toBuilder().clearHeader())));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listUselessAnswers")
+  void readinessNeedsAQuorumOfCurrentNonceBoundAnswers(UnaryOperator<HeadResponse.Builder> filter)
+      throws Exception {
+    network.getNode(13).isDown = true;
+    network.getNode(14).headFilter = filter;
+    appendBlocks(2);
+    synchronizer.start();
+
+    waitUntil(
+        "the orderer is asked repeatedly", () -> network.getNode(14).headRequestCount.get() > 3);
+    assertThat(ledger.get().isReady()).isFalse();
+    assertThat(synchronizer.getStatus().awaitedOrderers()).containsExactly("node13", "node14");
+
+    network.getNode(14).headFilter = UnaryOperator.identity();
+    waitUntilCurrent();
+  }
+
+  @Test
+  void unsignedHeadDoesNotDelayReadiness() throws Exception {
+    var fork = new TestChain();
+    fork.appendEmptyBlocks(50);
+    network.getNode(12).headFilter =
+        head -> head.setHead(fork.getBlock(50).getSignedHeader().toBuilder().removeSignatures(1));
+    appendBlocks(2);
+
+    synchronizer.start();
+
+    waitUntilCurrent();
+    assertThat(synchronizer.getStatus().knownHeight()).isEqualTo(2);
+  }
+
+  @Test
+  void differentCommitHashRaisesAnAlarmAndCommitsContinue() throws Exception {
+    List.of(2, 4).forEach(peerId -> network.getNode(peerId).isDown = true);
+    network.getNode(3).headFilter = head -> head.setCommitHash(ByteString.copyFromUtf8("other"));
+    appendBlocks(2);
+    synchronizer.start();
+
+    waitUntil(
+        "the alarm is raised", () -> !synchronizer.getStatus().commitHashMismatches().isEmpty());
+
+    assertThat(synchronizer.getStatus().commitHashMismatches())
+        .containsExactly(new CommitHashComparator.Mismatch(3, 2));
+    appendBlocks(1);
+    waitUntilCurrent();
+  }
+}

@@ -1,0 +1,257 @@
+package org.wuhollow.peer.validate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.wuhollow.protocol.ValidityFlag.BAD_ENDORSEMENT;
+import static org.wuhollow.protocol.ValidityFlag.CANCELLED;
+import static org.wuhollow.protocol.ValidityFlag.CONTRACT_MISMATCH;
+import static org.wuhollow.protocol.ValidityFlag.DELTA_NOT_INTEGER;
+import static org.wuhollow.protocol.ValidityFlag.DELTA_OUT_OF_BOUNDS;
+import static org.wuhollow.protocol.ValidityFlag.DUPLICATE;
+import static org.wuhollow.protocol.ValidityFlag.ENDORSEMENT_MISSING;
+import static org.wuhollow.protocol.ValidityFlag.GUARD_MISSING;
+import static org.wuhollow.protocol.ValidityFlag.IDENTITY_CHANGED;
+import static org.wuhollow.protocol.ValidityFlag.KEY_UNWRITABLE;
+import static org.wuhollow.protocol.ValidityFlag.MALFORMED;
+import static org.wuhollow.protocol.ValidityFlag.OUTSIDE_WINDOW;
+import static org.wuhollow.protocol.ValidityFlag.POLICY_UNSATISFIED;
+import static org.wuhollow.protocol.ValidityFlag.RANGE_CONFLICT;
+import static org.wuhollow.protocol.ValidityFlag.READ_CONFLICT;
+import static org.wuhollow.protocol.ValidityFlag.REFERENCE_USED;
+import static org.wuhollow.protocol.ValidityFlag.VALID;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Endorsement;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.protocol.TransactionStatus.State;
+
+class ValidityRulesTest {
+  private final TestChain chain = new TestChain();
+  private TestLedger ledger;
+  private int transactionCount;
+
+  @BeforeEach
+  void openLedger() throws Exception {
+    ledger = TestLedger.openInMemory(chain);
+  }
+
+  @AfterEach
+  void closeLedger() throws Exception {
+    ledger.close();
+    assertThat(ledger.getFatalErrors()).isEmpty();
+  }
+
+  private TestTransaction createTransaction() {
+    return new TestTransaction(transactionCount++, chain.getHeight() + 10);
+  }
+
+  private TestTransaction createScan(String start, String end, int rowLimit) {
+    try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
+      return createTransaction().addRange(snapshot, start, end, rowLimit);
+    }
+  }
+
+  @Test
+  void secondReadModifyWriteOfAKeyConflicts() throws Exception {
+    var second = createTransaction().addWrite("open/a", 2).addRead("open/b", 0);
+
+    assertThat(
+            ledger.commit(createTransaction().addRead("open/b", 0).addWrite("open/b", 1), second))
+        .containsExactly(VALID, READ_CONFLICT);
+    assertThat(ledger.getStatus(second).getFlagSubject()).isEqualTo(1);
+    assertThat(ledger.commit(createTransaction().addRead("open/b", Versions.of(1, 0))))
+        .containsExactly(VALID);
+  }
+
+  @Test
+  void deltasDoNotConflictAndAFailedOneChangesNothing() throws Exception {
+    ledger.commit(createTransaction().addWrite("open/a", 10).addWrite("open/b", 0));
+
+    assertThat(
+            ledger.commit(
+                createTransaction().addDelta("open/a", -6),
+                createTransaction().addDelta("open/a", 1).addDelta("open/b", -1),
+                createTransaction().addDelta("open/a", -4),
+                createTransaction().addDelta("open/a", -1),
+                createTransaction().addDelta("open/absent", 1)))
+        .containsExactly(VALID, DELTA_OUT_OF_BOUNDS, VALID, DELTA_OUT_OF_BOUNDS, DELTA_NOT_INTEGER);
+    assertThat(ledger.readInteger("open/a")).isZero();
+  }
+
+  @Test
+  void derivedStoredAndNewGuardsMustAllBeRequired() throws Exception {
+    var guardedByThree = new Change.Write(ByteString.EMPTY, OrganizationSet.of(3));
+
+    assertThat(
+            ledger.commit(
+                createTransaction().addWrite("owned/3/a", 1),
+                createTransaction().addChange("open/a", guardedByThree),
+                createTransaction()
+                    .addChange("open/a", guardedByThree)
+                    .setRequired(1, 3)
+                    .setEndorsers(1, 3),
+                createTransaction().addDelete("open/a").setEndorsers(1, 2, 3),
+                createTransaction().addWrite("unknown/a", 1)))
+        .containsExactly(GUARD_MISSING, GUARD_MISSING, VALID, GUARD_MISSING, KEY_UNWRITABLE);
+  }
+
+  @Test
+  void threePeersOfOneOrganizationCountOnce() throws Exception {
+    assertThat(
+            ledger.commit(
+                createTransaction().setRequired(1).setEndorsers(1, 5, 6),
+                createTransaction().setEndorsers(1, 5, 6)))
+        .containsExactly(POLICY_UNSATISFIED, ENDORSEMENT_MISSING);
+  }
+
+  @Test
+  void threeEndorsementsOfOnePeerAreMalformed() throws Exception {
+    Bundle bundle = chain.endorse(List.of(createTransaction().setRequired(1).setEndorsers(1)));
+    Endorsement only = bundle.endorsements().getFirst();
+
+    chain.appendBundles(List.of(new Bundle(bundle.entries(), List.of(only, only, only)).encode()));
+    ledger.catchUp();
+
+    assertThat(ledger.getFlags(1)).containsExactly(MALFORMED);
+  }
+
+  @Test
+  void phantomRowsInvalidateAScan() throws Exception {
+    ledger.commit(
+        createTransaction().addWrite("open/b", 1).addWrite("open/d", 1).addWrite("open/f", 1));
+    var emptyRange = createScan("open/x", "open/z", 5);
+    var insertedInEarlierBlock = createScan("open/a", "open/e", 5);
+    var stoppedBeforeInsert = createScan("open/a", "", 1);
+    var stoppedAfterInsert = createScan("open/a", "", 2);
+    var deletedInSameBlock = createScan("open/e", "open/g", 5);
+    var endIsExclusive = createScan("open/g", "open/y", 5);
+
+    chain.appendTransactions(createTransaction().addWrite("open/c", 1));
+
+    assertThat(
+            ledger.commit(
+                createTransaction().addWrite("open/y", 1).addDelete("open/f"),
+                emptyRange,
+                insertedInEarlierBlock,
+                stoppedBeforeInsert,
+                stoppedAfterInsert,
+                deletedInSameBlock,
+                endIsExclusive))
+        .containsExactly(
+            VALID, RANGE_CONFLICT, RANGE_CONFLICT, VALID, RANGE_CONFLICT, RANGE_CONFLICT, VALID);
+  }
+
+  @Test
+  void extremeAmountsNeverWrapAround() throws Exception {
+    assertThat(
+            ledger.commit(
+                createTransaction().addWrite("open/a", 0),
+                createTransaction().addDelta("open/a", 0),
+                createTransaction().addDelta("open/a", -1),
+                createTransaction().addDelta("open/a", 1L << 31),
+                createTransaction().addDelta("open/a", Long.MAX_VALUE),
+                createTransaction().addDelta("open/a", Long.MIN_VALUE)))
+        .containsExactly(
+            VALID, VALID, DELTA_OUT_OF_BOUNDS, VALID, DELTA_OUT_OF_BOUNDS, DELTA_OUT_OF_BOUNDS);
+    assertThat(ledger.readInteger("open/a")).isEqualTo(1L << 31);
+  }
+
+  @Test
+  void extremeHeightsAndVersionsAreInvalid() throws Exception {
+    // contract_version 1, then an identity_version of 2^63.
+    ByteString hugeVersion =
+        ByteString.fromHex("01" + "80808080808080808001" + "020102" + "00000000");
+
+    assertThat(
+            ledger.commit(
+                new TestTransaction(1, 0),
+                new TestTransaction(2, 1),
+                new TestTransaction(3, 1 + TestChain.WINDOW_BLOCKS),
+                new TestTransaction(4, 2 + TestChain.WINDOW_BLOCKS),
+                new TestTransaction(5, 1L << 31),
+                new TestTransaction(6, Long.MAX_VALUE),
+                createTransaction().addRead("open/a", Long.MAX_VALUE),
+                createTransaction().setResult(hugeVersion)))
+        .containsExactly(
+            OUTSIDE_WINDOW,
+            VALID,
+            VALID,
+            OUTSIDE_WINDOW,
+            OUTSIDE_WINDOW,
+            OUTSIDE_WINDOW,
+            READ_CONFLICT,
+            MALFORMED);
+  }
+
+  @Test
+  void orderedGarbageIsFlaggedAndCommitsContinue() throws Exception {
+    List<ByteString> bundles = new ArrayList<>();
+    // Two transactions declared; then nothing, 2^31-1 entries, and an entry of an unknown kind.
+    List.of("02", "02ffffffff07", "020209").forEach(hex -> bundles.add(ByteString.fromHex(hex)));
+    bundles.add(ByteString.fromHex("01").concat(ByteString.copyFrom(new byte[2 << 20])));
+    bundles.add(chain.endorse(List.of(createTransaction().addWrite("open/a", 5))).encode());
+
+    chain.appendBundles(bundles);
+    ledger.catchUp();
+    ledger.reopen();
+
+    assertThat(ledger.getFlags(1).subList(0, 7)).containsOnly(MALFORMED);
+    assertThat(ledger.readInteger("open/a")).isEqualTo(5);
+  }
+
+  @Test
+  void copyThatFailsStageOneLeavesTheIdUnused() throws Exception {
+    var transaction = createTransaction().addWrite("open/a", 1);
+    byte[] forged = chain.endorse(List.of(transaction)).encode().toByteArray();
+    forged[forged.length - 40] ^= 1;
+    chain.appendBundles(List.of(ByteString.copyFrom(forged)));
+
+    assertThat(ledger.commit(transaction.setEndorsers(1))).containsExactly(ENDORSEMENT_MISSING);
+    assertThat(ledger.getFlags(1)).containsExactly(BAD_ENDORSEMENT);
+    assertThat(ledger.getStatus(transaction).getState()).isEqualTo(State.PENDING);
+    assertThat(ledger.commit(transaction.setEndorsers(1, 2))).containsExactly(VALID);
+  }
+
+  @Test
+  void cancellationConsumesTheId() throws Exception {
+    var original = new TestTransaction(1, 5).addWrite("open/a", 1);
+    var cancellation = new TestTransaction(1, 5).setResult(ByteString.EMPTY).setEndorsers(5);
+
+    assertThat(ledger.commit(cancellation, original)).containsExactly(CANCELLED, DUPLICATE);
+  }
+
+  @Test
+  void onlyAValidTransactionHoldsItsReference() throws Exception {
+    assertThat(
+            ledger.commit(
+                createTransaction().setReference("r").setIdentityVersion(7),
+                createTransaction().setReference("r"),
+                createTransaction().setReference("r")))
+        .containsExactly(IDENTITY_CHANGED, VALID, REFERENCE_USED);
+  }
+
+  @Test
+  void configurationAppliesFromTheNextBlock() throws Exception {
+    chain.appendTransactions(createTransaction());
+    chain.appendUpdate(
+        next -> next.setContracts(1, TestChain.createContract().toBuilder().setVersion(2)));
+
+    assertThat(ledger.commit(createTransaction(), createTransaction().setContractVersion(2)))
+        .containsExactly(CONTRACT_MISMATCH, VALID);
+    assertThat(ledger.getFlags(1)).containsExactly(VALID);
+    assertThat(ledger.get().getConfigurationUpdates(0, 10))
+        .containsExactly(chain.getBlock(2).getPayloads(0));
+    assertThat(ledger.get().getConfigurationUpdates(Long.MIN_VALUE, 10)).isEmpty();
+  }
+}
