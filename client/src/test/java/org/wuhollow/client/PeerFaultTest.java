@@ -11,6 +11,7 @@ import org.wuhollow.client.FakeNetwork.Completion;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.Endorsement;
+import org.wuhollow.protocol.Failure;
 
 class PeerFaultTest extends SimulatedClientTest {
   /** Every fifth operation needs organization 2. */
@@ -141,6 +142,13 @@ class PeerFaultTest extends SimulatedClientTest {
         createIncrement("a", "guard", "2").withTimeout(Duration.ofMillis(500)));
     loop.advanceTime(20_000);
     assertThat(network.countSubmissions()).isZero();
+  }
+
+  @Test
+  void retriesWhenWholeRequestIsInvalid() {
+    network.getPeers(1).forEach(peer -> peer.requestFailure = Failure.Code.INVALID_REQUEST);
+    loop.schedule(100, () -> network.getPeers(1).forEach(peer -> peer.requestFailure = null));
+    runExpecting(Outcome.Committed.class, createIncrement("a"));
   }
 
   @Test

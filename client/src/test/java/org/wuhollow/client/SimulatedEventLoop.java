@@ -2,32 +2,28 @@ package org.wuhollow.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Comparator;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.testsupport.EventQueue;
 
 /** Runs tasks on the test's thread, in simulated time. */
 final class SimulatedEventLoop implements EventLoop {
   private static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
+  private static final long AWAIT_TIMEOUT_MS = 600_000;
 
-  private record Slot(long timeMs, long sequence) {}
-
-  private final NavigableMap<Slot, Runnable> tasks =
-      new TreeMap<>(Comparator.comparingLong(Slot::timeMs).thenComparingLong(Slot::sequence));
-  private long timeMs;
-  private long sequence;
+  private final EventQueue queue = new EventQueue();
+  private final Set<Object> liveTasks = new HashSet<>();
 
   @Override
   public long getTimeMs() {
-    return timeMs;
+    return queue.getTimeMs();
   }
 
   @Override
   public long getWallClockMs() {
-    return WALL_CLOCK_ORIGIN_MS + timeMs;
+    return WALL_CLOCK_ORIGIN_MS + queue.getTimeMs();
   }
 
   @Override
@@ -37,9 +33,16 @@ final class SimulatedEventLoop implements EventLoop {
 
   @Override
   public Timer schedule(long delayMs, Runnable task) {
-    Slot slot = new Slot(timeMs + Math.max(0, delayMs), sequence++);
-    tasks.put(slot, task);
-    return () -> tasks.remove(slot);
+    Object token = new Object();
+    liveTasks.add(token);
+    queue.schedule(
+        delayMs,
+        () -> {
+          if (liveTasks.remove(token)) {
+            task.run();
+          }
+        });
+    return () -> liveTasks.remove(token);
   }
 
   @Override
@@ -54,30 +57,15 @@ final class SimulatedEventLoop implements EventLoop {
   }
 
   int getTaskCount() {
-    return tasks.size();
+    return liveTasks.size();
   }
 
   void advanceTime(long durationMs) {
-    long endTimeMs = timeMs + durationMs;
-    while (!tasks.isEmpty() && tasks.firstKey().timeMs() <= endTimeMs) {
-      runNextTask();
-    }
-    timeMs = endTimeMs;
+    queue.runFor(durationMs);
   }
 
-  /** Runs until {@code future} is complete, for at most ten simulated minutes. */
   <T> T await(CompletableFuture<T> future) {
-    long endTimeMs = timeMs + 600_000;
-    while (!future.isDone() && !tasks.isEmpty() && timeMs < endTimeMs) {
-      runNextTask();
-    }
-    assertThat(future).isDone();
+    assertThat(queue.runUntil(future::isDone, AWAIT_TIMEOUT_MS)).isTrue();
     return future.join();
-  }
-
-  private void runNextTask() {
-    Map.Entry<Slot, Runnable> next = tasks.pollFirstEntry();
-    timeMs = next.getKey().timeMs();
-    next.getValue().run();
   }
 }

@@ -100,6 +100,9 @@ public final class DefaultLedgerClient implements LedgerClient {
 
   @Override
   public CompletableFuture<TransactionStatus> getStatus(Hash transactionId, long expiryHeight) {
+    if (expiryHeight < 0) {
+      throw new IllegalArgumentException("expiryHeight must not be negative: " + expiryHeight);
+    }
     return startCall(
         Query.DEFAULT_TIMEOUT,
         call -> readService.requestStatus(transactionId, expiryHeight, call));

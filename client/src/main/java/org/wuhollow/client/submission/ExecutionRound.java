@@ -136,7 +136,8 @@ final class ExecutionRound implements PeerCall.Listener {
   @Override
   public void onFailure(Failure failure) {
     follower.refreshInBackground();
-    operations.forEach(operation -> handleFailure(operation, failure, topology.getHeight(), null));
+    // The failure of a whole request, such as a lowered limit, is no verdict on its proposals.
+    retryAll(interpretPeerFailure(failure));
   }
 
   @Override
@@ -154,8 +155,7 @@ final class ExecutionRound implements PeerCall.Listener {
     operations.forEach(operation -> listener.retry(operation, cause));
   }
 
-  private void handleFailure(
-      OpenOperation operation, Failure failure, long height, @Nullable Peer peer) {
+  private void handleFailure(OpenOperation operation, Failure failure, long height, Peer peer) {
     int attemptCount = operation.orderedAttemptCount;
     String message = failure.getMessage();
     switch (failure.getCode()) {
@@ -175,12 +175,14 @@ final class ExecutionRound implements PeerCall.Listener {
       case KEY_BUSY, RESULT_MISMATCH ->
           listener.retry(operation, RetryCause.createConflict(failure.getCode(), message, 0));
       case OVERLOADED, BEHIND, UNAVAILABLE, CODE_UNSPECIFIED, UNRECOGNIZED -> {
-        if (peer != null) {
-          peer.suspend();
-        }
-        RetryCause cause = RetryCause.fromPeerFailure(failure, topology.getOrganizationId(), group);
-        listener.retry(operation, group.checkAvailability() ? cause.toReroute() : cause);
+        peer.suspend();
+        listener.retry(operation, interpretPeerFailure(failure));
       }
     }
+  }
+
+  private RetryCause interpretPeerFailure(Failure failure) {
+    RetryCause cause = RetryCause.fromPeerFailure(failure, topology.getOrganizationId(), group);
+    return group.checkAvailability() ? cause.toReroute() : cause;
   }
 }
