@@ -1,28 +1,32 @@
 package org.wuhollow.peer;
 
-import io.grpc.BindableService;
 import io.micrometer.core.instrument.Gauge;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.contract.Contract;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeStatus;
 import org.wuhollow.peer.commit.ChainHead;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.commit.LedgerSettings;
+import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.peer.session.SessionService;
 import org.wuhollow.peer.state.RocksStateStoreFactory;
 import org.wuhollow.peer.sync.GrpcDeliveryClient;
 import org.wuhollow.peer.sync.Synchronizer;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.storage.LocalFileSystem;
 
 /** A running peer. */
@@ -33,7 +37,9 @@ public final class PeerNode implements AutoCloseable {
   private final Ledger ledger;
 
   /** Closed in reverse order of creation. */
-  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+
+  private volatile boolean isServing;
 
   private PeerNode(NodeContext context, Ledger ledger) {
     this.context = context;
@@ -50,7 +56,7 @@ public final class PeerNode implements AutoCloseable {
       node.registerSizeGauges(environment);
       node.startServices();
       return node;
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       node.close();
       throw e;
     }
@@ -71,7 +77,7 @@ public final class PeerNode implements AutoCloseable {
     }
   }
 
-  private void startServices() throws IOException {
+  private void startServices() {
     context.setConfiguration(ledger.getConfiguration());
     Synchronizer synchronizer =
         new Synchronizer(
@@ -83,15 +89,36 @@ public final class PeerNode implements AutoCloseable {
             context::setConfiguration,
             context::reportFatalError);
     resources.push(synchronizer);
-    List<BindableService> services = new ArrayList<>();
-    services.add(synchronizer.getDeliveryService());
-    resources.push(context.startServer(services));
+    startServerIfMember(synchronizer);
+    ledger.addCommitListener(_ -> startServerIfMember(synchronizer));
     context.setStatusSupplier(() -> createStatus(synchronizer.getStatus()));
     synchronizer.start();
   }
 
+  /** A peer that joins later learns its organization only from the update that adds it. */
+  private void startServerIfMember(Synchronizer synchronizer) {
+    NodeDefinition self =
+        isServing ? null : ledger.getConfiguration().findPeer(context.getNodeId());
+    if (self == null) {
+      return;
+    }
+    SessionService sessions =
+        SessionService.start(
+            context,
+            self.getOrganizationId(),
+            ledger,
+            new BundledContracts(ServiceLoader.load(Contract.class)));
+    resources.push(sessions);
+    try {
+      resources.push(context.startServer(List.of(synchronizer.getDeliveryService(), sessions)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+    isServing = true;
+  }
+
   private NodeStatus createStatus(Synchronizer.SyncStatus sync) {
-    boolean isReady = ledger.isReady();
+    boolean isReady = isServing && ledger.isReady();
     ChainHead head = ledger.getHead();
     Map<String, Object> details = new LinkedHashMap<>();
     details.put("configuration_number", head.configuration().getNumber());
