@@ -30,5 +30,8 @@ public interface FileSystem {
 
   void deleteIfExists(Path file) throws IOException;
 
+  /** Deletes the directory with its content, if it exists. Not durable and not atomic. */
+  void deleteRecursively(Path directory) throws IOException;
+
   void syncDirectory(Path directory) throws IOException;
 }

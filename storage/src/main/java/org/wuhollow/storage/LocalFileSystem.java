@@ -63,6 +63,17 @@ public final class LocalFileSystem implements FileSystem {
   }
 
   @Override
+  public void deleteRecursively(Path directory) throws IOException {
+    if (exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  @Override
   public void syncDirectory(Path directory) throws IOException {
     try (LocalFileHandle handle = new LocalFileHandle(directory, Set.of(READ))) {
       handle.syncWithMetadata();

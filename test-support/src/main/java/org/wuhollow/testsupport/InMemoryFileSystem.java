@@ -162,6 +162,12 @@ public final class InMemoryFileSystem implements FileSystem {
   }
 
   @Override
+  public synchronized void deleteRecursively(Path directory) throws IOException {
+    countOperation();
+    directories.keySet().removeIf(path -> path.startsWith(directory));
+  }
+
+  @Override
   public synchronized void syncDirectory(Path directory) throws IOException {
     countOperation();
     getDirectory(directory).sync();

@@ -1,0 +1,259 @@
+package org.wuhollow.orderer;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.orderer.admission.AdmissionQueue;
+import org.wuhollow.orderer.assembly.BlockAssembler;
+import org.wuhollow.orderer.assembly.BlockFinalizer;
+import org.wuhollow.orderer.assembly.PendingWork;
+import org.wuhollow.orderer.catchup.StatusExchange;
+import org.wuhollow.orderer.chain.ChainTip;
+import org.wuhollow.orderer.consensus.Consensus;
+import org.wuhollow.orderer.consensus.ConsensusApplication;
+import org.wuhollow.orderer.consensus.ConsensusContext;
+import org.wuhollow.orderer.consensus.ConsensusFactory;
+import org.wuhollow.orderer.consensus.ConsensusStatus;
+import org.wuhollow.orderer.consensus.DecisionPosition;
+import org.wuhollow.orderer.lane.BatchAcceptor;
+import org.wuhollow.orderer.lane.OwnLane;
+import org.wuhollow.orderer.runtime.CoalescingTimer;
+import org.wuhollow.orderer.runtime.EpochContext;
+import org.wuhollow.orderer.runtime.OrdererEnvironment;
+import org.wuhollow.orderer.store.BlockStore;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.replication.OrdererMessage;
+import org.wuhollow.protocol.replication.OrderingValue;
+
+/** This orderer's lanes, plugin and assembly under one configuration. */
+final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
+  /** The part of the orderer that outlives an epoch. */
+  interface Host {
+    void commitBlock(Block block);
+
+    void requestCatchUp();
+
+    void publishStatus();
+  }
+
+  private final EpochContext context;
+  private final BlockStore store;
+  private final StatusExchange statusExchange;
+  private final Host host;
+  private final BlockAssembler assembler;
+  private final PendingWork pendingWork;
+  private final BlockFinalizer finalizer;
+  private final BatchAcceptor acceptor;
+  private final OwnLane ownLane;
+  private final CoalescingTimer statusTimer;
+  private @Nullable Consensus consensus;
+  private @Nullable ConsensusStatus consensusStatus;
+  private long deliveredSequence;
+
+  /** The highest block that was decided when the plugin completed its rejoin. */
+  private long rejoinHeight = Long.MAX_VALUE;
+
+  Epoch(
+      EpochContext context,
+      BlockStore store,
+      AdmissionQueue queue,
+      StatusExchange statusExchange,
+      Host host) {
+    this.context = context;
+    this.store = store;
+    this.statusExchange = statusExchange;
+    this.host = host;
+    assembler = new BlockAssembler(context.getConfiguration(), store.getTip());
+    pendingWork = new PendingWork(context, assembler, () -> getConsensus().onWorkPending());
+    finalizer = new BlockFinalizer(context, store, host::commitBlock);
+    acceptor = new BatchAcceptor(context, store, this);
+    ownLane =
+        new OwnLane(
+            context, store, queue, acceptor, this::isCurrent, pendingWork::addVerifiedCertificate);
+    statusTimer = new CoalescingTimer(context.getScheduler(), host::publishStatus);
+  }
+
+  /** The store's head must be durable. */
+  void start(Path directory, boolean isContinuation) throws IOException {
+    OrdererEnvironment environment = context.getEnvironment();
+    DecisionPosition lastApplied = store.getTip().metadata().completedPosition();
+    deliveredSequence = lastApplied.sequence();
+    consensus =
+        findFactory()
+            .create(
+                new ConsensusContext(
+                    context.getEpoch(),
+                    context.getOrdererIds(),
+                    context.getConfiguration().getOrdererQuorum(),
+                    context.getSelfId(),
+                    context.createSigner(SignatureDomain.CONSENSUS),
+                    environment.fileSystem(),
+                    directory,
+                    context.getScheduler(),
+                    this::sendConsensusMessage,
+                    environment.random(),
+                    lastApplied,
+                    isContinuation),
+                this);
+    consensus.start();
+  }
+
+  private ConsensusFactory findFactory() {
+    String name = context.getConfiguration().getMessage().getOrderingPlugin();
+    return context.getEnvironment().consensusFactories().stream()
+        .filter(factory -> factory.getName().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "ordering_plugin \"" + name + "\" is not on the class path"));
+  }
+
+  private void sendConsensusMessage(int ordererId, ByteString message) {
+    if (ordererId == context.getSelfId()) {
+      context.getScheduler().execute(() -> getConsensus().onMessage(ordererId, message));
+    } else {
+      context.send(ordererId, OrdererMessage.newBuilder().setConsensus(message));
+    }
+  }
+
+  /** Returns false if no correct orderer sends {@code message}. */
+  boolean handleMessage(int senderId, OrdererMessage message) {
+    return switch (message.getBodyCase()) {
+      case CONSENSUS -> {
+        getConsensus().onMessage(senderId, message.getConsensus());
+        yield true;
+      }
+      case BATCH -> {
+        finalizer.scheduleCompletion();
+        yield acceptor.acceptBatch(senderId, message.getBatch());
+      }
+      case HEADER_SIGNATURE -> {
+        finalizer.acceptSignature(senderId, message.getHeaderSignature());
+        yield true;
+      }
+      case ACKNOWLEDGEMENT -> ownLane.acceptAcknowledgement(senderId, message.getAcknowledgement());
+      case CERTIFICATE -> pendingWork.acceptCertificate(message.getCertificate());
+      case CONFIGURATION_UPDATE -> pendingWork.acceptUpdate(message.getConfigurationUpdate());
+      case PAYLOAD_RESPONSE -> finalizer.acceptPayload(message.getPayloadResponse());
+      default -> false;
+    };
+  }
+
+  /** Follows the store's new head, which may have come from another orderer. */
+  void handleFinalBlock() {
+    finalizer.removeFinalBlocks();
+    if (store.getTip().height() > assembler.getTip().height()) {
+      assembler.skipTo(store.getTip());
+      pendingWork.removeDecidedItems();
+    }
+    ownLane.releaseFinalBatches();
+  }
+
+  void handleDurableTip(ChainTip tip) {
+    DecisionPosition position = tip.metadata().completedPosition();
+    if (tip.getEpoch() != context.getEpoch() || position.sequence() == 0) {
+      return;
+    }
+    if (position.sequence() > deliveredSequence) {
+      deliveredSequence = position.sequence();
+      getConsensus().skipTo(position);
+    }
+    getConsensus().onBlocksDurable(position);
+  }
+
+  /** Reads the plugin's status. Must not be called inside one of its callbacks. */
+  ConsensusStatus refreshConsensusStatus() {
+    ConsensusStatus status = getConsensus().getStatus();
+    consensusStatus = status;
+    pendingWork.setLeaderId(status.leaderId());
+    if (status.isRejoinComplete() && rejoinHeight == Long.MAX_VALUE) {
+      rejoinHeight = assembler.getTip().height();
+    }
+    ownLane.scheduleCut();
+    return status;
+  }
+
+  OwnLane getOwnLane() {
+    return ownLane;
+  }
+
+  PendingWork getPendingWork() {
+    return pendingWork;
+  }
+
+  Consensus getConsensus() {
+    return Objects.requireNonNull(consensus, "the epoch has not been started");
+  }
+
+  void close() throws IOException {
+    context.close();
+    if (consensus != null) {
+      consensus.close();
+    }
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return consensusStatus != null
+        && consensusStatus.isRejoinComplete()
+        && store.getHeight() >= rejoinHeight
+        && statusExchange.hasCaughtUp();
+  }
+
+  @Override
+  public long getNetworkTimeMs() {
+    return statusExchange.getNetworkTimeMs();
+  }
+
+  @Override
+  public @Nullable ByteString createValue(List<ByteString> undecidedValues) {
+    return pendingWork.createValue(undecidedValues);
+  }
+
+  @Override
+  public boolean validateValue(ByteString value) {
+    return pendingWork.validateValue(value) != null;
+  }
+
+  @Override
+  public void onDecided(DecisionPosition position, ByteString bytes) {
+    deliveredSequence = Math.max(deliveredSequence, position.sequence());
+    if (!assembler.needsDecision(position)) {
+      return;
+    }
+    OrderingValue value = pendingWork.validateValue(bytes);
+    if (value == null) {
+      // Treating it as a no-op would fork the chain if other orderers can apply it.
+      throw new IllegalStateException(
+          "decision %d of epoch %d is invalid under this release; check that all orderers run the same release"
+              .formatted(position.sequence(), context.getEpoch()));
+    }
+    assembler.applyDecision(position, value).forEach(finalizer::addDecidedBlock);
+    pendingWork.removeDecidedItems();
+  }
+
+  @Override
+  public boolean hasPendingWork() {
+    return pendingWork.hasPendingWork();
+  }
+
+  @Override
+  public long getOldestPendingAgeMs() {
+    return pendingWork.getOldestPendingAgeMs();
+  }
+
+  @Override
+  public void requestCatchUp() {
+    host.requestCatchUp();
+  }
+
+  @Override
+  public void onStatusChanged() {
+    statusTimer.scheduleWithin(0);
+  }
+}

@@ -1,0 +1,346 @@
+package org.wuhollow.orderer;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.block.Batches;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.orderer.admission.Admission;
+import org.wuhollow.orderer.admission.AdmissionQueue;
+import org.wuhollow.orderer.catchup.BlockFetcher;
+import org.wuhollow.orderer.catchup.BlockServer;
+import org.wuhollow.orderer.catchup.StatusExchange;
+import org.wuhollow.orderer.chain.ChainTip;
+import org.wuhollow.orderer.chain.OrderingMetadata;
+import org.wuhollow.orderer.consensus.ConsensusStatus;
+import org.wuhollow.orderer.runtime.CoalescingTimer;
+import org.wuhollow.orderer.runtime.EpochContext;
+import org.wuhollow.orderer.runtime.OrdererEnvironment;
+import org.wuhollow.orderer.store.BlockSource;
+import org.wuhollow.orderer.store.BlockStore;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.SubmitResponse;
+import org.wuhollow.protocol.replication.OrdererMessage;
+
+/**
+ * An orderer as a deterministic state machine. It has no threads and no sockets: all inputs come
+ * from its {@link OrdererEnvironment} and from calls on that environment's event loop. Only {@link
+ * #getStatus} and {@link #getBlockSource} may be called from other threads.
+ */
+public final class Orderer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Orderer.class);
+  private static final long TICK_MS = 250;
+  private static final long PRUNING_INTERVAL_MS = 5_000;
+
+  /** Bounds the verification and hashing that an orderer can cause with invalid messages. */
+  private static final long PENALTY_MS = 1_000;
+
+  private final OrdererEnvironment environment;
+  private final OrdererListener listener;
+  private final BlockStore store;
+  private final Admission admission;
+  private final StatusExchange statusExchange;
+  private final BlockFetcher fetcher;
+  private final BlockServer server;
+  private final UpdateSubmissions updateSubmissions;
+  private final EarlyMessages earlyMessages = new EarlyMessages();
+  private final Map<Integer, Long> penaltyEndTimesMs = new HashMap<>();
+  private final CoalescingTimer tickTimer;
+  private final CoalescingTimer pruningTimer;
+  private final CoalescingTimer epochStartTimer;
+  private final List<AdmissionQueue.Entry> carriedBundles = new ArrayList<>();
+
+  /** Null while this node is not an orderer of the configuration, and between two epochs. */
+  private @Nullable Epoch epoch;
+
+  private boolean isContinuation;
+  private volatile OrdererStatus status = new OrdererStatus(false, 0, null, List.of(), false);
+
+  /** Recovers the blocks on disk. The orderer does nothing else until {@link #start}. */
+  public Orderer(OrdererEnvironment environment, OrdererListener listener) {
+    this.environment = environment;
+    this.listener = listener;
+    store = new BlockStore(environment, new StoreListener());
+    admission = new Admission(environment.metrics());
+    statusExchange = new StatusExchange(environment, store);
+    fetcher = new BlockFetcher(environment, store, this::commitBlock);
+    server = new BlockServer(environment, store);
+    updateSubmissions = new UpdateSubmissions(environment.scheduler(), store.getConfigurations());
+    tickTimer = new CoalescingTimer(environment.scheduler(), this::tick);
+    pruningTimer = new CoalescingTimer(environment.scheduler(), this::pruneBlocks);
+    epochStartTimer = new CoalescingTimer(environment.scheduler(), this::startEpoch);
+  }
+
+  public void start() {
+    listener.onConfiguration(getConfiguration());
+    startEpoch();
+    tick();
+  }
+
+  public OrdererStatus getStatus() {
+    return status;
+  }
+
+  public BlockSource getBlockSource() {
+    return store;
+  }
+
+  public NetworkConfiguration getConfiguration() {
+    return store.getConfigurations().getCurrent();
+  }
+
+  /** Returns the answer to a client of {@code organizationId}, without a request ID. */
+  public SubmitResponse submitBundle(int organizationId, ByteString bundle) {
+    if (epoch == null || !epoch.isCurrent()) {
+      environment.metrics().countEvent("bundle_unavailable");
+      return Admission.createRefusal(SubmitResponse.Status.UNAVAILABLE, describeUnavailability());
+    }
+    SubmitResponse response =
+        admission.admitBundle(organizationId, bundle, getConfiguration().getLimits(), getTimeMs());
+    epoch.getOwnLane().scheduleCut();
+    return response;
+  }
+
+  /** Calls {@code callback} once, on the event loop. */
+  public void submitConfigurationUpdate(
+      int organizationId,
+      SignedConfigurationUpdate update,
+      Consumer<ConfigurationUpdateOutcome> callback) {
+    if (epoch == null || !epoch.isCurrent()) {
+      callback.accept(new ConfigurationUpdateOutcome.Unavailable(describeUnavailability()));
+    } else if (updateSubmissions.submit(organizationId, update, callback)) {
+      epoch.getPendingWork().addVerifiedUpdate(update.toByteString());
+    }
+  }
+
+  /** Records the height that a peer of {@code organizationId} has committed. */
+  public void reportPeerHeight(int organizationId, long height) {
+    admission.getPeerProgress().recordReport(organizationId, height, getTimeMs());
+    pruningTimer.scheduleWithin(PRUNING_INTERVAL_MS);
+  }
+
+  /** Passes the operator's statement to the plugin. Returns false if none runs. */
+  public boolean vouchForDisk() {
+    if (epoch == null) {
+      return false;
+    }
+    LOG.warn("The operator vouches that this disk is not older than the orderer's last run");
+    epoch.getConsensus().vouchForDisk();
+    publishStatus();
+    return true;
+  }
+
+  /** Handles a message from the authenticated node {@code senderId}. */
+  public void handleMessage(int senderId, OrdererMessage message) {
+    if (senderId == environment.selfId()
+        || getConfiguration().findOrderer(senderId) == null
+        || (!message.hasConsensus()
+            && getTimeMs() < penaltyEndTimesMs.getOrDefault(senderId, Long.MIN_VALUE))) {
+      return;
+    }
+    switch (message.getBodyCase()) {
+      case CHAIN_STATUS -> {
+        statusExchange.acceptStatus(senderId, message.getChainStatus());
+        fetcher.acceptStatus(senderId, message.getChainStatus());
+        publishStatusIfRecovering();
+      }
+      case BLOCK_REQUEST -> server.serveBlocks(senderId, message.getBlockRequest());
+      case BLOCK_RESPONSE -> fetcher.acceptResponse(senderId, message.getBlockResponse());
+      case PAYLOAD_REQUEST -> server.servePayload(senderId, message.getPayloadRequest());
+      default -> handleEpochMessage(senderId, message);
+    }
+  }
+
+  private void handleEpochMessage(int senderId, OrdererMessage message) {
+    long epochDistance = message.getEpoch() - getConfiguration().getNumber();
+    if (epochDistance == 0 && epoch != null) {
+      if (!epoch.handleMessage(senderId, message)) {
+        LOG.warn("Orderer {} sent an invalid {} message", senderId, message.getBodyCase());
+        environment.metrics().countEvent("message_invalid");
+        penaltyEndTimesMs.put(senderId, getTimeMs() + PENALTY_MS);
+      }
+    } else if (epochDistance == 0 || epochDistance == 1) {
+      earlyMessages.add(senderId, message);
+    }
+  }
+
+  private void commitBlock(Block block) {
+    BlockHeader header = BlockHeader.decode(block.getSignedHeader().getHeader());
+    boolean endsEpoch = header.kind() == BlockHeader.Kind.CONFIGURATION;
+    if (endsEpoch) {
+      endEpoch(header);
+    }
+    store.append(block);
+    int transactionCount =
+        endsEpoch ? 0 : block.getPayloadsList().stream().mapToInt(Batches::countTransactions).sum();
+    environment.metrics().recordBlock(transactionCount);
+    admission.getPeerProgress().recordFinalBlock(header.height(), transactionCount, getTimeMs());
+    if (endsEpoch) {
+      LOG.info(
+          "Configuration {} is in force after block {}",
+          getConfiguration().getNumber(),
+          header.height());
+      listener.onConfiguration(getConfiguration());
+      updateSubmissions.answerAll();
+      statusExchange.broadcastIfDue();
+    } else if (epoch != null) {
+      epoch.handleFinalBlock();
+    }
+    listener.onFinalBlock(header.height(), block);
+    publishStatusIfRecovering();
+  }
+
+  private void endEpoch(BlockHeader header) {
+    Epoch ended = epoch;
+    epoch = null;
+    isContinuation =
+        ended != null
+            && ended
+                .getConsensus()
+                .isFreshDecision(OrderingMetadata.decode(header).completedPosition());
+    if (ended != null) {
+      carriedBundles.addAll(ended.getOwnLane().removeUnorderedBundles());
+      closeEpoch(ended);
+    }
+
+    // Deferred, so that a catch-up through several epochs starts a plugin only for the last.
+    epochStartTimer.scheduleWithin(0);
+  }
+
+  private void startEpoch() {
+    NetworkConfiguration configuration = getConfiguration();
+    EpochDirectories directories = new EpochDirectories(environment);
+    try {
+      directories.deleteEpochsBefore(configuration.getNumber());
+      if (configuration.findOrderer(environment.selfId()) != null) {
+        store.flushNow();
+        Epoch started =
+            new Epoch(
+                new EpochContext(environment, configuration),
+                store,
+                admission.getQueue(),
+                statusExchange,
+                new EpochHost());
+        epoch = started;
+        started.start(directories.getDirectory(configuration.getNumber()), isContinuation);
+        started.getOwnLane().addCarriedBundles(carriedBundles);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "Cannot start epoch " + configuration.getNumber() + ": " + e.getMessage(), e);
+    }
+    carriedBundles.clear();
+    publishStatus();
+    earlyMessages.drainTo(this::handleMessage);
+  }
+
+  private static void closeEpoch(Epoch closed) {
+    try {
+      closed.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot close the consensus plugin: " + e.getMessage(), e);
+    }
+  }
+
+  private void tick() {
+    statusExchange.broadcastIfDue();
+    fetcher.fetchIfBehind(!status.isCurrent());
+    admission.updateThrottle(getConfiguration(), getTimeMs());
+    publishStatus();
+    tickTimer.scheduleWithin(TICK_MS);
+  }
+
+  private void pruneBlocks() {
+    store.prune(admission.getPeerProgress().getCommittedHeight(getConfiguration()));
+  }
+
+  private void publishStatusIfRecovering() {
+    if (!status.isCurrent()) {
+      publishStatus();
+    }
+  }
+
+  private void publishStatus() {
+    ConsensusStatus consensusStatus = epoch == null ? null : epoch.refreshConsensusStatus();
+    boolean isCurrent = epoch != null && epoch.isCurrent();
+    List<Integer> awaitedIds = List.of();
+    if (consensusStatus != null && !consensusStatus.isRejoinComplete()) {
+      awaitedIds = consensusStatus.awaitedOrdererIds();
+    } else if (!isCurrent) {
+      awaitedIds = statusExchange.listAwaitedIds();
+    }
+    if (isCurrent && !status.isCurrent()) {
+      LOG.info(
+          "Current at height {} in epoch {}", store.getHeight(), getConfiguration().getNumber());
+    }
+    status =
+        new OrdererStatus(
+            isCurrent,
+            getConfiguration().getNumber(),
+            consensusStatus,
+            awaitedIds,
+            admission.isThrottling());
+  }
+
+  private String describeUnavailability() {
+    return getConfiguration().findOrderer(environment.selfId()) == null
+        ? "this node is not an orderer of configuration " + getConfiguration().getNumber()
+        : "this orderer is rejoining or catching up; it waits for orderers "
+            + status.awaitedOrdererIds();
+  }
+
+  private long getTimeMs() {
+    return environment.scheduler().getMonotonicTimeMs();
+  }
+
+  /** Closes the plugin and the files. The scheduler must run no task of this orderer afterwards. */
+  @Override
+  public void close() {
+    try (store) {
+      if (epoch != null) {
+        closeEpoch(epoch);
+      }
+    }
+  }
+
+  private final class EpochHost implements Epoch.Host {
+    @Override
+    public void commitBlock(Block block) {
+      Orderer.this.commitBlock(block);
+    }
+
+    @Override
+    public void requestCatchUp() {
+      fetcher.fetchIfBehind(true);
+    }
+
+    @Override
+    public void publishStatus() {
+      Orderer.this.publishStatus();
+    }
+  }
+
+  private final class StoreListener implements BlockStore.Listener {
+    @Override
+    public void onDurable(ChainTip tip) {
+      if (epoch != null) {
+        epoch.handleDurableTip(tip);
+      }
+    }
+
+    @Override
+    public void onDamaged(long height) {
+      fetcher.reportDamage(height);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package org.wuhollow.orderer.admission;
+
+import com.google.protobuf.ByteString;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.orderer.runtime.OrdererMetrics;
+import org.wuhollow.protocol.Limits;
+import org.wuhollow.protocol.SubmitResponse;
+
+/** Checks submitted bundles and queues or refuses them. */
+public final class Admission {
+  private static final int RETRY_AFTER_MS = 100;
+  private static final int MAX_RETRY_AFTER_MS = 2_000;
+  private static final SubmitResponse ACCEPTED =
+      SubmitResponse.newBuilder().setStatus(SubmitResponse.Status.ACCEPTED).build();
+
+  private final AdmissionQueue queue = new AdmissionQueue();
+  private final PeerProgress peerProgress = new PeerProgress();
+  private final AdmissionThrottle throttle = new AdmissionThrottle();
+  private final OrdererMetrics metrics;
+
+  public Admission(OrdererMetrics metrics) {
+    this.metrics = metrics;
+  }
+
+  public static SubmitResponse createRefusal(SubmitResponse.Status status, String message) {
+    return SubmitResponse.newBuilder()
+        .setStatus(status)
+        .setMessage(message)
+        .setRetryAfterMs(status == SubmitResponse.Status.INVALID ? 0 : RETRY_AFTER_MS)
+        .build();
+  }
+
+  /** Returns the bundle's declared transaction count, or throws {@link MalformedDataException}. */
+  public static int checkBundle(ByteString bundle, Limits limits) {
+    if (bundle.size() > limits.getMaxBundleBytes()) {
+      throw new MalformedDataException(
+          "the bundle has %d bytes; max_bundle_bytes is %d"
+              .formatted(bundle.size(), limits.getMaxBundleBytes()));
+    }
+    int transactionCount = Bundle.readTransactionCount(bundle);
+    if (transactionCount > limits.getMaxBundleTransactions()) {
+      throw new MalformedDataException(
+          "the bundle declares %d transactions; max_bundle_transactions is %d"
+              .formatted(transactionCount, limits.getMaxBundleTransactions()));
+    }
+    return transactionCount;
+  }
+
+  public SubmitResponse admitBundle(
+      int organizationId, ByteString bundle, Limits limits, long nowMs) {
+    int transactionCount;
+    try {
+      transactionCount = checkBundle(bundle, limits);
+    } catch (MalformedDataException e) {
+      metrics.countEvent("bundle_invalid");
+      return createRefusal(SubmitResponse.Status.INVALID, String.valueOf(e.getMessage()));
+    }
+    long delayMs = throttle.acquire(organizationId, transactionCount, nowMs);
+    if (delayMs > 0) {
+      metrics.countEvent("bundle_throttled");
+      return createRefusal(
+              SubmitResponse.Status.OVERLOADED,
+              "most peers are behind, and the organization exceeds its share of their capacity")
+          .toBuilder()
+          .setRetryAfterMs(Math.clamp(delayMs, RETRY_AFTER_MS, MAX_RETRY_AFTER_MS))
+          .build();
+    }
+    if (!queue.offer(organizationId, new AdmissionQueue.Entry(bundle, transactionCount, nowMs))) {
+      metrics.countEvent("bundle_queue_full");
+      return createRefusal(
+          SubmitResponse.Status.OVERLOADED, "the organization's queue at this orderer is full");
+    }
+    metrics.countEvent("bundle_accepted");
+    return ACCEPTED;
+  }
+
+  public void updateThrottle(NetworkConfiguration configuration, long nowMs) {
+    PeerProgress.Sample sample = peerProgress.getMajoritySample(configuration, nowMs);
+    throttle.updateLimit(
+        sample, peerProgress.getTransactionCount(), configuration.getOrganizations().size(), nowMs);
+    metrics.setBacklog(OrdererMetrics.Backlog.PEER_LAG_MS, sample.lagMs());
+    metrics.setBacklog(OrdererMetrics.Backlog.ADMITTED_BYTES, queue.getSizeBytes());
+  }
+
+  public boolean isThrottling() {
+    return throttle.isActive();
+  }
+
+  public AdmissionQueue getQueue() {
+    return queue;
+  }
+
+  public PeerProgress getPeerProgress() {
+    return peerProgress;
+  }
+}

@@ -1,0 +1,111 @@
+package org.wuhollow.orderer.admission;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+
+/**
+ * Accepted bundles that wait for a batch. Organizations are served in turn by transaction count, so
+ * one that offers less than its share neither waits nor is refused.
+ */
+public final class AdmissionQueue {
+  private static final long MAX_TOTAL_BYTES = 16 << 20;
+  private static final long MAX_ORGANIZATION_BYTES = 4 << 20;
+  private static final long MAX_WAIT_MS = 400;
+
+  /** Charged per bundle, so that tiny bundles are bounded too. */
+  private static final int BUNDLE_OVERHEAD_BYTES = 128;
+
+  /** An accepted bundle. */
+  public record Entry(ByteString bundle, int transactionCount, long admissionTimeMs) {
+    long getChargedBytes() {
+      return (long) bundle.size() + BUNDLE_OVERHEAD_BYTES;
+    }
+  }
+
+  private static final class OrganizationQueue {
+    final int organizationId;
+    final Deque<Entry> entries = new ArrayDeque<>();
+    long sizeBytes;
+
+    /** Start-time fair queueing: the transactions served, counted from the time of joining. */
+    long virtualTime;
+
+    OrganizationQueue(int organizationId, long virtualTime) {
+      this.organizationId = organizationId;
+      this.virtualTime = virtualTime;
+    }
+  }
+
+  private final Map<Integer, OrganizationQueue> queuesByOrganization = new HashMap<>();
+  private final PriorityQueue<OrganizationQueue> nonEmptyQueues =
+      new PriorityQueue<>(
+          Comparator.<OrganizationQueue>comparingLong(queue -> queue.virtualTime)
+              .thenComparingInt(queue -> queue.organizationId));
+  private long virtualTime;
+  private long sizeBytes;
+  private long transactionCount;
+
+  /** Returns false if the organization's bundles exceed its share or already wait too long. */
+  public boolean offer(int organizationId, Entry entry) {
+    OrganizationQueue queue =
+        queuesByOrganization.computeIfAbsent(
+            organizationId, id -> new OrganizationQueue(id, virtualTime));
+    if (queue.entries.isEmpty()) {
+      if (sizeBytes > 2 * MAX_TOTAL_BYTES) {
+        return false;
+      }
+      queue.virtualTime = Math.max(queue.virtualTime, virtualTime);
+      nonEmptyQueues.add(queue);
+    } else if (isFull(queue, entry.admissionTimeMs())) {
+      return false;
+    }
+    queue.entries.add(entry);
+    queue.sizeBytes += entry.getChargedBytes();
+    sizeBytes += entry.getChargedBytes();
+    transactionCount += entry.transactionCount();
+    return true;
+  }
+
+  private boolean isFull(OrganizationQueue queue, long nowMs) {
+    long shareBytes = Math.min(MAX_ORGANIZATION_BYTES, MAX_TOTAL_BYTES / nonEmptyQueues.size());
+    return queue.sizeBytes >= shareBytes
+        || sizeBytes > 2 * MAX_TOTAL_BYTES
+        || nowMs - queue.entries.getFirst().admissionTimeMs() > MAX_WAIT_MS;
+  }
+
+  /** Returns the entry that {@link #removeNext} would remove. The queue must not be empty. */
+  public Entry getNext() {
+    return nonEmptyQueues.element().entries.getFirst();
+  }
+
+  public Entry removeNext() {
+    OrganizationQueue queue = nonEmptyQueues.remove();
+    Entry entry = queue.entries.removeFirst();
+    virtualTime = queue.virtualTime;
+    queue.virtualTime += entry.transactionCount();
+    queue.sizeBytes -= entry.getChargedBytes();
+    sizeBytes -= entry.getChargedBytes();
+    transactionCount -= entry.transactionCount();
+    if (!queue.entries.isEmpty()) {
+      nonEmptyQueues.add(queue);
+    }
+    return entry;
+  }
+
+  public boolean isEmpty() {
+    return nonEmptyQueues.isEmpty();
+  }
+
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  public long getTransactionCount() {
+    return transactionCount;
+  }
+}

@@ -1,0 +1,2 @@
+/** Decides which bundles an orderer accepts, and in which order they enter its lane. */
+package org.wuhollow.orderer.admission;

@@ -1,0 +1,366 @@
+package org.wuhollow.orderer.assembly;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.ConfigurationException;
+import org.wuhollow.core.config.UnsupportedVersionException;
+import org.wuhollow.orderer.chain.BatchId;
+import org.wuhollow.orderer.chain.LaneCursors;
+import org.wuhollow.orderer.consensus.ConsensusApplication;
+import org.wuhollow.orderer.lane.Certificates;
+import org.wuhollow.orderer.runtime.CoalescingTimer;
+import org.wuhollow.orderer.runtime.EpochContext;
+import org.wuhollow.orderer.runtime.OrdererMetrics;
+import org.wuhollow.protocol.replication.BatchCertificate;
+import org.wuhollow.protocol.replication.BatchDescriptor;
+import org.wuhollow.protocol.replication.OrdererMessage;
+import org.wuhollow.protocol.replication.OrderingValue;
+
+/**
+ * The verified certificates and the configuration update that wait for a decision. A leader makes
+ * values of them; a follower forwards overdue ones to the leader and measures their age.
+ */
+public final class PendingWork {
+  private static final int MAX_CERTIFICATES_PER_VALUE = 256;
+  private static final int MAX_CERTIFICATES_PER_LANE = 1_024;
+  private static final int MAX_FORWARDED_PER_LANE = 32;
+  private static final int FIELD_OVERHEAD_BYTES = 8;
+
+  /** Exceeds a normal decision time, so that nothing is forwarded under a correct leader. */
+  private static final long FORWARDING_DELAY_MS = 250;
+
+  private static final long FORWARDING_REPEAT_MS = 500;
+  private static final long FORWARDING_CHECK_MS = 50;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** The largest configuration update that fits into a value. */
+  public static final int MAX_UPDATE_BYTES =
+      ConsensusApplication.MAX_VALUE_BYTES - FIELD_OVERHEAD_BYTES;
+
+  private static final class Item {
+    final OrdererMessage message;
+    final long arrivalTimeMs;
+    long firstForwardingTimeMs = NEVER;
+    long lastForwardingTimeMs;
+
+    Item(OrdererMessage.Builder message, long arrivalTimeMs) {
+      this.message = message.build();
+      this.arrivalTimeMs = arrivalTimeMs;
+    }
+
+    BatchCertificate getCertificate() {
+      return message.getCertificate();
+    }
+  }
+
+  private final EpochContext context;
+  private final Certificates certificates;
+  private final BlockAssembler assembler;
+  private final CoalescingTimer announcementTimer;
+  private final CoalescingTimer forwardingTimer;
+  private final Map<Integer, NavigableMap<BatchId, Item>> itemsByLane = new TreeMap<>();
+  private @Nullable Item update;
+  private int leaderId;
+  private int firstLaneIndex;
+  private long nextPartialBlockTimeMs = Long.MIN_VALUE;
+
+  /** {@code onWorkPending} runs from a timer, never inside a method of this object. */
+  public PendingWork(EpochContext context, BlockAssembler assembler, Runnable onWorkPending) {
+    this.context = context;
+    this.certificates = new Certificates(context);
+    this.assembler = assembler;
+    announcementTimer = new CoalescingTimer(context.getScheduler(), onWorkPending);
+    forwardingTimer = new CoalescingTimer(context.getScheduler(), this::forwardOverdueItems);
+  }
+
+  /** Returns false if no correct orderer sends {@code certificate}. */
+  public boolean acceptCertificate(BatchCertificate certificate) {
+    BatchId id = BatchId.of(certificate.getBatch());
+    return getCursors().hasPassed(id) || findItem(id) != null || validateCertificate(certificate);
+  }
+
+  public void addVerifiedCertificate(BatchCertificate certificate) {
+    BatchId id = BatchId.of(certificate.getBatch());
+    if (getCursors().hasPassed(id) || findItem(id) != null) {
+      return;
+    }
+    NavigableMap<BatchId, Item> lane =
+        itemsByLane.computeIfAbsent(id.laneId(), _ -> new TreeMap<>());
+    lane.put(
+        id, new Item(OrdererMessage.newBuilder().setCertificate(certificate), context.getTimeMs()));
+    if (lane.size() > MAX_CERTIFICATES_PER_LANE) {
+      lane.pollLastEntry();
+    }
+    announceWork();
+  }
+
+  /** Returns false if no correct orderer sends {@code signedUpdate}. */
+  public boolean acceptUpdate(ByteString signedUpdate) {
+    return update != null || validateUpdate(signedUpdate);
+  }
+
+  /** Keeps the first update: whichever is decided makes all others of this epoch stale. */
+  public void addVerifiedUpdate(ByteString signedUpdate) {
+    if (update == null) {
+      update =
+          new Item(
+              OrdererMessage.newBuilder().setConfigurationUpdate(signedUpdate),
+              context.getTimeMs());
+      context.broadcast(update.message.toBuilder());
+      announceWork();
+    }
+  }
+
+  private void announceWork() {
+    announcementTimer.scheduleWithin(0);
+    forwardingTimer.scheduleWithin(FORWARDING_CHECK_MS);
+  }
+
+  /** Returns the parsed value if it is valid. The result depends only on it and the epoch. */
+  public @Nullable OrderingValue validateValue(ByteString bytes) {
+    OrderingValue value = parseValue(bytes);
+    if (value == null || value.getCertificatesCount() > MAX_CERTIFICATES_PER_VALUE) {
+      return null;
+    }
+    boolean isValid =
+        value.getConfigurationUpdate().isEmpty()
+            ? value.getCertificatesList().stream().allMatch(this::validateCertificate)
+            : value.getCertificatesCount() == 0 && validateUpdate(value.getConfigurationUpdate());
+    return isValid ? value : null;
+  }
+
+  private static @Nullable OrderingValue parseValue(ByteString bytes) {
+    try {
+      return bytes.size() <= ConsensusApplication.MAX_VALUE_BYTES
+          ? OrderingValue.parseFrom(bytes)
+          : null;
+    } catch (InvalidProtocolBufferException _) {
+      return null;
+    }
+  }
+
+  private boolean validateCertificate(BatchCertificate certificate) {
+    Item item = findItem(BatchId.of(certificate.getBatch()));
+    if (item != null && item.getCertificate().equals(certificate)) {
+      return true;
+    }
+    if (!certificates.verifyCertificate(certificate)) {
+      return false;
+    }
+    addVerifiedCertificate(certificate);
+    return true;
+  }
+
+  private boolean validateUpdate(ByteString signedUpdate) {
+    if (update != null && update.message.getConfigurationUpdate().equals(signedUpdate)) {
+      return true;
+    }
+    if (signedUpdate.size() > MAX_UPDATE_BYTES) {
+      return false;
+    }
+    try {
+      var _ = context.getConfiguration().applyUpdate(signedUpdate);
+    } catch (ConfigurationException | UnsupportedVersionException _) {
+      return false;
+    }
+    addVerifiedUpdate(signedUpdate);
+    return true;
+  }
+
+  /** See {@link ConsensusApplication#createValue}. */
+  public @Nullable ByteString createValue(List<ByteString> undecidedValues) {
+    LaneCursors cursors = computeCursorsAfter(undecidedValues);
+    if (cursors == null) {
+      return null;
+    }
+    OrderingValue.Builder value = OrderingValue.newBuilder();
+    if (update != null) {
+      return value
+          .setConfigurationUpdate(update.message.getConfigurationUpdate())
+          .build()
+          .toByteString();
+    }
+    List<BatchCertificate> selected = interleaveLanes(cursors);
+    if (selected.isEmpty()) {
+      return null;
+    }
+    long nowMs = context.getTimeMs();
+    if (nowMs < nextPartialBlockTimeMs) {
+      announcementTimer.scheduleWithin(nextPartialBlockTimeMs - nowMs);
+      selected = selected.subList(0, countInFullBlocks(selected));
+    } else {
+      nextPartialBlockTimeMs = nowMs + context.getLimits().getBlockTimeoutMs();
+      // The limits of a value can leave certificates for the next one.
+      announcementTimer.scheduleWithin(0);
+    }
+    if (selected.isEmpty()) {
+      return null;
+    }
+    firstLaneIndex = (firstLaneIndex + 1) % context.getOrdererIds().size();
+    return value.addAllCertificates(selected).build().toByteString();
+  }
+
+  /** Returns null if the epoch ends with one of the values or has ended. */
+  private @Nullable LaneCursors computeCursorsAfter(List<ByteString> undecidedValues) {
+    LaneCursors cursors = getCursors();
+    for (ByteString bytes : undecidedValues) {
+      OrderingValue value =
+          Objects.requireNonNullElse(parseValue(bytes), OrderingValue.getDefaultInstance());
+      if (!value.getConfigurationUpdate().isEmpty()) {
+        return null;
+      }
+      for (BatchCertificate certificate : value.getCertificatesList()) {
+        BatchId id = BatchId.of(certificate.getBatch());
+        cursors = cursors.isNext(id) ? cursors.advanceTo(id) : cursors;
+      }
+    }
+    return assembler.hasEpochEnded() ? null : cursors;
+  }
+
+  /** Takes one batch from each lane in turn, starting with another lane in each value. */
+  private List<BatchCertificate> interleaveLanes(LaneCursors cursors) {
+    List<Integer> laneIds = new ArrayList<>(context.getOrdererIds());
+    Collections.rotate(laneIds, -firstLaneIndex);
+    Deque<Iterator<Item>> lanes = new ArrayDeque<>();
+    laneIds.forEach(
+        id -> lanes.add(listOrderableItems(id, cursors, MAX_CERTIFICATES_PER_VALUE).iterator()));
+    List<BatchCertificate> selected = new ArrayList<>();
+    long sizeBytes = 0;
+    while (!lanes.isEmpty() && selected.size() < MAX_CERTIFICATES_PER_VALUE) {
+      Iterator<Item> lane = lanes.removeFirst();
+      if (lane.hasNext()) {
+        BatchCertificate certificate = lane.next().getCertificate();
+        sizeBytes += certificate.getSerializedSize() + FIELD_OVERHEAD_BYTES;
+        if (sizeBytes > ConsensusApplication.MAX_VALUE_BYTES) {
+          break;
+        }
+        selected.add(certificate);
+        lanes.add(lane);
+      }
+    }
+    return selected;
+  }
+
+  /** Returns the items that can follow the lane's cursor, in order and without a gap. */
+  private List<Item> listOrderableItems(int laneId, LaneCursors cursors, int maxCount) {
+    List<Item> items = new ArrayList<>();
+    BatchId cursor = cursors.getCursor(laneId);
+    NavigableMap<BatchId, Item> lane =
+        itemsByLane.getOrDefault(laneId, Collections.emptyNavigableMap());
+    for (Map.Entry<BatchId, Item> entry : lane.tailMap(cursor, false).entrySet()) {
+      if (items.size() == maxCount) {
+        break;
+      }
+      if (entry.getKey().follows(cursor)) {
+        cursor = entry.getKey();
+        items.add(entry.getValue());
+      }
+    }
+    return items;
+  }
+
+  private int countInFullBlocks(List<BatchCertificate> selected) {
+    int count = 0;
+    BlockFill fill = BlockFill.EMPTY;
+    for (int index = 0; index < selected.size(); index++) {
+      BatchDescriptor batch = selected.get(index).getBatch();
+      if (fill.add(batch).exceeds(context.getLimits())) {
+        count = index;
+        fill = BlockFill.EMPTY;
+      }
+      fill = fill.add(batch);
+    }
+    return fill.isFull(context.getLimits()) ? selected.size() : count;
+  }
+
+  /** Removes the certificates that the assembler's tip has passed. */
+  public void removeDecidedItems() {
+    int remainingCount = 0;
+    for (NavigableMap<BatchId, Item> lane : itemsByLane.values()) {
+      while (!lane.isEmpty() && getCursors().hasPassed(lane.firstKey())) {
+        long waitMs = context.getTimeMs() - lane.pollFirstEntry().getValue().arrivalTimeMs;
+        context.getMetrics().recordStage(OrdererMetrics.Stage.DECISION, waitMs);
+      }
+      remainingCount += lane.size();
+    }
+    context.getMetrics().setBacklog(OrdererMetrics.Backlog.CERTIFICATES, remainingCount);
+    if (remainingCount > 0) {
+      announceWork();
+    }
+  }
+
+  public void setLeaderId(int newLeaderId) {
+    if (newLeaderId != leaderId) {
+      leaderId = newLeaderId;
+      listWaitingItems(MAX_CERTIFICATES_PER_LANE)
+          .forEach(item -> item.firstForwardingTimeMs = NEVER);
+      announceWork();
+    }
+  }
+
+  public boolean hasPendingWork() {
+    return !listWaitingItems(1).isEmpty();
+  }
+
+  /** See {@link ConsensusApplication#getOldestPendingAgeMs}. */
+  public long getOldestPendingAgeMs() {
+    long nowMs = context.getTimeMs();
+    return nowMs
+        - listWaitingItems(1).stream()
+            .mapToLong(item -> item.firstForwardingTimeMs)
+            .reduce(nowMs, Math::min);
+  }
+
+  private List<Item> listWaitingItems(int maxCountPerLane) {
+    List<Item> items = new ArrayList<>();
+    if (!assembler.hasEpochEnded()) {
+      itemsByLane
+          .keySet()
+          .forEach(id -> items.addAll(listOrderableItems(id, getCursors(), maxCountPerLane)));
+      if (update != null) {
+        items.add(update);
+      }
+    }
+    return items;
+  }
+
+  private void forwardOverdueItems() {
+    long nowMs = context.getTimeMs();
+    long maxArrivalTimeMs = nowMs - FORWARDING_DELAY_MS - context.getLimits().getBlockTimeoutMs();
+    List<Item> items = listWaitingItems(MAX_FORWARDED_PER_LANE);
+    for (Item item : items) {
+      if (item.arrivalTimeMs <= maxArrivalTimeMs
+          && (item.firstForwardingTimeMs == NEVER
+              || nowMs - item.lastForwardingTimeMs >= FORWARDING_REPEAT_MS)) {
+        item.firstForwardingTimeMs = Math.min(item.firstForwardingTimeMs, nowMs);
+        item.lastForwardingTimeMs = nowMs;
+        if (leaderId != 0) {
+          context.send(leaderId, item.message.toBuilder());
+        }
+      }
+    }
+    if (!items.isEmpty()) {
+      forwardingTimer.scheduleWithin(FORWARDING_CHECK_MS);
+    }
+  }
+
+  private @Nullable Item findItem(BatchId id) {
+    NavigableMap<BatchId, Item> lane = itemsByLane.get(id.laneId());
+    return lane == null ? null : lane.get(id);
+  }
+
+  private LaneCursors getCursors() {
+    return assembler.getTip().getCursors();
+  }
+}

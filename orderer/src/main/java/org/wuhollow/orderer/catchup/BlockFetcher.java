@@ -1,0 +1,266 @@
+package org.wuhollow.orderer.catchup;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.BlockVerifier;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.orderer.chain.ChainTip;
+import org.wuhollow.orderer.runtime.OrdererEnvironment;
+import org.wuhollow.orderer.store.BlockStore;
+import org.wuhollow.orderer.store.ConfigurationChain;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.replication.BlockRequest;
+import org.wuhollow.protocol.replication.BlockResponse;
+import org.wuhollow.protocol.replication.ChainStatus;
+import org.wuhollow.protocol.replication.OrdererMessage;
+
+/** Fetches final blocks from the orderers that are ahead. It trusts signatures, not senders. */
+public final class BlockFetcher {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockFetcher.class);
+
+  /** How long this orderer may stay below a reported height while its head does not move. */
+  private static final long MAX_STALL_MS = 200;
+
+  /** The same while its head moves. */
+  private static final long MAX_LAG_MS = 1_500;
+
+  private static final long REQUEST_TIMEOUT_MS = 1_500;
+  private static final long MIN_BACKOFF_MS = 500;
+  private static final long MAX_BACKOFF_MS = 8_000;
+  private static final int MAX_DAMAGED_HEIGHTS = 64;
+
+  private static final class Source {
+    final int ordererId;
+    long height;
+    long firstHeight;
+
+    /** An earlier reported height, and when it was reported. */
+    long targetHeight;
+
+    long targetTimeMs;
+    long requestTimeMs = Long.MIN_VALUE;
+    long retryTimeMs = Long.MIN_VALUE;
+    long backoffMs = MIN_BACKOFF_MS;
+
+    Source(int ordererId) {
+      this.ordererId = ordererId;
+    }
+  }
+
+  private record OpenRequest(Source source, BlockRequest request, long sourceHeight) {}
+
+  private final OrdererEnvironment environment;
+  private final BlockStore store;
+  private final Consumer<Block> onFinal;
+  private final Map<Integer, Source> sources = new TreeMap<>();
+  private final TreeSet<Long> damagedHeights = new TreeSet<>();
+  private @Nullable OpenRequest openRequest;
+  private long progressTimeMs;
+  private long lastSeenHeight;
+
+  /** {@code onFinal} must append to {@code store}. */
+  public BlockFetcher(OrdererEnvironment environment, BlockStore store, Consumer<Block> onFinal) {
+    this.environment = environment;
+    this.store = store;
+    this.onFinal = onFinal;
+  }
+
+  public void acceptStatus(int senderId, ChainStatus status) {
+    Source source = sources.computeIfAbsent(senderId, Source::new);
+    source.height = status.getHeight();
+    source.firstHeight = status.getFirstHeight();
+    if (source.targetHeight <= store.getHeight() || source.targetHeight > source.height) {
+      source.targetHeight = source.height;
+      source.targetTimeMs = getTimeMs();
+    }
+  }
+
+  public void reportDamage(long height) {
+    if (damagedHeights.size() < MAX_DAMAGED_HEIGHTS) {
+      damagedHeights.add(height);
+    }
+    fetchIfBehind(false);
+  }
+
+  /**
+   * Ends a request that has timed out, and starts one if this orderer is behind.
+   *
+   * @param isUrgent whether to skip the time that normal ordering gets to close the distance
+   */
+  public void fetchIfBehind(boolean isUrgent) {
+    long nowMs = getTimeMs();
+    if (lastSeenHeight != store.getHeight()) {
+      lastSeenHeight = store.getHeight();
+      progressTimeMs = nowMs;
+    }
+    if (openRequest != null && nowMs - openRequest.source().requestTimeMs >= REQUEST_TIMEOUT_MS) {
+      backOff(openRequest.source());
+      openRequest = null;
+    }
+    if (openRequest != null || store.isBacklogged()) {
+      return;
+    }
+    List<Source> available =
+        sources.values().stream()
+            .filter(source -> nowMs >= source.retryTimeMs)
+            .sorted(Comparator.comparingLong(source -> source.requestTimeMs))
+            .toList();
+    List<Source> ahead =
+        available.stream().filter(source -> source.height > store.getHeight()).toList();
+    if (ahead.stream().anyMatch(source -> isUrgent || isOverdue(source, nowMs))) {
+      requestNextBlocks(ahead);
+    } else {
+      requestDamagedBlock(available);
+    }
+  }
+
+  private boolean isOverdue(Source source, long nowMs) {
+    long toleranceMs = nowMs - progressTimeMs >= MAX_STALL_MS ? MAX_STALL_MS : MAX_LAG_MS;
+    return source.targetHeight > store.getHeight() && nowMs - source.targetTimeMs >= toleranceMs;
+  }
+
+  private void requestNextBlocks(List<Source> ahead) {
+    long nextHeight = store.getHeight() + 1;
+    NetworkConfiguration configuration = store.getConfigurations().getCurrent();
+    BlockRequest.Builder request =
+        BlockRequest.newBuilder()
+            .setStartHeight(nextHeight)
+            .setConfigurationNumber(configuration.getNumber());
+    Optional<Source> holder =
+        ahead.stream().filter(source -> source.firstHeight <= nextHeight).findFirst();
+    if (holder.isPresent()) {
+      sendRequest(holder.get(), request.build());
+    } else if (ahead.size() >= configuration.getHeaderSignatureThreshold()) {
+      // Skipping discards the local blocks, so it takes the word of more than the lying orderers.
+      sendRequest(
+          Collections.min(ahead, Comparator.comparingLong(source -> source.firstHeight)),
+          request.setAllowsGap(true).build());
+    }
+  }
+
+  private void requestDamagedBlock(List<Source> available) {
+    damagedHeights.headSet(store.getFirstHeight()).clear();
+    Long height = damagedHeights.pollFirst();
+    if (height != null) {
+      available.stream()
+          .filter(source -> source.firstHeight <= height && height <= source.height)
+          .findFirst()
+          .ifPresent(
+              source ->
+                  sendRequest(
+                      source,
+                      BlockRequest.newBuilder().setStartHeight(height).setIsRepair(true).build()));
+    }
+  }
+
+  private void sendRequest(Source source, BlockRequest request) {
+    source.requestTimeMs = getTimeMs();
+    openRequest = new OpenRequest(source, request, source.height);
+    environment
+        .sender()
+        .send(source.ordererId, OrdererMessage.newBuilder().setBlockRequest(request).build());
+  }
+
+  public void acceptResponse(int senderId, BlockResponse response) {
+    OpenRequest answered = openRequest;
+    if (answered == null
+        || answered.source().ordererId != senderId
+        || !answered.request().equals(response.getRequest())) {
+      return;
+    }
+    openRequest = null;
+    boolean isComplete =
+        answered.request().getIsRepair()
+            ? applyRepair(response)
+            : applyBlocks(response, answered.sourceHeight());
+    if (isComplete) {
+      answered.source().backoffMs = MIN_BACKOFF_MS;
+    } else {
+      backOff(answered.source());
+    }
+    fetchIfBehind(isFull(response));
+  }
+
+  /** Returns whether the source sent all that it could be expected to. */
+  private boolean applyBlocks(BlockResponse response, long sourceHeight) {
+    if (response.getBlocksCount() > BlockServer.MAX_RESPONSE_BLOCKS) {
+      return false;
+    }
+    for (Block block : response.getBlocksList()) {
+      ChainTip tip = store.getTip();
+      BlockHeader header = verifyBlock(block);
+      if (header == null) {
+        return false;
+      }
+      if (header.height() <= tip.height()) {
+        continue;
+      }
+      if (header.height() > tip.height() + 1) {
+        if (!response.getRequest().getAllowsGap()) {
+          return false;
+        }
+        LOG.info(
+            "Blocks {} to {} are pruned; continuing after them",
+            tip.height() + 1,
+            header.height() - 1);
+      } else if (!header.previousHash().equals(tip.blockHash())) {
+        throw new IllegalStateException(
+            "the final block %d does not follow the stored block %s; the chain has forked"
+                .formatted(header.height(), tip.blockHash()));
+      }
+      environment.metrics().countEvent("block_fetched");
+      onFinal.accept(block);
+    }
+    return isFull(response) || store.getHeight() >= sourceHeight;
+  }
+
+  private boolean applyRepair(BlockResponse response) {
+    BlockHeader header = response.getBlocksCount() == 1 ? verifyBlock(response.getBlocks(0)) : null;
+    if (header == null || header.height() != response.getRequest().getStartHeight()) {
+      return false;
+    }
+    environment.metrics().countEvent("block_repaired");
+    store.addRepairedBlock(header.height(), response.getBlocks(0));
+    return true;
+  }
+
+  /** Returns null unless the block is whole and final under the configuration at its height. */
+  private @Nullable BlockHeader verifyBlock(Block block) {
+    try {
+      NetworkConfiguration configuration =
+          store.getConfigurations().getConfigurationAt(ConfigurationChain.getHeight(block));
+      BlockHeader header =
+          environment.signer().verifyFinalHeader(configuration, block.getSignedHeader());
+      BlockVerifier.verifyPayloads(header, block);
+      return header;
+    } catch (MalformedDataException e) {
+      LOG.warn("Another orderer sent an invalid block: {}", e.getMessage());
+      return null;
+    }
+  }
+
+  private static boolean isFull(BlockResponse response) {
+    return response.getBlocksCount() >= BlockServer.MAX_RESPONSE_BLOCKS
+        || response.getSerializedSize() >= BlockServer.MAX_RESPONSE_BYTES;
+  }
+
+  private void backOff(Source source) {
+    source.retryTimeMs = getTimeMs() + source.backoffMs;
+    source.backoffMs = Math.min(2 * source.backoffMs, MAX_BACKOFF_MS);
+  }
+
+  private long getTimeMs() {
+    return environment.scheduler().getMonotonicTimeMs();
+  }
+}

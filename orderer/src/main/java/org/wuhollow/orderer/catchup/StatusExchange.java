@@ -1,0 +1,117 @@
+package org.wuhollow.orderer.catchup;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.wuhollow.orderer.runtime.OrdererEnvironment;
+import org.wuhollow.orderer.store.BlockStore;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.replication.ChainStatus;
+import org.wuhollow.protocol.replication.OrdererMessage;
+
+/** Exchanges heights and clocks with the other orderers, whatever epoch each of them is in. */
+public final class StatusExchange {
+  private static final long IDLE_INTERVAL_MS = 1_000;
+  private static final long MAX_CLOCK_OFFSET_MS = Long.MAX_VALUE / 4;
+
+  private static final class Remote {
+    long nonce;
+    long clockOffsetMs;
+
+    /** The lowest height that it reported in answer to this start's nonce. */
+    long answeredHeight = Long.MAX_VALUE;
+  }
+
+  private final OrdererEnvironment environment;
+  private final BlockStore store;
+  private final long nonce;
+  private final Map<Integer, Remote> remotes = new TreeMap<>();
+  private long sentHeight = -1;
+  private long sendTimeMs;
+  private long clockOffsetMs;
+  private boolean hasCaughtUp;
+
+  public StatusExchange(OrdererEnvironment environment, BlockStore store) {
+    this.environment = environment;
+    this.store = store;
+    this.nonce = environment.random().nextLong() | 1;
+  }
+
+  public void acceptStatus(int senderId, ChainStatus status) {
+    Remote remote = remotes.computeIfAbsent(senderId, _ -> new Remote());
+    remote.clockOffsetMs =
+        Math.clamp(status.getWallTimeMs(), 0, MAX_CLOCK_OFFSET_MS)
+            - environment.scheduler().getWallTimeMs();
+    if (status.getEchoedNonce() == nonce) {
+      remote.answeredHeight = Math.min(remote.answeredHeight, status.getHeight());
+    }
+    if (remote.nonce != status.getNonce()) {
+      remote.nonce = status.getNonce();
+      sendStatus(senderId);
+    }
+    updateClockOffset();
+  }
+
+  /** Sends the status to all others if it has changed, or if they have not had it for a while. */
+  public void broadcastIfDue() {
+    long nowMs = environment.scheduler().getMonotonicTimeMs();
+    if (sentHeight != store.getHeight() || !hasCaughtUp || nowMs - sendTimeMs >= IDLE_INTERVAL_MS) {
+      sentHeight = store.getHeight();
+      sendTimeMs = nowMs;
+      listOtherIds().forEach(this::sendStatus);
+    }
+  }
+
+  /**
+   * Returns whether, with this orderer, a quorum has answered since this start with heights that
+   * the store has reached. A false height only keeps its own sender from counting.
+   */
+  public boolean hasCaughtUp() {
+    if (!hasCaughtUp) {
+      int reachedCount = listOtherIds().size() - listAwaitedIds().size();
+      hasCaughtUp = reachedCount + 1 >= store.getConfigurations().getCurrent().getOrdererQuorum();
+    }
+    return hasCaughtUp;
+  }
+
+  /** Returns the orderers that have not answered, or whose height the store has not reached. */
+  public List<Integer> listAwaitedIds() {
+    return listOtherIds().stream()
+        .filter(id -> remotes.getOrDefault(id, new Remote()).answeredHeight > store.getHeight())
+        .toList();
+  }
+
+  /** Returns the median of the orderers' clocks, which a minority of wrong ones cannot move. */
+  public long getNetworkTimeMs() {
+    return Math.max(0, environment.scheduler().getWallTimeMs() + clockOffsetMs);
+  }
+
+  private void updateClockOffset() {
+    long[] offsets =
+        store.getConfigurations().getCurrent().getOrderers().stream()
+            .mapToLong(orderer -> remotes.getOrDefault(orderer.getId(), new Remote()).clockOffsetMs)
+            .sorted()
+            .toArray();
+    clockOffsetMs = offsets[(offsets.length - 1) / 2];
+  }
+
+  private List<Integer> listOtherIds() {
+    return store.getConfigurations().getCurrent().getOrderers().stream()
+        .map(NodeDefinition::getId)
+        .filter(id -> id != environment.selfId())
+        .toList();
+  }
+
+  private void sendStatus(int ordererId) {
+    ChainStatus.Builder status =
+        ChainStatus.newBuilder()
+            .setNonce(nonce)
+            .setEchoedNonce(remotes.getOrDefault(ordererId, new Remote()).nonce)
+            .setHeight(store.getHeight())
+            .setFirstHeight(store.getFirstHeight())
+            .setWallTimeMs(environment.scheduler().getWallTimeMs());
+    environment
+        .sender()
+        .send(ordererId, OrdererMessage.newBuilder().setChainStatus(status).build());
+  }
+}

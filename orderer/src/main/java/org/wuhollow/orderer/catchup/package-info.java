@@ -1,0 +1,2 @@
+/** Brings an orderer that lags, or that lost its disk, to the others' final blocks. */
+package org.wuhollow.orderer.catchup;

@@ -1,0 +1,134 @@
+package org.wuhollow.orderer.lane;
+
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.wuhollow.orderer.chain.BatchId;
+import org.wuhollow.orderer.runtime.EpochContext;
+import org.wuhollow.orderer.runtime.TokenBucket;
+import org.wuhollow.orderer.store.BlockStore;
+import org.wuhollow.orderer.store.PayloadStore;
+import org.wuhollow.protocol.replication.BatchAcknowledgement;
+import org.wuhollow.protocol.replication.BatchDescriptor;
+import org.wuhollow.protocol.replication.BatchPayload;
+import org.wuhollow.protocol.replication.OrdererMessage;
+import org.wuhollow.protocol.replication.StorageReceipt;
+
+/** Stores the lanes' batches within their budgets, and acknowledges one digest per position. */
+public final class BatchAcceptor {
+  /** A budget covers the owner's window, this orderer's lag, and what crashes of the owner left. */
+  private static final int WINDOWS_PER_BUDGET = 3;
+
+  private static final long ACTIVITY_TIMEOUT_MS = 200;
+
+  /** The orderer around the acceptor. */
+  public interface Host {
+    /** Returns whether the rejoin and catch-up are complete. */
+    boolean isCurrent();
+
+    /** Returns the time that receipts state. */
+    long getNetworkTimeMs();
+  }
+
+  private static final class Lane {
+    final TokenBucket batchRate;
+    long lastBatchTimeMs;
+
+    Lane(long nowMs) {
+      batchRate =
+          new TokenBucket(
+              2.0 * OwnLane.MAX_BATCHES_PER_SECOND, 2.0 * OwnLane.MAX_BATCHES_IN_FLIGHT, nowMs);
+    }
+  }
+
+  private final EpochContext context;
+  private final Certificates certificates;
+  private final BlockStore store;
+  private final Host host;
+  private final Map<Integer, Lane> lanes = new TreeMap<>();
+
+  public BatchAcceptor(EpochContext context, BlockStore store, Host host) {
+    this.context = context;
+    this.certificates = new Certificates(context);
+    this.store = store;
+    this.host = host;
+  }
+
+  /** Handles a batch that the lane's owner sent. Returns false if no correct orderer sends it. */
+  public boolean acceptBatch(int senderId, BatchPayload message) {
+    BatchDescriptor batch = message.getBatch();
+    if (batch.getLaneId() != senderId || !certificates.isWellFormed(batch)) {
+      return false;
+    }
+    BatchId id = BatchId.of(batch);
+    if (store.getTip().getCursors().hasPassed(id)) {
+      return true;
+    }
+    PayloadStore.LiveBatch stored = store.getPayloads().findBatch(id);
+    if (!chargeRate(senderId) || (stored == null && !isWithinBudget(senderId))) {
+      context.getMetrics().countEvent("batch_over_budget");
+      return true;
+    }
+    if (stored == null) {
+      if (!Certificates.matchesPayload(message)) {
+        return false;
+      }
+      store.getPayloads().storeBatch(batch, message.getPayload());
+    } else if (!stored.descriptor().equals(batch)) {
+      return false;
+    }
+    acknowledgeWhenDurable(
+        batch,
+        receipt ->
+            context.send(
+                senderId,
+                OrdererMessage.newBuilder()
+                    .setAcknowledgement(
+                        BatchAcknowledgement.newBuilder().setBatch(batch).setReceipt(receipt))));
+    return true;
+  }
+
+  void acceptOwnBatch(
+      BatchDescriptor batch, ByteString payload, Consumer<StorageReceipt> onReceipt) {
+    getLane(context.getSelfId()).lastBatchTimeMs = context.getTimeMs();
+    if (store.getPayloads().findPayload(batch) == null) {
+      store.getPayloads().storeBatch(batch, payload);
+    }
+    acknowledgeWhenDurable(batch, onReceipt);
+  }
+
+  /** Returns the number of lanes that produced a batch recently. */
+  int countActiveLanes() {
+    long minTimeMs = context.getTimeMs() - ACTIVITY_TIMEOUT_MS;
+    return (int) lanes.values().stream().filter(lane -> lane.lastBatchTimeMs > minTimeMs).count();
+  }
+
+  private void acknowledgeWhenDurable(BatchDescriptor batch, Consumer<StorageReceipt> onReceipt) {
+    store
+        .getPayloads()
+        .requestSync(
+            () -> {
+              if (host.isCurrent() && store.getTip().getEpoch() == batch.getEpoch()) {
+                onReceipt.accept(certificates.createReceipt(batch, host.getNetworkTimeMs()));
+              }
+            });
+  }
+
+  private boolean chargeRate(int laneId) {
+    Lane lane = getLane(laneId);
+    lane.lastBatchTimeMs = context.getTimeMs();
+    return lane.batchRate.tryAcquire(1, lane.lastBatchTimeMs);
+  }
+
+  private Lane getLane(int laneId) {
+    return lanes.computeIfAbsent(laneId, _ -> new Lane(context.getTimeMs()));
+  }
+
+  private boolean isWithinBudget(int laneId) {
+    PayloadStore.LaneUsage usage = store.getPayloads().getLaneUsage(context.getEpoch(), laneId);
+    return usage.batchCount() < WINDOWS_PER_BUDGET * OwnLane.MAX_BATCHES_IN_FLIGHT
+        && usage.sizeBytes()
+            < WINDOWS_PER_BUDGET * context.getEnvironment().settings().laneWindowBytes();
+  }
+}

@@ -1,0 +1,131 @@
+package org.wuhollow.orderer.lane;
+
+import com.google.protobuf.ByteString;
+import org.wuhollow.core.block.Batches;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.orderer.chain.BatchId;
+import org.wuhollow.orderer.consensus.MessageSigner;
+import org.wuhollow.orderer.runtime.EpochContext;
+import org.wuhollow.protocol.replication.BatchCertificate;
+import org.wuhollow.protocol.replication.BatchDescriptor;
+import org.wuhollow.protocol.replication.BatchPayload;
+import org.wuhollow.protocol.replication.StorageReceipt;
+
+/** Makes and checks the descriptors, receipts and certificates of one epoch. */
+public final class Certificates {
+  /** Size bounds that leave no room for padding with unknown fields. */
+  private static final int MAX_DESCRIPTOR_BYTES = 96;
+
+  private static final int MAX_RECEIPT_BYTES = 88;
+
+  private final EpochContext context;
+  private final MessageSigner signer;
+
+  public Certificates(EpochContext context) {
+    this.context = context;
+    this.signer = context.createSigner(SignatureDomain.BATCH_ACKNOWLEDGEMENT);
+  }
+
+  /** Throws {@link MalformedDataException} if {@code payload} is not a batch. */
+  public static BatchDescriptor describeBatch(BatchId id, ByteString payload) {
+    return BatchDescriptor.newBuilder()
+        .setEpoch(id.epoch())
+        .setLaneId(id.laneId())
+        .setIncarnation(id.incarnation())
+        .setSequence(id.sequence())
+        .setDigest(BlockHeader.computePayloadDigest(payload).toByteString())
+        .setTransactionCount(Batches.countTransactions(payload))
+        .setSizeBytes(payload.size())
+        .build();
+  }
+
+  /** Returns whether the descriptor of {@code message} is exactly that of its payload. */
+  public static boolean matchesPayload(BatchPayload message) {
+    try {
+      return describeBatch(BatchId.of(message.getBatch()), message.getPayload())
+          .equals(message.getBatch());
+    } catch (MalformedDataException _) {
+      return false;
+    }
+  }
+
+  /** Returns the lower median of the receipts' times, which no faulty minority controls. */
+  public static long getTimeMs(BatchCertificate certificate) {
+    long[] times =
+        certificate.getReceiptsList().stream()
+            .mapToLong(StorageReceipt::getTimeMs)
+            .sorted()
+            .toArray();
+    return times[(times.length - 1) / 2];
+  }
+
+  /** Returns the bytes that a receipt's signature covers. */
+  public static ByteString encodeStatement(BatchDescriptor batch, long timeMs) {
+    return new ByteWriter()
+        .writeUvarint(batch.getEpoch())
+        .writeUvarint(batch.getLaneId())
+        .writeUvarint(batch.getIncarnation())
+        .writeUvarint(batch.getSequence())
+        .writeRaw(batch.getDigest())
+        .writeUvarint(batch.getTransactionCount())
+        .writeUvarint(batch.getSizeBytes())
+        .writeUvarint(timeMs)
+        .toByteString();
+  }
+
+  /** Returns whether {@code batch} belongs to a lane of this epoch and fits into a block. */
+  boolean isWellFormed(BatchDescriptor batch) {
+    return batch.getEpoch() == context.getEpoch()
+        && context.getConfiguration().findOrderer(batch.getLaneId()) != null
+        && batch.getIncarnation() > 0
+        && batch.getSequence() > 0
+        && batch.getDigest().size() == Hash.BYTES
+        && batch.getTransactionCount() > 0
+        && batch.getTransactionCount() <= context.getLimits().getMaxBlockTransactions()
+        && batch.getSizeBytes() > 0
+        && batch.getSizeBytes() <= context.getLimits().getMaxBlockBytes()
+        && batch.getSerializedSize() <= MAX_DESCRIPTOR_BYTES
+        && batch.getUnknownFields().isEmpty();
+  }
+
+  StorageReceipt createReceipt(BatchDescriptor batch, long timeMs) {
+    StorageReceipt.Builder receipt =
+        StorageReceipt.newBuilder().setOrdererId(context.getSelfId()).setTimeMs(timeMs);
+    if (context.getConfiguration().isByzantine()) {
+      receipt.setSignature(signer.sign(encodeStatement(batch, timeMs)));
+    }
+    return receipt.build();
+  }
+
+  boolean verifyReceipt(BatchDescriptor batch, StorageReceipt receipt) {
+    return receipt.getTimeMs() >= 0
+        && receipt.getSerializedSize() <= MAX_RECEIPT_BYTES
+        && context.getConfiguration().findOrderer(receipt.getOrdererId()) != null
+        && (!context.getConfiguration().isByzantine()
+            || signer.verify(
+                receipt.getOrdererId(),
+                encodeStatement(batch, receipt.getTimeMs()),
+                receipt.getSignature()));
+  }
+
+  /** The result depends only on the certificate and the epoch. */
+  public boolean verifyCertificate(BatchCertificate certificate) {
+    if (!isWellFormed(certificate.getBatch())
+        || !certificate.getUnknownFields().isEmpty()
+        || certificate.getReceiptsCount() != context.getConfiguration().getOrdererQuorum()) {
+      return false;
+    }
+    int previousId = 0;
+    for (StorageReceipt receipt : certificate.getReceiptsList()) {
+      if (receipt.getOrdererId() <= previousId || !verifyReceipt(certificate.getBatch(), receipt)) {
+        return false;
+      }
+      previousId = receipt.getOrdererId();
+    }
+    return true;
+  }
+}

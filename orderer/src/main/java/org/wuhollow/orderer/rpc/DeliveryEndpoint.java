@@ -1,0 +1,241 @@
+package org.wuhollow.orderer.rpc;
+
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.orderer.Orderer;
+import org.wuhollow.orderer.consensus.Scheduler;
+import org.wuhollow.orderer.runtime.OrdererMetrics;
+import org.wuhollow.orderer.runtime.TokenBucket;
+import org.wuhollow.orderer.store.BlockSource;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.DeliverRequest;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.HeadRequest;
+import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.SignedHeader;
+import org.wuhollow.transport.CallerIdentity;
+import org.wuhollow.transport.StreamWriter;
+
+/**
+ * Streams final blocks. Recent blocks come from memory; older ones are read by a separate thread at
+ * a limited rate, so that history never delays the head.
+ */
+public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceImplBase
+    implements AutoCloseable {
+  private static final int MAX_SUBSCRIBERS = 128;
+  private static final int MAX_SUBSCRIBERS_PER_ORGANIZATION = 16;
+  private static final int HISTORY_BYTES_PER_SECOND = 40 << 20;
+  private static final int MAX_NONCE_BYTES = 64;
+  private static final long MAX_WAITING_REPORT_BYTES = 64 << 10;
+
+  private final BlockSource source;
+  private final Orderer orderer;
+  private final Supplier<NetworkConfiguration> configurationSupplier;
+  private final Scheduler scheduler;
+  private final OrdererMetrics metrics;
+  private final LoopInbox reportInbox;
+  private final Set<Subscriber> subscribers = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean isNotificationPending = new AtomicBoolean();
+  private final ScheduledExecutorService liveExecutor = createExecutor("orderer-delivery");
+  private final ScheduledExecutorService historyExecutor = createExecutor("orderer-history");
+
+  /** Used by the live executor only. */
+  private final TokenBucket historyRate;
+
+  public DeliveryEndpoint(
+      BlockSource source,
+      Orderer orderer,
+      Supplier<NetworkConfiguration> configurationSupplier,
+      Scheduler scheduler,
+      OrdererMetrics metrics) {
+    this.source = source;
+    this.orderer = orderer;
+    this.configurationSupplier = configurationSupplier;
+    this.scheduler = scheduler;
+    this.metrics = metrics;
+    reportInbox = new LoopInbox(scheduler, MAX_WAITING_REPORT_BYTES);
+    historyRate =
+        new TokenBucket(
+            HISTORY_BYTES_PER_SECOND,
+            HISTORY_BYTES_PER_SECOND / 8.0,
+            scheduler.getMonotonicTimeMs());
+  }
+
+  private static ScheduledExecutorService createExecutor(String name) {
+    return new ScheduledThreadPoolExecutor(
+        1,
+        Thread.ofPlatform().name(name).daemon().factory(),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  /** Sends the source's new blocks to the subscribers that wait for them. */
+  public void notifySubscribers() {
+    if (!subscribers.isEmpty() && isNotificationPending.compareAndSet(false, true)) {
+      liveExecutor.execute(
+          () -> {
+            isNotificationPending.set(false);
+            subscribers.forEach(Subscriber::sendBlocks);
+          });
+    }
+  }
+
+  @Override
+  public void getHead(HeadRequest request, StreamObserver<HeadResponse> responses) {
+    if (request.getNonce().size() > MAX_NONCE_BYTES) {
+      responses.onError(
+          Status.INVALID_ARGUMENT
+              .withDescription("nonce exceeds " + MAX_NONCE_BYTES + " bytes")
+              .asException());
+      return;
+    }
+    CallerIdentity caller = CallerIdentity.getCurrent();
+    long height = request.getCommittedHeight();
+    if (height >= 0 && configurationSupplier.get().findPeer(caller.nodeId()) != null) {
+      var _ =
+          reportInbox.offer(
+              caller.organizationId(),
+              0,
+              () -> orderer.reportPeerHeight(caller.organizationId(), height));
+    }
+    // is_current is read first, so that it also holds for the head.
+    HeadResponse.Builder response =
+        HeadResponse.newBuilder()
+            .setNonce(request.getNonce())
+            .setIsCurrent(orderer.getStatus().isCurrent())
+            .setFirstHeight(source.getFirstHeight());
+    SignedHeader head = source.getHeadHeader();
+    responses.onNext((head == null ? response : response.setHead(head)).build());
+    responses.onCompleted();
+  }
+
+  @Override
+  public void deliver(DeliverRequest request, StreamObserver<Block> responses) {
+    Subscriber subscriber =
+        new Subscriber(CallerIdentity.getCurrent().organizationId(), request, responses);
+    if (subscriber.nextHeight < 1 || subscriber.endHeight < subscriber.nextHeight) {
+      subscriber.fail(
+          Status.INVALID_ARGUMENT.withDescription(
+              "start_height must be at least 1 and at most end_height"));
+    } else if (!addSubscriber(subscriber)) {
+      subscriber.fail(
+          Status.RESOURCE_EXHAUSTED.withDescription(
+              "an orderer serves %d subscribers, and %d per organization; subscribe to a peer"
+                  .formatted(MAX_SUBSCRIBERS, MAX_SUBSCRIBERS_PER_ORGANIZATION)));
+    } else {
+      subscriber.writer.setOnDrained(() -> liveExecutor.execute(subscriber::sendBlocks));
+      liveExecutor.execute(subscriber::sendBlocks);
+    }
+  }
+
+  private synchronized boolean addSubscriber(Subscriber added) {
+    long organizationCount =
+        subscribers.stream().filter(other -> other.organizationId == added.organizationId).count();
+    if (subscribers.size() >= MAX_SUBSCRIBERS
+        || organizationCount >= MAX_SUBSCRIBERS_PER_ORGANIZATION) {
+      return false;
+    }
+    subscribers.add(added);
+    metrics.setBacklog(OrdererMetrics.Backlog.SUBSCRIBERS, subscribers.size());
+    return true;
+  }
+
+  @Override
+  public void close() {
+    liveExecutor.shutdown();
+    historyExecutor.shutdown();
+  }
+
+  /** Its mutable fields belong to the live executor. */
+  private final class Subscriber {
+    private final int organizationId;
+    private final long endHeight;
+    private final StreamWriter<Block> writer;
+    private long nextHeight;
+    private boolean isReading;
+
+    Subscriber(int organizationId, DeliverRequest request, StreamObserver<Block> responses) {
+      this.organizationId = organizationId;
+      nextHeight = request.getStartHeight();
+      endHeight = request.getEndHeight() == 0 ? Long.MAX_VALUE : request.getEndHeight();
+      // A block is offered only to a ready stream, so at most one is ever queued.
+      writer = StreamWriter.forServer(responses, 1, this::unsubscribe);
+    }
+
+    void sendBlocks() {
+      while (!isReading && nextHeight <= source.getHeight() && writer.isReady()) {
+        if (configurationSupplier.get().findOrganization(organizationId) == null) {
+          fail(Status.PERMISSION_DENIED.withDescription("the organization has left the network"));
+          return;
+        }
+        Block block = source.findCachedBlock(nextHeight);
+        if (block != null) {
+          sendBlock(block);
+        } else {
+          isReading = true;
+          scheduleRead(nextHeight);
+        }
+      }
+    }
+
+    private void scheduleRead(long height) {
+      Runnable read =
+          () -> {
+            try {
+              Block block = source.readBlock(height);
+              liveExecutor.execute(() -> finishRead(block));
+            } catch (RuntimeException e) {
+              fail(Status.UNAVAILABLE.withDescription("cannot read block " + height).withCause(e));
+            }
+          };
+      var _ =
+          historyExecutor.schedule(
+              read, historyRate.getDelayMs(scheduler.getMonotonicTimeMs()), TimeUnit.MILLISECONDS);
+    }
+
+    private void finishRead(@Nullable Block block) {
+      isReading = false;
+      if (block != null) {
+        historyRate.charge(block.getSerializedSize());
+        sendBlock(block);
+        sendBlocks();
+      } else if (nextHeight < source.getFirstHeight()) {
+        fail(
+            Status.OUT_OF_RANGE.withDescription(
+                "block %d is pruned; this orderer's first block is %d"
+                    .formatted(nextHeight, source.getFirstHeight())));
+      } else {
+        fail(
+            Status.UNAVAILABLE.withDescription(
+                "block %d is damaged and is being repaired; use another source"
+                    .formatted(nextHeight)));
+      }
+    }
+
+    private void sendBlock(Block block) {
+      if (writer.offer(block) && nextHeight++ == endHeight) {
+        writer.complete();
+        unsubscribe();
+      }
+    }
+
+    void fail(Status status) {
+      writer.fail(status);
+      unsubscribe();
+    }
+
+    private void unsubscribe() {
+      subscribers.remove(this);
+      metrics.setBacklog(OrdererMetrics.Backlog.SUBSCRIBERS, subscribers.size());
+    }
+  }
+}

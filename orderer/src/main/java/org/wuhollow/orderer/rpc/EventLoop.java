@@ -1,0 +1,122 @@
+package org.wuhollow.orderer.rpc;
+
+import java.io.IOException;
+import java.time.Clock;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.wuhollow.orderer.consensus.Scheduler;
+
+/** The production {@link Scheduler}: one loop thread, and a few threads for blocking I/O. */
+public final class EventLoop implements Scheduler, AutoCloseable {
+  private static final int IO_THREAD_COUNT = 4;
+  private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
+
+  private final Clock clock;
+  private final Consumer<Throwable> onFailure;
+  private final ScheduledThreadPoolExecutor loop;
+  private final ExecutorService ioExecutor;
+  private volatile boolean isStopped;
+
+  /**
+   * After the first exception of any task, no further task runs and {@code onFailure} is called.
+   */
+  public EventLoop(Clock clock, Consumer<Throwable> onFailure) {
+    this.clock = clock;
+    this.onFailure = onFailure;
+    loop =
+        new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().name("orderer-loop").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    loop.setRemoveOnCancelPolicy(true);
+    loop.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    ioExecutor =
+        new ThreadPoolExecutor(
+            IO_THREAD_COUNT,
+            IO_THREAD_COUNT,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("orderer-io-", 0).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  @Override
+  public long getMonotonicTimeMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    return clock.millis();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(() -> runGuarded(task::run));
+  }
+
+  @Override
+  public Timer schedule(long delayMs, Runnable task) {
+    Future<?> future = loop.schedule(() -> runGuarded(task::run), delayMs, TimeUnit.MILLISECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public void executeBlocking(BlockingOperation operation, Runnable onComplete) {
+    ioExecutor.execute(
+        () -> {
+          runGuarded(operation);
+          execute(onComplete);
+        });
+  }
+
+  /** Runs {@code task} on the loop, waits for it, and throws what it throws. */
+  public void runAndWait(Runnable task) {
+    try {
+      CompletableFuture.runAsync(task, loop).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  /** Lets no further task, timer or completion run, except through {@link #runAndWait}. */
+  public void stop() {
+    isStopped = true;
+  }
+
+  private void runGuarded(BlockingOperation task) {
+    if (isStopped) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (IOException | RuntimeException | Error e) {
+      if (!isStopped) {
+        isStopped = true;
+        onFailure.accept(e);
+      }
+    }
+  }
+
+  /** Waits for running tasks without interrupting them: an interrupt closes a file channel. */
+  @Override
+  public void close() {
+    stop();
+    loop.shutdown();
+    ioExecutor.shutdown();
+    try {
+      var _ = loop.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      var _ = ioExecutor.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Connects the orderer's core to threads and to gRPC. */
+package org.wuhollow.orderer.rpc;

@@ -1,0 +1,95 @@
+package org.wuhollow.orderer.runtime;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.DistributionSummary;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The meters of an orderer. docs/ordering.md lists them. */
+public final class OrdererMetrics {
+  /** A step of a bundle's path through ordering. */
+  public enum Stage {
+    ADMISSION,
+    FSYNC,
+    CERTIFICATION,
+    DECISION,
+    FINALIZATION
+  }
+
+  /** A queue whose length is exported. */
+  public enum Backlog {
+    ADMITTED_BYTES,
+    LANE_BYTES,
+    CERTIFICATES,
+    UNFINALIZED_BLOCKS,
+    PEER_LAG_MS,
+    SUBSCRIBERS
+  }
+
+  private static final String PREFIX = "wuhollow.orderer.";
+
+  private final MeterRegistry registry;
+  private final List<io.micrometer.core.instrument.Timer> stageTimers = new ArrayList<>();
+  private final List<AtomicLong> backlogs = new ArrayList<>();
+  private final Map<String, Counter> eventCounters = new ConcurrentHashMap<>();
+  private final Counter verifications;
+  private final DistributionSummary batchTransactions;
+  private final DistributionSummary blockTransactions;
+
+  public OrdererMetrics(MeterRegistry registry) {
+    this.registry = registry;
+    for (Stage stage : Stage.values()) {
+      stageTimers.add(registry.timer(PREFIX + "stage", "stage", formatTag(stage)));
+    }
+    for (Backlog backlog : Backlog.values()) {
+      AtomicLong value = new AtomicLong();
+      backlogs.add(value);
+      Gauge.builder(PREFIX + "backlog", value::get)
+          .tag("queue", formatTag(backlog))
+          .register(registry);
+    }
+    verifications = registry.counter(PREFIX + "verifications");
+    batchTransactions = registry.summary(PREFIX + "batch.transactions");
+    blockTransactions = registry.summary(PREFIX + "block.transactions");
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The list is built from values().
+  public void recordStage(Stage stage, long durationMs) {
+    stageTimers.get(stage.ordinal()).record(durationMs, TimeUnit.MILLISECONDS);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The list is built from values().
+  public void setBacklog(Backlog backlog, long value) {
+    backlogs.get(backlog.ordinal()).set(value);
+  }
+
+  public void countVerification() {
+    verifications.increment();
+  }
+
+  public void recordBatch(int transactionCount) {
+    batchTransactions.record(transactionCount);
+  }
+
+  public void recordBlock(int transactionCount) {
+    blockTransactions.record(transactionCount);
+  }
+
+  /** Counts an occurrence of {@code event}, which must come from a fixed set of names. */
+  public void countEvent(String event) {
+    eventCounters
+        .computeIfAbsent(event, _ -> registry.counter(PREFIX + "events", "event", event))
+        .increment();
+  }
+
+  private static String formatTag(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,21 @@
+package org.wuhollow.orderer.runtime;
+
+/**
+ * Local resource limits. None affects the content of a block.
+ *
+ * @param laneWindowBytes how much of its own batches an orderer has in flight. Others store three
+ *     times as much per lane, so the value must be equal on all orderers
+ * @param blockCacheBytes recent blocks that are served from memory
+ * @param segmentBytes the size of a payload log segment
+ * @param retainedSegmentCount segments that are kept although enough peers have committed them
+ */
+public record OrdererSettings(
+    long laneWindowBytes, long blockCacheBytes, long segmentBytes, int retainedSegmentCount) {
+  public static final OrdererSettings DEFAULT =
+      new OrdererSettings(8 << 20, 32 << 20, 64 << 20, 16);
+
+  public OrdererSettings withBlockCacheBytes(long newBlockCacheBytes) {
+    return new OrdererSettings(
+        laneWindowBytes, newBlockCacheBytes, segmentBytes, retainedSegmentCount);
+  }
+}

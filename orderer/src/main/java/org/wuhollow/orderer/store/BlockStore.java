@@ -1,0 +1,372 @@
+package org.wuhollow.orderer.store;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.BlockVerifier;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.orderer.chain.ChainTip;
+import org.wuhollow.orderer.chain.LaneCursors;
+import org.wuhollow.orderer.runtime.CoalescingTimer;
+import org.wuhollow.orderer.runtime.OrdererEnvironment;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.SignedHeader;
+import org.wuhollow.protocol.replication.HeaderRecord;
+import org.wuhollow.storage.DamagedFileException;
+import org.wuhollow.storage.LogOptions;
+import org.wuhollow.storage.SegmentedLog;
+
+/**
+ * The final blocks. A block is served from memory at once and made durable shortly afterwards,
+ * because its decision and its batches are already durable on a quorum.
+ *
+ * <p>Only the methods of {@link BlockSource} may be called off the event loop.
+ */
+public final class BlockStore implements BlockSource, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockStore.class);
+  private static final long FLUSH_DELAY_MS = 100;
+  private static final int HEADER_SEGMENT_DIVISOR = 16;
+  private static final int MAX_REPAIRED_BLOCKS = 16;
+
+  /** Notifications, all on the event loop. */
+  public interface Listener {
+    void onDurable(ChainTip tip);
+
+    void onDamaged(long height);
+  }
+
+  private record Head(ChainTip tip, @Nullable SignedHeader header) {}
+
+  private record UnwrittenRecord(long height, HeaderRecord record) {}
+
+  private final OrdererEnvironment environment;
+  private final Listener listener;
+  private final PayloadStore payloads;
+  private final ConfigurationChain configurations;
+  private final SegmentedLog headerLog;
+  private final CoalescingTimer flushTimer;
+  private final ConcurrentNavigableMap<Long, Block> cache = new ConcurrentSkipListMap<>();
+  private final ConcurrentNavigableMap<Long, Block> repairedBlocks = new ConcurrentSkipListMap<>();
+
+  /** A record is written only after the payloads that it points to are durable. */
+  private final Deque<UnwrittenRecord> unwrittenRecords = new ArrayDeque<>();
+
+  private long cachedBytes;
+  private boolean isFlushing;
+  private volatile Head head;
+  private volatile long firstHeight = 1;
+
+  /** Opens the logs and repairs whatever a crash or damage left inconsistent. */
+  public BlockStore(OrdererEnvironment environment, Listener listener) {
+    this.environment = environment;
+    this.listener = listener;
+    flushTimer = new CoalescingTimer(environment.scheduler(), this::startFlush);
+    head = new Head(ChainTip.ofGenesis(environment.genesisConfiguration()), null);
+    payloads = new PayloadStore(environment);
+    configurations = new ConfigurationChain(environment);
+    headerLog =
+        SegmentedLog.open(
+            environment.fileSystem(),
+            environment.dataDirectory().resolve("headers"),
+            LogOptions.startingAt(1)
+                .withSegmentBytes(
+                    1 + environment.settings().segmentBytes() / HEADER_SEGMENT_DIVISOR)
+                .withDamagedTailTruncation());
+    recoverHead();
+  }
+
+  private void recoverHead() {
+    HeaderRecord record = truncateToLastIntactRecord();
+    if (record != null) {
+      head =
+          new Head(
+              ChainTip.ofHeader(record.getSignedHeader().getHeader()), record.getSignedHeader());
+      firstHeight = findFirstCompleteHeight();
+      recoverConfigurationBlock();
+    }
+    if (record != null && getTip().getEpoch() == configurations.getCurrent().getNumber()) {
+      payloads.recoverLiveBatches(record.getMinPayloadIndex(), getTip().getCursors());
+    } else {
+      restartAtLastConfiguration();
+    }
+  }
+
+  private @Nullable HeaderRecord truncateToLastIntactRecord() {
+    long height = headerLog.getNextIndex() - 1;
+    HeaderRecord record = null;
+    for (; height >= headerLog.getFirstIndex(); height--) {
+      record = findRecord(height);
+      if (record != null && record.getSyncedPayloadIndex() <= payloads.getLog().getNextIndex()) {
+        break;
+      }
+    }
+    if (height < headerLog.getFirstIndex()) {
+      return null;
+    }
+    if (height + 1 == headerLog.getNextIndex()) {
+      return record;
+    }
+    LOG.warn("The blocks above height {} are damaged and will be fetched again", height);
+    headerLog.truncateSuffix(height + 1);
+    return truncateToLastIntactRecord();
+  }
+
+  /** Completes a commit that a crash interrupted between the header and configuration logs. */
+  private void recoverConfigurationBlock() {
+    if (getTip().getEpoch() == configurations.getCurrent().getNumber() + 1) {
+      Block block = readBlock(getHeight());
+      if (block != null && decodeHeader(block).kind() == BlockHeader.Kind.CONFIGURATION) {
+        configurations.append(block);
+      }
+    }
+  }
+
+  private void restartAtLastConfiguration() {
+    head = new Head(ChainTip.ofGenesis(environment.genesisConfiguration()), null);
+    resetHeaderLog(1);
+    Block block = configurations.findLastBlock();
+    payloads.recoverLiveBatches(
+        0, LaneCursors.createEmpty(configurations.getCurrent().getNumber()));
+    if (block != null) {
+      addBlock(block);
+      flushNow();
+    }
+  }
+
+  public PayloadStore getPayloads() {
+    return payloads;
+  }
+
+  public ConfigurationChain getConfigurations() {
+    return configurations;
+  }
+
+  public ChainTip getTip() {
+    return head.tip();
+  }
+
+  /**
+   * Makes a verified block the head. After a gap, the blocks below it are discarded. A
+   * configuration block is durable on return.
+   */
+  public void append(Block block) {
+    addBlock(block);
+    if (getTip().getEpoch() > configurations.getCurrent().getNumber()) {
+      flushNow();
+      configurations.append(block);
+    } else {
+      flushTimer.scheduleWithin(FLUSH_DELAY_MS);
+    }
+  }
+
+  private void addBlock(Block block) {
+    ChainTip tip = ChainTip.ofHeader(block.getSignedHeader().getHeader());
+    if (tip.height() != getHeight() + 1) {
+      resetHeaderLog(tip.height());
+    }
+    HeaderRecord record =
+        HeaderRecord.newBuilder()
+            .setSignedHeader(block.getSignedHeader())
+            .setMinPayloadIndex(payloads.getMinLiveIndex())
+            .addAllPayloadIndexes(
+                payloads.commitPayloads(
+                    decodeHeader(block), block.getPayloadsList(), tip.getCursors()))
+            .setSyncedPayloadIndex(payloads.getLog().getNextIndex())
+            .build();
+    unwrittenRecords.add(new UnwrittenRecord(tip.height(), record));
+    cache.put(tip.height(), block);
+    cachedBytes += block.getSerializedSize();
+    head = new Head(tip, block.getSignedHeader());
+    evictWrittenBlocks();
+  }
+
+  private void resetHeaderLog(long nextHeight) {
+    firstHeight = nextHeight;
+    unwrittenRecords.clear();
+    cache.clear();
+    cachedBytes = 0;
+    headerLog.reset(nextHeight);
+  }
+
+  private void evictWrittenBlocks() {
+    while (cachedBytes > environment.settings().blockCacheBytes()
+        && cache.firstKey() < headerLog.getNextIndex()) {
+      cachedBytes -= cache.pollFirstEntry().getValue().getSerializedSize();
+    }
+  }
+
+  /** Returns whether appends have outrun the disk, so that catch-up should pause. */
+  public boolean isBacklogged() {
+    return !unwrittenRecords.isEmpty() && cachedBytes > environment.settings().blockCacheBytes();
+  }
+
+  private void startFlush() {
+    if (isFlushing || unwrittenRecords.isEmpty()) {
+      return;
+    }
+    isFlushing = true;
+    ChainTip tip = getTip();
+    payloads.requestSync(
+        () -> {
+          writeRecords(tip.height());
+          environment.scheduler().executeBlocking(headerLog::sync, () -> finishFlush(tip));
+        });
+  }
+
+  private void finishFlush(ChainTip tip) {
+    isFlushing = false;
+    if (!unwrittenRecords.isEmpty()) {
+      flushTimer.scheduleWithin(FLUSH_DELAY_MS);
+    }
+    if (tip.height() >= firstHeight) {
+      listener.onDurable(tip);
+    }
+  }
+
+  /** Blocks until every block is durable. */
+  public void flushNow() {
+    payloads.getLog().sync();
+    writeRecords(getHeight());
+    headerLog.sync();
+  }
+
+  private void writeRecords(long maxHeight) {
+    while (!unwrittenRecords.isEmpty() && unwrittenRecords.getFirst().height() <= maxHeight) {
+      headerLog.append(unwrittenRecords.removeFirst().record().toByteArray());
+    }
+    evictWrittenBlocks();
+  }
+
+  /**
+   * Deletes the payload segments that hold only blocks up to {@code committedHeight}, except the
+   * latest {@code retainedSegmentCount} of them.
+   */
+  public void prune(long committedHeight) {
+    List<Long> segments = payloads.getLog().listSegmentFirstIndexes();
+    if (segments.size() > 3) {
+      payloads.relocateLiveBatches(segments.get(segments.size() - 3));
+    }
+    HeaderRecord record = findRecord(Math.min(committedHeight, headerLog.getSyncedNextIndex() - 1));
+    if (record == null) {
+      return;
+    }
+    long neededSegment =
+        segments.stream().filter(index -> index <= record.getMinPayloadIndex()).count() - 1;
+    int firstRetainedSegment = (int) neededSegment - environment.settings().retainedSegmentCount();
+    if (firstRetainedSegment > 0) {
+      long retainedIndex = segments.get(firstRetainedSegment);
+      long retainedHeight = findFirstHeightFrom(retainedIndex);
+      firstHeight = retainedHeight;
+      environment
+          .scheduler()
+          .executeBlocking(
+              () -> payloads.getLog().deletePrefix(retainedIndex),
+              () -> headerLog.deletePrefix(retainedHeight));
+    }
+  }
+
+  private long findFirstCompleteHeight() {
+    return findFirstHeightFrom(payloads.getLog().getFirstIndex());
+  }
+
+  /** Returns the lowest height from which no block has a payload below {@code payloadIndex}. */
+  private long findFirstHeightFrom(long payloadIndex) {
+    long low = Math.max(firstHeight, headerLog.getFirstIndex());
+    long high = headerLog.getSyncedNextIndex() - 1;
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      HeaderRecord record = findRecord(middle);
+      if (record == null || record.getMinPayloadIndex() >= payloadIndex) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  private @Nullable HeaderRecord findRecord(long height) {
+    try {
+      return Records.read(headerLog, height, HeaderRecord.parser());
+    } catch (DamagedFileException | IndexOutOfBoundsException _) {
+      return null;
+    }
+  }
+
+  /** Serves a verified copy in place of a damaged block, until pruning removes the damage. */
+  public void addRepairedBlock(long height, Block block) {
+    if (repairedBlocks.size() >= MAX_REPAIRED_BLOCKS) {
+      repairedBlocks.pollFirstEntry();
+    }
+    repairedBlocks.put(height, block);
+  }
+
+  @Override
+  public @Nullable SignedHeader getHeadHeader() {
+    return head.header();
+  }
+
+  @Override
+  public long getHeight() {
+    return head.tip().height();
+  }
+
+  @Override
+  public long getFirstHeight() {
+    return firstHeight;
+  }
+
+  @Override
+  public @Nullable Block findCachedBlock(long height) {
+    Block block = cache.get(height);
+    return block != null ? block : repairedBlocks.get(height);
+  }
+
+  @Override
+  public @Nullable Block readBlock(long height) {
+    if (height < firstHeight || height > getHeight()) {
+      return null;
+    }
+    Block cachedBlock = findCachedBlock(height);
+    try {
+      return cachedBlock != null ? cachedBlock : readStoredBlock(height);
+    } catch (DamagedFileException | MalformedDataException | IndexOutOfBoundsException e) {
+      // Pruning can remove the block during the read.
+      if (height >= firstHeight) {
+        LOG.warn(
+            "Cannot read block {}; fetching it from another orderer: {}", height, e.getMessage());
+        environment.scheduler().execute(() -> listener.onDamaged(height));
+      }
+      return null;
+    }
+  }
+
+  private Block readStoredBlock(long height) {
+    HeaderRecord record = Records.read(headerLog, height, HeaderRecord.parser());
+    Block.Builder builder = Block.newBuilder().setSignedHeader(record.getSignedHeader());
+    record
+        .getPayloadIndexesList()
+        .forEach(index -> builder.addPayloads(payloads.readPayload(index)));
+    Block block = builder.build();
+    BlockVerifier.verifyPayloads(decodeHeader(block), block);
+    return block;
+  }
+
+  private static BlockHeader decodeHeader(Block block) {
+    return BlockHeader.decode(block.getSignedHeader().getHeader());
+  }
+
+  /** Closes the files without syncing. */
+  @Override
+  public void close() {
+    headerLog.close();
+    configurations.close();
+    payloads.close();
+  }
+}

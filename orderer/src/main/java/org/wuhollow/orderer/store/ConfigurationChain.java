@@ -1,0 +1,87 @@
+package org.wuhollow.orderer.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.HashDomain;
+import org.wuhollow.orderer.runtime.OrdererEnvironment;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.storage.LogOptions;
+import org.wuhollow.storage.SegmentedLog;
+
+/** Every configuration since the genesis and the block that installed it. Never pruned. */
+public final class ConfigurationChain implements AutoCloseable {
+  private final SegmentedLog log;
+
+  /** The index is the configuration's number. */
+  private final List<NetworkConfiguration> configurations = new ArrayList<>();
+
+  /** The block at index i installed configuration i + 1. */
+  private final List<Block> blocks = new ArrayList<>();
+
+  ConfigurationChain(OrdererEnvironment environment) {
+    log =
+        SegmentedLog.open(
+            environment.fileSystem(),
+            environment.dataDirectory().resolve("configurations"),
+            LogOptions.startingAt(1).withDamagedTailTruncation());
+    configurations.add(environment.genesisConfiguration());
+    for (long number = 1; number < log.getNextIndex(); number++) {
+      Block block = Records.read(log, number, Block.parser());
+      configurations.add(getCurrent().applyUpdate(block.getPayloads(0)));
+      blocks.add(block);
+    }
+  }
+
+  public NetworkConfiguration getCurrent() {
+    return configurations.getLast();
+  }
+
+  /** Returns the configuration whose orderers signed the block at {@code height}. */
+  public NetworkConfiguration getConfigurationAt(long height) {
+    return configurations.get(
+        (int) blocks.stream().filter(block -> getHeight(block) < height).count());
+  }
+
+  /** Returns the blocks that installed the configurations above {@code number}, in order. */
+  public List<Block> getBlocksAfter(long number) {
+    return List.copyOf(blocks.subList(Math.clamp(number, 0, blocks.size()), blocks.size()));
+  }
+
+  /** Returns the height at which {@code update} was installed, or 0 if it was not. */
+  public long findHeight(SignedConfigurationUpdate update) {
+    Hash hash = Hash.compute(HashDomain.CONFIGURATION, update.getUpdate());
+    for (int number = 1; number < configurations.size(); number++) {
+      if (configurations.get(number).getHash().equals(hash)) {
+        return getHeight(blocks.get(number - 1));
+      }
+    }
+    return 0;
+  }
+
+  /** Blocks until {@code block} is durable. */
+  void append(Block block) {
+    NetworkConfiguration next = getCurrent().applyUpdate(block.getPayloads(0));
+    log.append(block.toByteArray());
+    log.sync();
+    configurations.add(next);
+    blocks.add(block);
+  }
+
+  @Nullable Block findLastBlock() {
+    return blocks.isEmpty() ? null : blocks.getLast();
+  }
+
+  public static long getHeight(Block block) {
+    return BlockHeader.decode(block.getSignedHeader().getHeader()).height();
+  }
+
+  @Override
+  public void close() {
+    log.close();
+  }
+}

@@ -1,0 +1,193 @@
+package org.wuhollow.orderer.store;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.orderer.chain.BatchId;
+import org.wuhollow.orderer.chain.LaneCursors;
+import org.wuhollow.orderer.consensus.Scheduler;
+import org.wuhollow.orderer.runtime.OrdererEnvironment;
+import org.wuhollow.orderer.runtime.OrdererMetrics;
+import org.wuhollow.protocol.replication.BatchDescriptor;
+import org.wuhollow.protocol.replication.BatchPayload;
+import org.wuhollow.storage.DamagedFileException;
+import org.wuhollow.storage.LogOptions;
+import org.wuhollow.storage.SegmentedLog;
+
+/** The payload log, and an index of its batches that are not in a final block yet. */
+public final class PayloadStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PayloadStore.class);
+
+  /** A batch that is not in a final block yet. */
+  public record LiveBatch(BatchDescriptor descriptor, ByteString payload, long logIndex) {}
+
+  /** What one lane's live batches occupy. */
+  public record LaneUsage(int batchCount, long sizeBytes) {}
+
+  private final SegmentedLog log;
+  private final Scheduler scheduler;
+  private final OrdererMetrics metrics;
+  private final NavigableMap<BatchId, LiveBatch> liveBatches = new TreeMap<>();
+  private List<Runnable> syncWaiters = new ArrayList<>();
+  private boolean isSyncing;
+
+  PayloadStore(OrdererEnvironment environment) {
+    scheduler = environment.scheduler();
+    metrics = environment.metrics();
+    log =
+        SegmentedLog.open(
+            environment.fileSystem(),
+            environment.dataDirectory().resolve("payloads"),
+            LogOptions.startingAt(0)
+                .withSegmentBytes(environment.settings().segmentBytes())
+                .withDamagedTailTruncation());
+  }
+
+  /** Indexes the batches from {@code startIndex} on that {@code cursors} have not passed. */
+  void recoverLiveBatches(long startIndex, LaneCursors cursors) {
+    for (long index = Math.max(startIndex, log.getFirstIndex());
+        index < log.getNextIndex();
+        index++) {
+      try {
+        BatchPayload record = Records.read(log, index, BatchPayload.parser());
+        BatchId id = BatchId.of(record.getBatch());
+        if (record.hasBatch() && !cursors.hasPassed(id)) {
+          liveBatches.put(id, new LiveBatch(record.getBatch(), record.getPayload(), index));
+        }
+      } catch (DamagedFileException e) {
+        LOG.warn("{}; the batch is fetched from another orderer if it is decided", e.getMessage());
+      }
+    }
+  }
+
+  public @Nullable LiveBatch findBatch(BatchId id) {
+    return liveBatches.get(id);
+  }
+
+  /** Returns the payload only if the live batch at that position is exactly {@code descriptor}. */
+  public @Nullable ByteString findPayload(BatchDescriptor descriptor) {
+    LiveBatch batch = findBatch(BatchId.of(descriptor));
+    return batch != null && batch.descriptor().equals(descriptor) ? batch.payload() : null;
+  }
+
+  /** Appends a batch, replacing any at its position. It is durable after {@link #requestSync}. */
+  public void storeBatch(BatchDescriptor descriptor, ByteString payload) {
+    long index =
+        log.append(
+            BatchPayload.newBuilder()
+                .setBatch(descriptor)
+                .setPayload(payload)
+                .build()
+                .toByteArray());
+    liveBatches.put(BatchId.of(descriptor), new LiveBatch(descriptor, payload, index));
+  }
+
+  public LaneUsage getLaneUsage(long epoch, int laneId) {
+    Collection<LiveBatch> batches = getLane(epoch, laneId).values();
+    return new LaneUsage(
+        batches.size(), batches.stream().mapToLong(batch -> batch.payload().size()).sum());
+  }
+
+  public long getHighestIncarnation(long epoch, int laneId) {
+    NavigableMap<BatchId, LiveBatch> lane = getLane(epoch, laneId);
+    return lane.isEmpty() ? 0 : lane.lastKey().incarnation();
+  }
+
+  /** Runs {@code onDurable} once all earlier appends are durable. Requests share fsyncs. */
+  public void requestSync(Runnable onDurable) {
+    syncWaiters.add(onDurable);
+    if (!isSyncing) {
+      startSync();
+    }
+  }
+
+  private void startSync() {
+    List<Runnable> waiters = syncWaiters;
+    syncWaiters = new ArrayList<>();
+    isSyncing = true;
+    long startTimeMs = scheduler.getMonotonicTimeMs();
+    scheduler.executeBlocking(
+        log::sync,
+        () -> {
+          metrics.recordStage(
+              OrdererMetrics.Stage.FSYNC, scheduler.getMonotonicTimeMs() - startTimeMs);
+          isSyncing = false;
+          if (!syncWaiters.isEmpty()) {
+            startSync();
+          }
+          waiters.forEach(Runnable::run);
+        });
+  }
+
+  /** Returns the index of the oldest live batch, or of the next record if there is none. */
+  long getMinLiveIndex() {
+    return liveBatches.values().stream()
+        .mapToLong(LiveBatch::logIndex)
+        .min()
+        .orElse(log.getNextIndex());
+  }
+
+  /**
+   * Removes the live batches that {@code cursors} have passed, and returns the log index of each
+   * payload of a final block. Only a payload that was not among those batches is appended.
+   */
+  List<Long> commitPayloads(BlockHeader header, List<ByteString> payloads, LaneCursors cursors) {
+    Map<ByteString, Long> indexesByDigest = new HashMap<>();
+    for (var iterator = liveBatches.entrySet().iterator(); iterator.hasNext(); ) {
+      var entry = iterator.next();
+      if (cursors.hasPassed(entry.getKey())) {
+        indexesByDigest.put(entry.getValue().descriptor().getDigest(), entry.getValue().logIndex());
+        iterator.remove();
+      }
+    }
+    List<Long> indexes = new ArrayList<>();
+    for (int i = 0; i < payloads.size(); i++) {
+      Long index = indexesByDigest.get(header.payloadDigests().get(i).toByteString());
+      indexes.add(
+          index != null
+              ? index
+              : log.append(
+                  BatchPayload.newBuilder().setPayload(payloads.get(i)).build().toByteArray()));
+    }
+    return indexes;
+  }
+
+  /** Appends the live batches below {@code index} again, so that they do not block pruning. */
+  void relocateLiveBatches(long index) {
+    liveBatches.values().stream()
+        .filter(batch -> batch.logIndex() < index)
+        .toList()
+        .forEach(batch -> storeBatch(batch.descriptor(), batch.payload()));
+  }
+
+  /** Thread-safe. */
+  ByteString readPayload(long index) {
+    return Records.read(log, index, BatchPayload.parser()).getPayload();
+  }
+
+  SegmentedLog getLog() {
+    return log;
+  }
+
+  private NavigableMap<BatchId, LiveBatch> getLane(long epoch, int laneId) {
+    return liveBatches.subMap(
+        new BatchId(epoch, laneId, 0, 0),
+        true,
+        new BatchId(epoch, laneId, Long.MAX_VALUE, Long.MAX_VALUE),
+        true);
+  }
+
+  @Override
+  public void close() {
+    log.close();
+  }
+}
