@@ -26,8 +26,10 @@ import picocli.CommandLine.ScopeType;
     versionProvider = WuhollowCommand.VersionProvider.class,
     usageHelpAutoWidth = true,
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       PeerCommand.class,
+      OrdererCommand.class,
       InvokeCommand.class,
       QueryCommand.class,
       StatusCommand.class,
