@@ -1,22 +1,31 @@
 package org.wuhollow.client.grpc;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.engine.DefaultLedgerClient;
 import org.wuhollow.client.runtime.SharedEventLoop;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.HashDomain;
+import org.wuhollow.transport.GenesisFile;
 import org.wuhollow.transport.OrganizationDirectory;
 
 /** Opens clients from organization directories. */
 public final class ClientFactory {
+  // Validating the keys of 63 nodes takes about 10 ms, which 1,000 clients need not repeat.
+  private static volatile @Nullable NetworkConfiguration lastGenesis;
+
   private ClientFactory() {}
 
   public static LedgerClient openClient(Path organizationDirectory) throws IOException {
     OrganizationDirectory directory = OrganizationDirectory.load(organizationDirectory);
-    NetworkConfiguration genesis = directory.loadGenesisConfiguration();
+    NetworkConfiguration genesis = loadGenesis(directory);
     LedgerClient client =
         new DefaultLedgerClient(
             SharedEventLoop.selectNext(),
@@ -28,6 +37,18 @@ public final class ClientFactory {
       discoverMembership(client, directory.getName());
     }
     return client;
+  }
+
+  private static NetworkConfiguration loadGenesis(OrganizationDirectory directory)
+      throws IOException {
+    byte[] bytes = Files.readAllBytes(directory.getPath().resolve(GenesisFile.FILE_NAME));
+    Hash networkId = Hash.compute(HashDomain.GENESIS, ByteString.copyFrom(bytes));
+    NetworkConfiguration genesis = lastGenesis;
+    if (genesis == null || !genesis.getNetworkId().equals(networkId)) {
+      genesis = directory.loadGenesisConfiguration();
+      lastGenesis = genesis;
+    }
+    return genesis;
   }
 
   /** An organization that joined after the genesis learns its ID from the founders' peers. */
