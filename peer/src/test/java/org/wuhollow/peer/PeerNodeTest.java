@@ -1,0 +1,218 @@
+package org.wuhollow.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.wuhollow.peer.fixture.Conditions.waitUntil;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.generator.NetworkGenerator;
+import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.DeliverRequest;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.HeadRequest;
+import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.protocol.ValidityFlag;
+
+/** Runs two organizations of two peers over TLS, below one scripted orderer. */
+class PeerNodeTest {
+  private record RunningPeer(NodeContext context, PeerNode node) {}
+
+  private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  private final Map<NodeDefinition, RunningPeer> runningPeers = new HashMap<>();
+  private final ScriptedOrderer orderer = new ScriptedOrderer();
+  private ClusterDirectory cluster;
+  private NodeContext ordererContext;
+  private TestChain chain;
+  private NodeDefinition relay;
+  private NodeDefinition leaf;
+
+  @BeforeEach
+  void startNetwork(@TempDir Path directory) throws Exception {
+    cluster =
+        NetworkGenerator.generate(
+            directory.resolve("cluster"),
+            new NetworkSpecification()
+                .setOrganizationCount(2)
+                .setPeersPerOrganization(2)
+                .setOrdererCount(1)
+                .setContracts(List.of(TestChain.createContract())));
+    Map<Integer, SigningKey> keyByNodeId = new HashMap<>();
+    for (String name : cluster.listNodeNames()) {
+      keyByNodeId.put(
+          cluster.getNode(name).loadSettings().nodeId(), cluster.getNode(name).loadSigningKey());
+    }
+    ByteString genesis =
+        ByteString.copyFrom(Files.readAllBytes(cluster.path().resolve("genesis.bin")));
+    chain = new TestChain(genesis, keyByNodeId::get);
+    relay = chain.getGenesis().getPeers(1).getFirst();
+    leaf = chain.getGenesis().getPeers(1).getLast();
+    ordererContext = openContext(chain.getGenesis().getOrderers().getFirst());
+    ordererContext.startServer(List.of(orderer));
+    for (NodeDefinition peer : chain.getGenesis().getPeers()) {
+      startPeer(peer);
+    }
+  }
+
+  @AfterEach
+  void stopNetwork() {
+    List.copyOf(runningPeers.keySet()).forEach(this::stopPeer);
+    ordererContext.close();
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  private NodeContext openContext(NodeDefinition node) throws IOException {
+    return NodeContext.open(cluster.getNode(node.getName()), Clock.systemUTC(), fatalErrors::add);
+  }
+
+  private void startPeer(NodeDefinition peer) throws IOException {
+    NodeContext context = openContext(peer);
+    runningPeers.put(peer, new RunningPeer(context, PeerNode.start(context)));
+  }
+
+  private void stopPeer(NodeDefinition peer) {
+    RunningPeer running = runningPeers.remove(peer);
+    running.node().close();
+    running.context().close();
+  }
+
+  private void commitBlocks(int count) throws InterruptedException {
+    int foreignPeerId = chain.getGenesis().getPeers(2).getFirst().getId();
+    for (int i = 0; i < count; i++) {
+      long height = chain.getHeight() + 1;
+      chain.appendTransactions(
+          new TestTransaction(0, height)
+              .addWrite("open/a", height)
+              .setEndorsers(relay.getId(), foreignPeerId));
+      orderer.deliverBlocks();
+    }
+    for (RunningPeer peer : runningPeers.values()) {
+      waitUntil(
+          "the peer is current",
+          () ->
+              peer.context().getStatus().isReady()
+                  && peer.context().getStatus().height() == chain.getHeight());
+    }
+    assertThat(
+            runningPeers.values().stream()
+                .map(peer -> peer.context().getStatus().commitHash())
+                .distinct())
+        .hasSize(1);
+  }
+
+  private void waitUntilLeafFollowsRelay() throws InterruptedException {
+    NodeContext context = runningPeers.get(leaf).context();
+    waitUntil(
+        "the relay is the source",
+        () -> context.getStatus().details().get("source_node_id").equals(relay.getId()));
+  }
+
+  private DeliveryServiceGrpc.DeliveryServiceBlockingStub connectTo(NodeDefinition peer) {
+    return DeliveryServiceGrpc.newBlockingStub(
+        ordererContext.getTransport().getChannel(peer.getId()));
+  }
+
+  @Test
+  void blocksFlowThroughTheTreeAndAroundAStoppedRelay() throws Exception {
+    waitUntilLeafFollowsRelay();
+    commitBlocks(5);
+    stopPeer(relay);
+    commitBlocks(5);
+    startPeer(relay);
+    waitUntilLeafFollowsRelay();
+    commitBlocks(5);
+
+    var meters = runningPeers.get(leaf).context().getMeterRegistry();
+    assertThat(meters.get("wuhollow.transactions").tag("flag", "VALID").counter().count())
+        .isEqualTo(15);
+    assertThat(meters.get("wuhollow.height").gauge().value()).isEqualTo(15);
+    assertThat(meters.get("wuhollow.ledger.bytes").gauge().value()).isGreaterThan(15 * 300);
+  }
+
+  @Test
+  void restartedPeerServesHistoryFromItsLogAndRefusesBadRequests() throws Exception {
+    commitBlocks(6);
+    stopPeer(leaf);
+    startPeer(leaf);
+    commitBlocks(2);
+    var request = DeliverRequest.newBuilder().setStartHeight(5).setEndHeight(8).build();
+    List<Block> blocks = new ArrayList<>();
+    List<StoredBlock> storedBlocks = new ArrayList<>();
+
+    for (long startHeight : new long[] {0, 9, -1, Long.MIN_VALUE}) {
+      var badRequest = request.toBuilder().setStartHeight(startHeight).build();
+      assertThatThrownBy(() -> connectTo(leaf).deliver(badRequest).hasNext())
+          .extracting(error -> Status.fromThrowable(error).getCode())
+          .isEqualTo(Status.Code.INVALID_ARGUMENT);
+    }
+    connectTo(leaf).deliver(request).forEachRemaining(blocks::add);
+    connectTo(leaf).deliverCommitted(request).forEachRemaining(storedBlocks::add);
+
+    assertThat(blocks)
+        .containsExactly(
+            chain.getBlock(5), chain.getBlock(6), chain.getBlock(7), chain.getBlock(8));
+    assertThat(storedBlocks).extracting(StoredBlock::getBlock).isEqualTo(blocks);
+    assertThat(storedBlocks)
+        .allMatch(block -> block.getFlags().byteAt(0) == ValidityFlag.VALID_VALUE);
+  }
+
+  private final class ScriptedOrderer extends DeliveryServiceGrpc.DeliveryServiceImplBase {
+    private final Map<StreamObserver<Block>, Long> nextHeightByStream = new HashMap<>();
+
+    synchronized void deliverBlocks() {
+      nextHeightByStream.replaceAll(
+          (stream, nextHeight) -> {
+            long height = nextHeight;
+            for (; height <= chain.getHeight(); height++) {
+              stream.onNext(chain.getBlock(height));
+            }
+            return height;
+          });
+    }
+
+    @Override
+    public synchronized void deliver(DeliverRequest request, StreamObserver<Block> responses) {
+      // With a handler, writing to a cancelled stream does not throw.
+      ((ServerCallStreamObserver<Block>) responses).setOnCancelHandler(() -> {});
+      nextHeightByStream.put(responses, request.getStartHeight());
+      deliverBlocks();
+    }
+
+    @Override
+    public void getHead(HeadRequest request, StreamObserver<HeadResponse> responses) {
+      var response =
+          HeadResponse.newBuilder()
+              .setNonce(request.getNonce())
+              .setIsCurrent(true)
+              .setFirstHeight(1);
+      if (chain.getHeight() > 0) {
+        response.setHead(chain.getBlock(chain.getHeight()).getSignedHeader());
+      }
+      responses.onNext(response.build());
+      responses.onCompleted();
+    }
+  }
+}
