@@ -160,14 +160,14 @@ public final class PeerNode implements AutoCloseable {
 
   private static LedgerEnvironment createEnvironment(NodeContext context) {
     Runtime runtime = Runtime.getRuntime();
-    // The rest of the off-heap budget is for filters, network buffers and the JVM itself.
-    long memtableBytes = context.getSettings().getOffHeapBudgetBytes() / 4;
+
     return new LedgerEnvironment(
         LocalFileSystem.INSTANCE,
         context.getDataDirectory(),
         context.getDirectory().getInitialStateFile(),
         context.getGenesisConfiguration(),
-        new RocksStateStoreFactory(getStateDirectory(context), memtableBytes),
+        new RocksStateStoreFactory(
+            getStateDirectory(context), context.getSettings().getOffHeapBudgetBytes()),
         LedgerSettings.forMachine(runtime.availableProcessors(), runtime.maxMemory()),
         context.getMeterRegistry(),
         context::reportFatalError);

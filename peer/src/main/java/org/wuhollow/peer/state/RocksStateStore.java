@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.RocksDB;
@@ -20,6 +21,7 @@ final class RocksStateStore implements StateStore {
   private final RocksTuning tuning;
   private final RocksDB database;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private @Nullable PageCacheWarmer warmer;
 
   private RocksStateStore(RocksTuning tuning, RocksDB database) {
     this.tuning = tuning;
@@ -51,6 +53,10 @@ final class RocksStateStore implements StateStore {
     }
     apply(List.of(), savepoint);
     flush(true);
+  }
+
+  void startWarming(Path directory, long maxBytes) {
+    warmer = new PageCacheWarmer(directory, maxBytes);
   }
 
   @Override
@@ -87,6 +93,9 @@ final class RocksStateStore implements StateStore {
 
   @Override
   public void close() {
+    if (warmer != null) {
+      warmer.close();
+    }
     try (tuning;
         writeOptions;
         database) {

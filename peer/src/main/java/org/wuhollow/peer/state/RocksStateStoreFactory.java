@@ -24,6 +24,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory {
   private final Path markerFile;
   private final long memoryBytes;
 
+  /** {@code memoryBytes} is the memory outside the heap, for memtables and cached files. */
   public RocksStateStoreFactory(Path directory, long memoryBytes) {
     this.directory = directory;
     this.markerFile = directory.resolve(MARKER_NAME);
@@ -46,7 +47,9 @@ public final class RocksStateStoreFactory implements StateStoreFactory {
       return Optional.empty();
     }
     try {
-      return Optional.of(RocksStateStore.open(directory, memoryBytes));
+      RocksStateStore store = RocksStateStore.open(directory, memoryBytes);
+      store.startWarming(directory, memoryBytes);
+      return Optional.of(store);
     } catch (UncheckedIOException e) {
       // RocksDB reports a missing file as corruption or as an I/O error, depending on the file.
       if (!(e instanceof StateDamagedException)
@@ -71,6 +74,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory {
       store.load(rows, directory, savepoint);
       FILE_SYSTEM.openForWriting(markerFile).close();
       FILE_SYSTEM.syncDirectory(directory);
+      store.startWarming(directory, memoryBytes);
       return store;
     } catch (IOException | RuntimeException e) {
       try (store) {

@@ -22,11 +22,13 @@ final class RocksTuning implements AutoCloseable {
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final Options options = new Options();
 
-  /** {@code memoryBytes} bounds the memtables. Filters and indexes add about 3 bytes per key. */
+  /**
+   * Memtables take a quarter of {@code memoryBytes}. Filters and indexes add about 3 bytes per key.
+   */
   RocksTuning(long memoryBytes) {
     options
         .setCreateIfMissing(true)
-        .setWriteBufferSize(Math.clamp(memoryBytes / MEMTABLE_COUNT, MIB, MAX_MEMTABLE_BYTES))
+        .setWriteBufferSize(Math.clamp(memoryBytes / 4 / MEMTABLE_COUNT, MIB, MAX_MEMTABLE_BYTES))
         .setMaxWriteBufferNumber(MEMTABLE_COUNT)
         .setMemtablePrefixBloomSizeRatio(0.02)
         .setMemtableWholeKeyFiltering(true)
