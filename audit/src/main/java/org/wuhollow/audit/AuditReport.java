@@ -1,0 +1,63 @@
+package org.wuhollow.audit;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.StringJoiner;
+
+/**
+ * The outcome of an audit.
+ *
+ * @param height the last block that was re-validated
+ * @param commitHash the commit hash at that height, in hexadecimal
+ * @param flagCounts the number of transactions by flag name
+ * @param peerHeights by peer name, the last block that was found equal to the re-validated one
+ */
+public record AuditReport(
+    long height,
+    String commitHash,
+    SortedMap<String, Long> flagCounts,
+    SortedMap<String, Long> peerHeights,
+    List<Finding> failures,
+    List<Finding> warnings) {
+
+  public boolean isPassed() {
+    return failures.isEmpty();
+  }
+
+  public String formatText() {
+    StringJoiner lines = new StringJoiner("\n");
+    lines.add("Re-validated " + height + " blocks; commit hash " + commitHash);
+    lines.add(
+        "Transactions: "
+            + flagCounts.values().stream().mapToLong(Long::longValue).sum()
+            + " "
+            + flagCounts);
+    long currentCount =
+        peerHeights.values().stream().filter(peerHeight -> peerHeight == height).count();
+    lines.add(
+        "Peers compared: "
+            + peerHeights.size()
+            + ", of which "
+            + currentCount
+            + " up to block "
+            + height);
+    warnings.forEach(warning -> lines.add("WARNING " + warning));
+    failures.forEach(failure -> lines.add("FAILURE " + failure));
+    return lines.add(isPassed() ? "Audit passed." : "Audit failed.").toString();
+  }
+
+  public String formatJson() {
+    Map<String, Object> document = new LinkedHashMap<>();
+    document.put("passed", isPassed());
+    document.put("height", height);
+    document.put("commit_hash", commitHash);
+    document.put("flag_counts", flagCounts);
+    document.put("peer_heights", peerHeights);
+    document.put("failures", failures);
+    document.put("warnings", warnings);
+    return new ObjectMapper().valueToTree(document).toPrettyString();
+  }
+}

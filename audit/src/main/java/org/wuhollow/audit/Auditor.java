@@ -1,0 +1,170 @@
+package org.wuhollow.audit;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.Digest;
+import org.wuhollow.audit.format.SignatureVerifier;
+import org.wuhollow.audit.grain.GrainInvariants;
+import org.wuhollow.audit.log.PeerLedger;
+import org.wuhollow.audit.state.ReplayState;
+import org.wuhollow.audit.validate.Epoch;
+import org.wuhollow.protocol.Genesis;
+
+/** The entry point of the audit. It only reads, so the peers may be running. */
+public final class Auditor {
+  private static final String GENESIS_FILE = "genesis.bin";
+  private static final String INITIAL_STATE_FILE = "initial-state.bin";
+
+  private final AuditOptions options;
+  private final Findings findings = new Findings();
+  private final ByteString genesisBytes;
+  private final ByteString networkId;
+  private final SignatureVerifier verifier;
+  private final List<PeerLedger> peers;
+
+  private Auditor(AuditOptions options) throws IOException {
+    this.options = options;
+    Path genesisFile = options.directory().resolve(GENESIS_FILE);
+    if (!Files.exists(genesisFile)) {
+      throw new IOException(
+          genesisFile + " does not exist; give a cluster's directory or a peer's");
+    }
+    genesisBytes = ByteString.copyFrom(Files.readAllBytes(genesisFile));
+    networkId = Digest.compute(Digest.NETWORK_ID, genesisBytes);
+    verifier = new SignatureVerifier(networkId);
+    peers = PeerLedger.findAll(options.directory());
+  }
+
+  /**
+   * Audits the blocks that the peers hold when the call starts.
+   *
+   * @throws IOException if the audit cannot run; damaged ledgers are failures in the report instead
+   */
+  public static AuditReport audit(AuditOptions options) throws IOException {
+    Auditor auditor = new Auditor(options);
+    try (ExecutorService executor =
+        Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+      return auditor.runChecks(executor);
+    } catch (BadDataException e) {
+      return new AuditReport(
+          0,
+          LedgerSummary.formatHash(auditor.networkId),
+          new TreeMap<>(),
+          new TreeMap<>(),
+          List.of(new Finding(null, 0L, String.valueOf(e.getMessage()))),
+          List.of());
+    }
+  }
+
+  /**
+   * Writes a digest of each block of the peers in {@code directory}, for an audit on another host.
+   */
+  public static void writeSummary(Path directory, Path summaryFile) throws IOException {
+    Auditor auditor = new Auditor(AuditOptions.of(directory));
+    LedgerSummary.create(auditor.networkId, auditor.peers).write(summaryFile);
+  }
+
+  private AuditReport runChecks(Executor executor) throws IOException {
+    List<LedgerSummary.Peer> remotePeers = new ArrayList<>();
+    for (Path file : options.summaryFiles()) {
+      remotePeers.addAll(LedgerSummary.read(file, networkId).peers());
+    }
+    Genesis genesis = parseGenesis();
+    compareGenesisCopies();
+    Epoch genesisEpoch = new Epoch(genesis.getConfiguration(), networkId);
+    List<AuditObserver> observers =
+        new ArrayList<>(
+            List.of(
+                new ClientSignatureChecker(verifier, executor, findings), new GrainInvariants()));
+    observers.addAll(options.observers());
+    Replay replay =
+        new Replay(genesisEpoch, loadInitialState(genesis), verifier, observers, findings);
+    List<Replay.ExpectedBlock> expectedBlocks;
+    try (ChainReader chain = new ChainReader(peers, genesisEpoch, verifier, findings)) {
+      expectedBlocks = replay.validateChain(chain, executor, options.progress());
+    }
+    SortedMap<String, Long> peerHeights =
+        comparePeers(new PeerComparison(expectedBlocks, verifier, findings), remotePeers, executor);
+    return new AuditReport(
+        expectedBlocks.size() - 1,
+        LedgerSummary.formatHash(expectedBlocks.getLast().verdict().commitHash()),
+        replay.getFlagCounts(),
+        peerHeights,
+        findings.getFailures(),
+        findings.getWarnings());
+  }
+
+  private Genesis parseGenesis() {
+    try {
+      Genesis genesis = Genesis.parseFrom(genesisBytes);
+      BadDataException.require(
+          genesis.getFormatVersion() == 1, GENESIS_FILE + " has an unknown format_version");
+      return genesis;
+    } catch (InvalidProtocolBufferException e) {
+      throw new BadDataException(GENESIS_FILE + " is malformed: " + e.getMessage());
+    }
+  }
+
+  private void compareGenesisCopies() throws IOException {
+    for (PeerLedger peer : peers) {
+      if (!Arrays.equals(
+          Files.readAllBytes(peer.directory().resolve(GENESIS_FILE)), genesisBytes.toByteArray())) {
+        findings.addFailure(peer.name(), 0L, "its " + GENESIS_FILE + " differs from the cluster's");
+      }
+    }
+  }
+
+  private ReplayState loadInitialState(Genesis genesis) throws IOException {
+    if (genesis.getInitialStateHash().isEmpty()) {
+      return ReplayState.createEmpty();
+    }
+    Path file =
+        Stream.concat(Stream.of(options.directory()), peers.stream().map(PeerLedger::directory))
+            .map(directory -> directory.resolve(INITIAL_STATE_FILE))
+            .filter(Files::exists)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "the genesis names an initial state; copy "
+                            + INITIAL_STATE_FILE
+                            + " to "
+                            + options.directory()));
+    options.progress().accept("checking the initial state");
+    try {
+      return ReplayState.open(file, genesis.getInitialStateHash());
+    } catch (BadDataException e) {
+      throw new BadDataException(file + " is damaged: " + e.getMessage());
+    }
+  }
+
+  private SortedMap<String, Long> comparePeers(
+      PeerComparison comparison, List<LedgerSummary.Peer> remotePeers, Executor executor) {
+    options.progress().accept("comparing " + (peers.size() + remotePeers.size()) + " peers");
+    List<CompletableFuture<Long>> heights =
+        peers.stream()
+            .map(
+                peer -> CompletableFuture.supplyAsync(() -> comparison.comparePeer(peer), executor))
+            .toList();
+    SortedMap<String, Long> peerHeights = new TreeMap<>();
+    remotePeers.forEach(peer -> peerHeights.put(peer.name(), comparison.compareSummary(peer)));
+    for (int i = 0; i < peers.size(); i++) {
+      peerHeights.put(peers.get(i).name(), heights.get(i).join());
+    }
+    return peerHeights;
+  }
+}

@@ -1,0 +1,138 @@
+package org.wuhollow.audit;
+
+import static org.wuhollow.audit.format.BadDataException.require;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.Header;
+import org.wuhollow.audit.format.SignatureVerifier;
+import org.wuhollow.audit.log.BlockLog;
+import org.wuhollow.audit.log.BlockReader;
+import org.wuhollow.audit.log.PeerLedger;
+import org.wuhollow.audit.validate.Epoch;
+import org.wuhollow.audit.validate.UpdateChecker;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.StoredBlock;
+
+/**
+ * Reads the authentic chain from the peers' logs: from the longest that holds the next block, and
+ * from another one after damage, so that one bad copy does not end the audit.
+ */
+final class ChainReader implements AutoCloseable {
+  /** A final block, with the epochs in force at it and after it. */
+  record ChainBlock(Header header, List<ByteString> payloads, Epoch epoch, Epoch nextEpoch) {}
+
+  private record Source(String peerName, BlockLog log) {}
+
+  private final List<Source> unusedSources = new ArrayList<>();
+  private final SignatureVerifier verifier;
+  private final Findings findings;
+  private final long lastHeight;
+  private @Nullable BlockReader reader;
+  private String peerName = "";
+  private long height;
+  private ByteString blockHash;
+  private Epoch epoch;
+
+  ChainReader(
+      List<PeerLedger> peers, Epoch genesisEpoch, SignatureVerifier verifier, Findings findings) {
+    peers.forEach(
+        peer -> peer.logs().forEach(log -> unusedSources.add(new Source(peer.name(), log))));
+    unusedSources.sort(Comparator.comparingLong(source -> -source.log.lastHeight()));
+    this.verifier = verifier;
+    this.findings = findings;
+    this.lastHeight = peers.stream().mapToLong(PeerLedger::getHeight).max().orElse(0);
+    this.epoch = genesisEpoch;
+    this.blockHash = genesisEpoch.getHash();
+  }
+
+  long getLastHeight() {
+    return lastHeight;
+  }
+
+  /** Returns the next block, or null if no peer has an authentic copy of it. */
+  @Nullable ChainBlock readBlock() throws IOException {
+    for (BlockReader current = selectReader(); current != null; current = selectReader()) {
+      try {
+        StoredBlock stored = current.readBlock();
+        if (stored != null) {
+          return appendBlock(stored.getBlock());
+        }
+      } catch (BadDataException e) {
+        findings.addFailure(
+            peerName,
+            Math.min(current.getNextHeight(), height + 1),
+            String.valueOf(e.getMessage()));
+      }
+      close();
+    }
+    if (unusedSources.stream().anyMatch(source -> source.log.lastHeight() > height)) {
+      findings.addFailure(
+          null,
+          height + 1,
+          "no peer here holds an intact copy, so later blocks cannot be re-validated");
+    }
+    return null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
+  }
+
+  /** Checks what any copy of the block at {@code height} must satisfy by itself. */
+  static Header authenticateBlock(
+      Block block,
+      long height,
+      ByteString previousBlockHash,
+      Epoch epoch,
+      SignatureVerifier verifier) {
+    Header header = Header.decode(block);
+    require(header.height() == height, "the header states height " + header.height());
+    require(
+        header.previousBlockHash().equals(previousBlockHash),
+        "the header does not link to the previous block");
+    require(
+        header.configurationNumber() == epoch.getConfiguration().getNumber(),
+        "the header names another configuration than the one in force");
+    epoch.checkFinality(header, block.getSignedHeader(), verifier);
+    return header;
+  }
+
+  private ChainBlock appendBlock(Block block) {
+    Header header = authenticateBlock(block, height + 1, blockHash, epoch, verifier);
+    Epoch nextEpoch =
+        header.isConfiguration()
+            ? UpdateChecker.applyUpdate(epoch, block.getPayloads(0), verifier)
+            : epoch;
+    ChainBlock appended =
+        new ChainBlock(
+            header,
+            header.isConfiguration() ? List.of() : block.getPayloadsList(),
+            epoch,
+            nextEpoch);
+    height = header.height();
+    blockHash = header.blockHash();
+    epoch = nextEpoch;
+    return appended;
+  }
+
+  private @Nullable BlockReader selectReader() {
+    for (int i = 0; reader == null && i < unusedSources.size(); i++) {
+      if (unusedSources.get(i).log.holdsHeight(height + 1)) {
+        Source source = unusedSources.remove(i);
+        peerName = source.peerName;
+        reader = new BlockReader(source.log, height + 1);
+      }
+    }
+    return reader;
+  }
+}

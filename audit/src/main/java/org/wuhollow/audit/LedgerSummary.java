@@ -1,0 +1,130 @@
+package org.wuhollow.audit;
+
+import static org.wuhollow.audit.format.BadDataException.require;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.Digest;
+import org.wuhollow.audit.format.Header;
+import org.wuhollow.audit.log.BlockLog;
+import org.wuhollow.audit.log.BlockReader;
+import org.wuhollow.audit.log.PeerLedger;
+import org.wuhollow.audit.validate.BlockVerdict;
+import org.wuhollow.protocol.FlagSubject;
+import org.wuhollow.protocol.StoredBlock;
+
+/** One host's peers, reduced to a short digest per block, so that another host can compare them. */
+record LedgerSummary(int formatVersion, String networkId, List<Peer> peers) {
+  private static final int FORMAT_VERSION = 1;
+  private static final int DIGEST_BYTES = 16;
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
+
+  record Peer(String name, List<Run> runs, List<Failure> failures) {}
+
+  /** A block that failed its checksum or its payload digests. */
+  record Failure(long height, String message) {}
+
+  /** The concatenated digests of consecutive blocks. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Run(long firstHeight, byte[] digests) {
+    Run {
+      require(
+          firstHeight >= 1 && digests.length % DIGEST_BYTES == 0,
+          "first_height or digests is out of range");
+    }
+
+    long computeEndHeight() {
+      return firstHeight + digests.length / DIGEST_BYTES;
+    }
+
+    ByteString getDigest(long height) {
+      return ByteString.copyFrom(
+          digests, Math.toIntExact((height - firstHeight) * DIGEST_BYTES), DIGEST_BYTES);
+    }
+  }
+
+  static LedgerSummary create(ByteString networkId, List<PeerLedger> peers) {
+    return new LedgerSummary(
+        FORMAT_VERSION,
+        formatHash(networkId),
+        peers.parallelStream().map(LedgerSummary::summarizePeer).toList());
+  }
+
+  static LedgerSummary read(Path file, ByteString expectedNetworkId) throws IOException {
+    LedgerSummary summary;
+    try {
+      summary = MAPPER.readValue(file.toFile(), LedgerSummary.class);
+    } catch (JacksonException e) {
+      throw new IOException(file + " is not an audit summary: " + e.getOriginalMessage(), e);
+    }
+    if (summary == null
+        || summary.formatVersion != FORMAT_VERSION
+        || !summary.networkId.equals(formatHash(expectedNetworkId))) {
+      throw new IOException(
+          file
+              + " is not a summary of format version 1 for network "
+              + formatHash(expectedNetworkId));
+    }
+    return summary;
+  }
+
+  void write(Path file) throws IOException {
+    MAPPER.writeValue(file.toFile(), this);
+  }
+
+  static String formatHash(ByteString hash) {
+    return HexFormat.of().formatHex(hash.toByteArray());
+  }
+
+  static ByteString computeDigest(BlockVerdict verdict) {
+    Digest digest = new Digest(Digest.AUDIT_SUMMARY);
+    digest.addRaw(verdict.blockHash());
+    digest.addBytes(verdict.commitHash().toByteArray());
+    digest.addBytes(verdict.flags().toByteArray());
+    for (FlagSubject subject : verdict.flagSubjects()) {
+      digest.addUvarint(subject.getTransactionIndex());
+      digest.addUvarint(subject.getSubject());
+    }
+    return digest.finish().substring(0, DIGEST_BYTES);
+  }
+
+  private static Peer summarizePeer(PeerLedger peer) {
+    List<Run> runs = new ArrayList<>();
+    List<Failure> failures = new ArrayList<>();
+    for (BlockLog log : peer.logs()) {
+      ByteArrayOutputStream digests = new ByteArrayOutputStream();
+      try (BlockReader reader = new BlockReader(log, log.getFirstHeight())) {
+        for (StoredBlock stored = reader.readBlock(); stored != null; stored = reader.readBlock()) {
+          ByteString blockHash = Header.decode(stored.getBlock()).blockHash();
+          computeDigest(
+                  new BlockVerdict(
+                      blockHash,
+                      stored.getFlags(),
+                      stored.getFlagSubjectsList(),
+                      stored.getCommitHash()))
+              .writeTo(digests);
+        }
+      } catch (BadDataException | IOException e) {
+        failures.add(
+            new Failure(
+                log.getFirstHeight() + digests.size() / DIGEST_BYTES,
+                String.valueOf(e.getMessage())));
+      }
+      runs.add(new Run(log.getFirstHeight(), digests.toByteArray()));
+    }
+    return new Peer(peer.name(), runs, failures);
+  }
+}

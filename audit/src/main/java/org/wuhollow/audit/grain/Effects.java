@@ -1,0 +1,120 @@
+package org.wuhollow.audit.grain;
+
+import static org.wuhollow.audit.format.BadDataException.require;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.Proposal;
+import org.wuhollow.audit.format.Result;
+import org.wuhollow.audit.state.StateValue;
+import org.wuhollow.protocol.FunctionDefinition;
+
+/** The changes of one valid grain transaction, decoded and summed. */
+final class Effects {
+  /** A change with its key's segments. No grain operation deletes a key. */
+  record Change(String key, List<String> segments, @Nullable StateValue before, StateValue after) {
+    String getKeyType() {
+      return segments.getFirst();
+    }
+  }
+
+  /** The change of a receipt or a bill of lading. */
+  record TitleChange(Change change, GrainRecords.@Nullable Title before, GrainRecords.Title after) {
+    boolean isReceipt() {
+      return change.getKeyType().equals("receipt");
+    }
+  }
+
+  /** One owner's accounts in one currency at one bank. */
+  record CashPosition(int bankId, int ownerId, String currency) {}
+
+  final Proposal proposal;
+  final Result result;
+  final FunctionDefinition function;
+  final List<TitleChange> titleChanges = new ArrayList<>();
+  final List<Change> otherChanges = new ArrayList<>();
+
+  // The three maps hold no zero sums. Stock is named <warehouse>/<site>/<commodity>.
+  final Map<CashPosition, Long> cashDeltas = new HashMap<>();
+  final Map<String, Long> stockDeltas = new HashMap<>();
+  final Map<String, Long> liveQuantityDeltas = new HashMap<>();
+
+  Effects(Proposal proposal, Result result, FunctionDefinition function) {
+    this.proposal = proposal;
+    this.result = result;
+    this.function = function;
+  }
+
+  static <K> void addDelta(Map<K, Long> deltas, K name, long delta) {
+    if (deltas.merge(name, delta, Math::addExact) == 0) {
+      deltas.remove(name);
+    }
+  }
+
+  void addChange(String key, @Nullable StateValue before, @Nullable StateValue after) {
+    if (after == null) {
+      throw new BadDataException("it is deleted");
+    }
+    Change change = new Change(key, List.of(key.split("/", -1)), before, after);
+    List<String> segments = change.segments;
+    switch (change.getKeyType()) {
+      case "account" -> {
+        require(segments.size() == 5, "its key is malformed");
+        CashPosition position =
+            new CashPosition(
+                Integer.parseInt(segments.get(1)),
+                Integer.parseInt(segments.get(2)),
+                segments.get(3));
+        addDelta(cashDeltas, position, computeIntegerDelta(change));
+      }
+      case "balance" ->
+          addDelta(stockDeltas, key.substring("balance/".length()), computeIntegerDelta(change));
+      case "receipt", "shipment" -> addTitleChange(change);
+      default -> otherChanges.add(change);
+    }
+  }
+
+  boolean isFunction(String... names) {
+    return Arrays.asList(names).contains(function.getName());
+  }
+
+  Optional<String> findArgument(String name) {
+    int index = function.getParameterNamesList().indexOf(name);
+    return Optional.ofNullable(
+        index >= 0 && index < proposal.arguments().size() ? proposal.arguments().get(index) : null);
+  }
+
+  /** Checks that the cash changes are exactly one payment between two owners at a bank. */
+  void requirePayment(
+      int bankId, int payerId, int payeeId, GrainRecords.Money amount, String message) {
+    Map<CashPosition, Long> expected = new HashMap<>();
+    addDelta(expected, new CashPosition(bankId, payerId, amount.currency()), -amount.minorUnits());
+    addDelta(expected, new CashPosition(bankId, payeeId, amount.currency()), amount.minorUnits());
+    require(cashDeltas.equals(expected), message);
+  }
+
+  private void addTitleChange(Change change) {
+    boolean isReceipt = change.getKeyType().equals("receipt");
+    GrainRecords.Title before =
+        change.before == null ? null : GrainRecords.decodeTitle(change.before, isReceipt);
+    GrainRecords.Title after = GrainRecords.decodeTitle(change.after, isReceipt);
+    titleChanges.add(new TitleChange(change, before, after));
+    long delta = after.getLiveQuantity() - (before == null ? 0 : before.getLiveQuantity());
+    if (isReceipt && delta != 0) {
+      addDelta(liveQuantityDeltas, after.goods().buildStockName(change.segments.get(1)), delta);
+    }
+  }
+
+  private static long computeIntegerDelta(Change change) {
+    long after = GrainRecords.decodeInteger(change.after);
+    require(after >= 0, "it is negative");
+    return Math.subtractExact(
+        after, change.before == null ? 0 : GrainRecords.decodeInteger(change.before));
+  }
+}

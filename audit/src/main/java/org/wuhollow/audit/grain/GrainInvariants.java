@@ -1,0 +1,182 @@
+package org.wuhollow.audit.grain;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.wuhollow.audit.format.BadDataException.require;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.AuditObserver;
+import org.wuhollow.audit.Findings;
+import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.state.ReplayState;
+import org.wuhollow.audit.state.StateValue;
+import org.wuhollow.audit.state.StateView;
+import org.wuhollow.audit.validate.AppliedChange;
+import org.wuhollow.audit.validate.Transaction;
+import org.wuhollow.audit.validate.ValidatedTransaction;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.ContractDefinition;
+
+/**
+ * Checks the opening state and then every valid grain transaction. An invariant that holds at the
+ * opening and across each transaction holds at every height, and a failure names its transaction.
+ */
+public final class GrainInvariants implements AuditObserver {
+  private static final String CONTRACT_NAME = "grain";
+  private static final int WEIGHT_SCALE = 3;
+
+  /** By {@code <warehouse>/<site>/<commodity>}: live receipts less stock, in thousandths. */
+  private final Map<String, BigInteger> shortfalls = new HashMap<>();
+
+  private final Map<Integer, String> organizationNames = new HashMap<>();
+  private StateView state = ReplayState.createEmpty();
+  private Findings findings = new Findings();
+  private @Nullable ContractDefinition contract;
+
+  @Override
+  public void onStart(StateView state, Findings findings) {
+    this.state = state;
+    this.findings = findings;
+  }
+
+  @Override
+  public void onConfiguration(Configuration configuration) {
+    configuration
+        .getOrganizationsList()
+        .forEach(
+            organization -> organizationNames.put(organization.getId(), organization.getName()));
+    for (ContractDefinition definition : configuration.getContractsList()) {
+      if (definition.getName().equals(CONTRACT_NAME)) {
+        if (contract == null) {
+          state.scan(definition.getId(), new byte[0], new byte[0], this::checkOpeningRecord);
+        }
+        contract = definition;
+      }
+    }
+  }
+
+  @Override
+  public void onTransaction(ValidatedTransaction validated) {
+    Transaction transaction = validated.transaction();
+    if (contract == null
+        || transaction == null
+        || !validated.verdict().isValid()
+        || transaction.proposal().contractId() != contract.getId()) {
+      return;
+    }
+    int functionId = transaction.proposal().functionId();
+    if (functionId >= contract.getFunctionsCount()) {
+      findings.addFailure(validated, "the grain contract has no function " + functionId);
+      return;
+    }
+    Effects effects =
+        new Effects(
+            transaction.proposal(),
+            Objects.requireNonNull(transaction.result()),
+            contract.getFunctions(functionId));
+    findViolation(() -> checkTransaction(validated, effects))
+        .ifPresent(
+            message ->
+                findings.addFailure(
+                    validated,
+                    effects.function.getName() + " breaks a grain invariant: " + message));
+  }
+
+  @Override
+  public void onFinish(long height) {
+    new TreeMap<>(shortfalls)
+        .forEach(
+            (stockName, shortfall) -> {
+              if (shortfall.signum() > 0) {
+                String[] parts = stockName.split("/", 2);
+                findings.addWarning(
+                    null,
+                    "shortfall at %s/%s: live receipts exceed the stock by %s"
+                        .formatted(
+                            organizationNames.getOrDefault(Integer.valueOf(parts[0]), parts[0]),
+                            parts[1],
+                            new BigDecimal(shortfall, WEIGHT_SCALE).toPlainString()));
+              }
+            });
+  }
+
+  private void checkTransaction(ValidatedTransaction validated, Effects effects) {
+    int contractId = effects.proposal.contractId();
+    for (AppliedChange change : validated.changes()) {
+      if (change.contractId() == contractId) {
+        String key = new String(change.key(), UTF_8);
+        try {
+          effects.addChange(key, change.before(), change.after());
+        } catch (BadDataException e) {
+          throw new BadDataException(key + ": " + e.getMessage());
+        }
+      }
+    }
+    effects.liveQuantityDeltas.forEach(this::addShortfall);
+    effects.stockDeltas.forEach((stockName, delta) -> addShortfall(stockName, -delta));
+    for (Effects.Change change : effects.otherChanges) {
+      boolean isImmutable = change.getKeyType().equals("lot") || change.getKeyType().equals("site");
+      require(!isImmutable || change.before() == null, change.key() + " is recorded twice");
+    }
+    CashInvariant.check(effects);
+    TitleInvariant.check(effects);
+    StockInvariant.check(effects);
+    new FinanceInvariant(effects, key -> state.get(contractId, key.getBytes(UTF_8))).check();
+  }
+
+  private boolean checkOpeningRecord(byte[] encodedKey, StateValue value) {
+    String key = new String(encodedKey, UTF_8);
+    findViolation(
+            () -> {
+              if (key.startsWith("receipt/")) {
+                GrainRecords.Title receipt = GrainRecords.decodeTitle(value, true);
+                TitleInvariant.checkRecord(receipt, value);
+                addShortfall(
+                    receipt.goods().buildStockName(parseWarehouseId(key)),
+                    receipt.getLiveQuantity());
+              } else if (key.startsWith("shipment/")) {
+                TitleInvariant.checkRecord(GrainRecords.decodeTitle(value, false), value);
+              } else if (key.startsWith("account/") || key.startsWith("balance/")) {
+                long amount = GrainRecords.decodeInteger(value);
+                require(amount >= 0, "it is negative");
+                if (key.startsWith("balance/")) {
+                  addShortfall(key.substring("balance/".length()), -amount);
+                }
+              }
+            })
+        .ifPresent(
+            message ->
+                findings.addFailure(
+                    null,
+                    0L,
+                    "the initial state breaks a grain invariant: " + key + ": " + message));
+    return true;
+  }
+
+  private static String parseWarehouseId(String receiptKey) {
+    return Integer.toString(
+        Integer.parseInt(receiptKey, "receipt/".length(), receiptKey.lastIndexOf('/'), 10));
+  }
+
+  private void addShortfall(String stockName, long delta) {
+    shortfalls.merge(stockName, BigInteger.valueOf(delta), BigInteger::add);
+  }
+
+  /** A record's guards can write any bytes, so every failure to parse one is a violation too. */
+  private static Optional<String> findViolation(Runnable check) {
+    try {
+      check.run();
+      return Optional.empty();
+    } catch (BadDataException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    } catch (ArithmeticException | NumberFormatException | IndexOutOfBoundsException e) {
+      return Optional.of("a key, value or argument is malformed or overflows: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package org.wuhollow.audit.log;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The segments of one directory, as listed when the audit started.
+ *
+ * @param segmentHeights the first height of each segment, ascending; not empty
+ * @param lastHeight the last record that is synced or complete; an unsynced one can still be torn
+ * @param archiveDirectory where a running peer can move a segment in the meantime
+ */
+public record BlockLog(
+    Path directory, List<Long> segmentHeights, long lastHeight, Path archiveDirectory) {
+  static final int FILE_HEADER_BYTES = 8;
+  static final int RECORD_HEADER_BYTES = 8;
+
+  private static final Pattern SEGMENT_NAME = Pattern.compile("0[0-9]{19}\\.log");
+
+  static Optional<BlockLog> find(Path directory, Path archiveDirectory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return Optional.empty();
+    }
+    List<Long> heights;
+    try (Stream<Path> files = Files.list(directory)) {
+      heights =
+          files
+              .map(file -> file.getFileName().toString())
+              .filter(SEGMENT_NAME.asMatchPredicate())
+              .map(name -> Long.valueOf(name.substring(0, name.indexOf('.'))))
+              .sorted()
+              .toList();
+    }
+    if (heights.isEmpty()) {
+      return Optional.empty();
+    }
+    long last = heights.getLast();
+    long recordCount =
+        Math.max(
+            countSyncedRecords(directory, last).orElse(0),
+            countCompleteRecords(getSegmentPath(directory, last)));
+    return Optional.of(new BlockLog(directory, heights, last + recordCount - 1, archiveDirectory));
+  }
+
+  public long getFirstHeight() {
+    return Math.max(1, segmentHeights.getFirst());
+  }
+
+  public boolean holdsHeight(long height) {
+    return height >= getFirstHeight() && height <= lastHeight;
+  }
+
+  static Path getSegmentPath(Path directory, long firstHeight) {
+    return directory.resolve(String.format(Locale.ROOT, "%020d.log", firstHeight));
+  }
+
+  /** The offset file gains an entry after each record's fsync. Returns nothing if it is missing. */
+  static OptionalLong countSyncedRecords(Path directory, long firstHeight) throws IOException {
+    try {
+      long size =
+          Files.size(directory.resolve(String.format(Locale.ROOT, "%020d.offsets", firstHeight)));
+      return OptionalLong.of(Math.max(0, size - FILE_HEADER_BYTES) / Long.BYTES);
+    } catch (NoSuchFileException e) {
+      return OptionalLong.empty();
+    }
+  }
+
+  private static long countCompleteRecords(Path segment) throws IOException {
+    try (FileChannel channel = FileChannel.open(segment)) {
+      long size = channel.size();
+      ByteBuffer length = ByteBuffer.allocate(Integer.BYTES);
+      long offset = FILE_HEADER_BYTES;
+      long count = 0;
+      while (channel.read(length.clear(), offset) == Integer.BYTES && length.getInt(0) > 0) {
+        offset += RECORD_HEADER_BYTES + (long) length.getInt(0);
+        count += offset <= size ? 1 : 0;
+      }
+      return count;
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package org.wuhollow.audit.log;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A peer's directory and its block logs: the archived ones, then the current one. */
+public record PeerLedger(String name, Path directory, List<BlockLog> logs) {
+  private static final String SETTINGS_FILE = "node.yaml";
+
+  /** Finds the peers of a cluster's directory, or the one peer whose directory this is. */
+  public static List<PeerLedger> findAll(Path directory) throws IOException {
+    List<Path> nodeDirectories =
+        Files.exists(directory.resolve(SETTINGS_FILE))
+            ? List.of(directory)
+            : listDirectories(directory.resolve("nodes"));
+    YAMLMapper mapper = new YAMLMapper();
+    List<PeerLedger> peers = new ArrayList<>();
+    for (Path nodeDirectory : nodeDirectories) {
+      JsonNode settings = mapper.readTree(nodeDirectory.resolve(SETTINGS_FILE).toFile());
+      if (settings.path("role").asText().equalsIgnoreCase("peer")) {
+        peers.add(
+            new PeerLedger(
+                settings.path("name").asText(),
+                nodeDirectory,
+                findLogs(nodeDirectory.resolve("data"))));
+      }
+    }
+    if (peers.isEmpty()) {
+      throw new IOException(directory + " holds no peer; give a cluster's directory or a peer's");
+    }
+    return peers;
+  }
+
+  public long getHeight() {
+    return logs.stream().mapToLong(BlockLog::lastHeight).max().orElse(0);
+  }
+
+  private static List<BlockLog> findLogs(Path dataDirectory) throws IOException {
+    Path archive = dataDirectory.resolve("archive");
+    // The current log is listed first, so that a segment on its way to the archive is not missed.
+    Optional<BlockLog> current = BlockLog.find(dataDirectory.resolve("blocks"), archive);
+    return Stream.concat(BlockLog.find(archive, archive).stream(), current.stream())
+        .filter(log -> log.holdsHeight(log.getFirstHeight()))
+        .toList();
+  }
+
+  private static List<Path> listDirectories(Path parent) throws IOException {
+    if (!Files.isDirectory(parent)) {
+      return List.of();
+    }
+    try (Stream<Path> entries = Files.list(parent)) {
+      return entries.filter(Files::isDirectory).sorted().toList();
+    }
+  }
+}

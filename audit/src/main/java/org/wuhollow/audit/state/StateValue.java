@@ -1,0 +1,7 @@
+package org.wuhollow.audit.state;
+
+import java.util.List;
+
+/** What the state holds for a key that exists. */
+@SuppressWarnings("ArrayRecordComponent")
+public record StateValue(long version, List<Integer> guards, byte[] value) {}

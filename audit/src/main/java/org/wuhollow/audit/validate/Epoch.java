@@ -1,0 +1,115 @@
+package org.wuhollow.audit.validate;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.Header;
+import org.wuhollow.audit.format.SignatureVerifier;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.NodeSignature;
+import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.Policy;
+import org.wuhollow.protocol.SignedHeader;
+
+/** One configuration, indexed. Immutable. */
+public final class Epoch {
+  private static final int RULES_VERSION = 1;
+
+  private final Configuration configuration;
+  private final ByteString hash;
+  private final Map<Integer, Organization> organizations;
+  private final Map<Integer, NodeDefinition> peers;
+  private final Map<Integer, NodeDefinition> orderers;
+  private final Map<Integer, ContractDefinition> contracts;
+
+  public Epoch(Configuration configuration, ByteString hash) {
+    BadDataException.require(
+        configuration.getRulesVersion() == RULES_VERSION,
+        "the configuration has rules_version "
+            + configuration.getRulesVersion()
+            + ", which needs a newer audit");
+    this.configuration = configuration;
+    this.hash = hash;
+    organizations = indexById(configuration.getOrganizationsList(), Organization::getId);
+    peers = indexById(configuration.getPeersList(), NodeDefinition::getId);
+    orderers = indexById(configuration.getOrderersList(), NodeDefinition::getId);
+    contracts = indexById(configuration.getContractsList(), ContractDefinition::getId);
+  }
+
+  public Configuration getConfiguration() {
+    return configuration;
+  }
+
+  public ByteString getHash() {
+    return hash;
+  }
+
+  public @Nullable Organization findOrganization(int id) {
+    return organizations.get(id);
+  }
+
+  public @Nullable NodeDefinition findPeer(int id) {
+    return peers.get(id);
+  }
+
+  public @Nullable ContractDefinition findContract(int id) {
+    return contracts.get(id);
+  }
+
+  /**
+   * Checks that every signature of a block is right, and that there are enough to make it final.
+   */
+  public void checkFinality(Header header, SignedHeader signedHeader, SignatureVerifier verifier) {
+    Set<Integer> signerIds = new HashSet<>();
+    for (NodeSignature signature : signedHeader.getSignaturesList()) {
+      NodeDefinition orderer = orderers.get(signature.getNodeId());
+      if (orderer == null
+          || !verifier.verifyCached(
+              orderer.getSigningKey(),
+              SignatureVerifier.BLOCK,
+              header.blockHash(),
+              signature.getSignature())) {
+        throw new BadDataException(
+            "the header has a wrong signature of orderer " + signature.getNodeId());
+      }
+      signerIds.add(orderer.getId());
+    }
+    int requiredCount =
+        configuration.getOrderingPlugin().equals("raft") ? 1 : (orderers.size() - 1) / 3 + 1;
+    if (signerIds.size() < requiredCount) {
+      throw new BadDataException(
+          "the header is signed by " + signerIds.size() + " orderers, but needs " + requiredCount);
+    }
+  }
+
+  boolean isSatisfied(Policy policy, Set<Integer> organizationIds) {
+    return switch (policy.getRuleCase()) {
+      case ORGANIZATION_ID -> organizationIds.contains(policy.getOrganizationId());
+      case THRESHOLD ->
+          policy.getThreshold().getPoliciesList().stream()
+                  .filter(part -> isSatisfied(part, organizationIds))
+                  .count()
+              >= policy.getThreshold().getCount();
+      case ANY_ORGANIZATIONS -> organizationIds.size() >= policy.getAnyOrganizations();
+      case MAJORITY -> 2 * organizationIds.size() > organizations.size();
+      case RULE_NOT_SET -> false;
+    };
+  }
+
+  private static <T> Map<Integer, T> indexById(List<T> items, Function<T, Integer> idFunction) {
+    Map<Integer, T> index = new HashMap<>();
+    for (T item : items) {
+      BadDataException.require(
+          index.put(idFunction.apply(item), item) == null, "the configuration uses an ID twice");
+    }
+    return index;
+  }
+}

@@ -1,0 +1,270 @@
+package org.wuhollow.audit.validate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.format.Digest;
+import org.wuhollow.audit.format.Header;
+import org.wuhollow.audit.format.Proposal;
+import org.wuhollow.audit.format.Result;
+import org.wuhollow.audit.state.ReplayState;
+import org.wuhollow.audit.state.StateValue;
+import org.wuhollow.protocol.FlagSubject;
+import org.wuhollow.protocol.ValidityFlag;
+
+/** Stage 2: the checks that run in block order, and the changes of valid transactions. */
+public final class StatefulValidator {
+  private static final int IDENTITY_CONTRACT_ID = 0;
+  private static final long VERSIONS_PER_BLOCK = 65_536;
+
+  private final ReplayState state;
+
+  /** An ID binds its expiry height, and a copy past that height fails stage 1. */
+  private final NavigableMap<Long, Set<ByteString>> usedIdsByExpiryHeight = new TreeMap<>();
+
+  private ByteString commitHash;
+
+  public StatefulValidator(ByteString networkId, ReplayState state) {
+    this.state = state;
+    this.commitHash = networkId;
+  }
+
+  /** Validates the next block. {@code listener} sees the state right after each transaction. */
+  public BlockVerdict commitBlock(
+      Header header, List<Candidate> candidates, Consumer<ValidatedTransaction> listener) {
+    usedIdsByExpiryHeight.headMap(header.height()).clear();
+    List<ValidatedTransaction> transactions = new ArrayList<>(candidates.size());
+    byte[] flags = new byte[candidates.size()];
+    List<FlagSubject> subjects = new ArrayList<>();
+    for (int index = 0; index < candidates.size(); index++) {
+      ValidatedTransaction transaction =
+          commitTransaction(header.height(), index, candidates.get(index));
+      Verdict verdict = transaction.verdict();
+      flags[index] = (byte) verdict.flag().getNumber();
+      if (verdict.subject() != Verdict.NO_SUBJECT) {
+        subjects.add(
+            FlagSubject.newBuilder()
+                .setTransactionIndex(index)
+                .setSubject(verdict.subject())
+                .build());
+      }
+      transactions.add(transaction);
+      listener.accept(transaction);
+    }
+    commitHash = computeCommitHash(header, flags, transactions);
+    return new BlockVerdict(
+        header.blockHash(), ByteString.copyFrom(flags), List.copyOf(subjects), commitHash);
+  }
+
+  private ValidatedTransaction commitTransaction(long height, int index, Candidate candidate) {
+    Transaction transaction = candidate.transaction();
+    Function<Verdict, ValidatedTransaction> reject =
+        verdict -> new ValidatedTransaction(height, index, verdict, transaction, null, List.of());
+    if (transaction == null || !candidate.verdict().isValid()) {
+      return reject.apply(candidate.verdict());
+    }
+    Proposal proposal = transaction.proposal();
+    if (!usedIdsByExpiryHeight
+        .computeIfAbsent(proposal.expiryHeight(), _ -> new HashSet<>())
+        .add(transaction.id())) {
+      return reject.apply(Verdict.of(ValidityFlag.DUPLICATE));
+    }
+    Result result = transaction.result();
+    if (result == null) {
+      return reject.apply(Verdict.of(ValidityFlag.CANCELLED));
+    }
+    StateValue identity =
+        state.get(
+            IDENTITY_CONTRACT_ID,
+            ("client/" + proposal.organizationId() + "/" + proposal.identity()).getBytes(UTF_8));
+    if (getVersion(identity) != result.identityVersion()) {
+      return reject.apply(Verdict.of(ValidityFlag.IDENTITY_CHANGED));
+    }
+    if (!proposal.reference().isEmpty()
+        && state.get(IDENTITY_CONTRACT_ID, buildReferenceKey(proposal)) != null) {
+      return reject.apply(Verdict.of(ValidityFlag.REFERENCE_USED));
+    }
+    List<@Nullable StateValue> values = new ArrayList<>(result.keys().size());
+    result.keys().forEach(entry -> values.add(state.get(proposal.contractId(), entry.key())));
+    Verdict verdict = checkReads(proposal.contractId(), result, values);
+    verdict =
+        verdict.isValid() ? checkGuards(result, values, candidate.unguardedKeyIndex()) : verdict;
+    verdict = verdict.isValid() ? checkDeltas(result, values) : verdict;
+    if (!verdict.isValid()) {
+      return reject.apply(verdict);
+    }
+    List<AppliedChange> changes =
+        applyChanges(transaction, result, values, height * VERSIONS_PER_BLOCK + index + 1);
+    return new ValidatedTransaction(height, index, verdict, transaction, identity, changes);
+  }
+
+  private Verdict checkReads(int contractId, Result result, List<@Nullable StateValue> values) {
+    for (int i = 0; i < values.size(); i++) {
+      long readVersion = result.keys().get(i).readVersion();
+      if (readVersion != Result.NOT_READ && readVersion != getVersion(values.get(i))) {
+        return new Verdict(ValidityFlag.READ_CONFLICT, i);
+      }
+    }
+    for (int i = 0; i < result.ranges().size(); i++) {
+      Result.RangeRead range = result.ranges().get(i);
+      if (!computeRangeDigest(contractId, range).equals(range.digest())) {
+        return new Verdict(ValidityFlag.RANGE_CONFLICT, i);
+      }
+    }
+    return Verdict.VALID;
+  }
+
+  private ByteString computeRangeDigest(int contractId, Result.RangeRead range) {
+    Digest digest = new Digest(Digest.RANGE);
+    int[] rowCount = {0};
+    state.scan(
+        contractId,
+        range.startKey(),
+        range.endKey(),
+        (key, value) -> {
+          digest.addBytes(key);
+          digest.addUvarint(value.version());
+          return ++rowCount[0] < range.rowLimit();
+        });
+    return digest.finish();
+  }
+
+  private static Verdict checkGuards(
+      Result result, List<@Nullable StateValue> values, int unguardedKeyIndex) {
+    List<Integer> required = result.requiredOrganizations();
+    for (int i = 0; i < values.size(); i++) {
+      Result.Change change = result.keys().get(i).change();
+      boolean lacksStoredGuard = change != null && !required.containsAll(getGuards(values.get(i)));
+      boolean lacksNewGuard =
+          change instanceof Result.Write write
+              && write.guards() != null
+              && !required.containsAll(write.guards());
+      if (i == unguardedKeyIndex || lacksStoredGuard || lacksNewGuard) {
+        return new Verdict(ValidityFlag.GUARD_MISSING, i);
+      }
+    }
+    return Verdict.VALID;
+  }
+
+  private static Verdict checkDeltas(Result result, List<@Nullable StateValue> values) {
+    for (int i = 0; i < values.size(); i++) {
+      if (result.keys().get(i).change() instanceof Result.Add add) {
+        StateValue value = values.get(i);
+        if (value == null || value.value().length != Long.BYTES) {
+          return new Verdict(ValidityFlag.DELTA_NOT_INTEGER, i);
+        }
+        if (addDeltas(value, add).isEmpty()) {
+          return new Verdict(ValidityFlag.DELTA_OUT_OF_BOUNDS, i);
+        }
+      }
+    }
+    return Verdict.VALID;
+  }
+
+  /** Returns the sum, or nothing if a step leaves its bounds or the 64-bit range. */
+  private static OptionalLong addDeltas(StateValue value, Result.Add add) {
+    BigInteger sum = new BigInteger(value.value());
+    for (Result.Delta delta : add.deltas()) {
+      sum = sum.add(BigInteger.valueOf(delta.amount()));
+      if (sum.bitLength() >= Long.SIZE
+          || sum.longValue() < delta.minimum()
+          || sum.longValue() > delta.maximum()) {
+        return OptionalLong.empty();
+      }
+    }
+    return OptionalLong.of(sum.longValue());
+  }
+
+  private List<AppliedChange> applyChanges(
+      Transaction transaction, Result result, List<@Nullable StateValue> values, long version) {
+    Proposal proposal = transaction.proposal();
+    List<AppliedChange> changes = new ArrayList<>();
+    for (int i = 0; i < values.size(); i++) {
+      Result.KeyEntry entry = result.keys().get(i);
+      if (entry.change() != null) {
+        changes.add(
+            new AppliedChange(
+                proposal.contractId(),
+                entry.key(),
+                values.get(i),
+                computeValue(entry.change(), values.get(i), version)));
+      }
+    }
+    if (!proposal.reference().isEmpty()) {
+      changes.add(
+          new AppliedChange(
+              IDENTITY_CONTRACT_ID,
+              buildReferenceKey(proposal),
+              null,
+              new StateValue(version, List.of(), transaction.id().toByteArray())));
+    }
+    changes.forEach(change -> state.put(change.contractId(), change.key(), change.after()));
+    return changes;
+  }
+
+  private static @Nullable StateValue computeValue(
+      Result.Change change, @Nullable StateValue before, long version) {
+    return switch (change) {
+      case Result.Write write ->
+          new StateValue(
+              version,
+              Objects.requireNonNullElse(write.guards(), getGuards(before)),
+              write.value());
+      case Result.Delete _ -> null;
+      case Result.Add add -> {
+        long sum = addDeltas(Objects.requireNonNull(before), add).orElseThrow();
+        yield new StateValue(
+            version, getGuards(before), ByteBuffer.allocate(Long.BYTES).putLong(sum).array());
+      }
+    };
+  }
+
+  private ByteString computeCommitHash(
+      Header header, byte[] flags, List<ValidatedTransaction> transactions) {
+    Digest digest = new Digest(Digest.COMMIT);
+    digest.addRaw(commitHash);
+    digest.addRaw(header.blockHash());
+    digest.addBytes(flags);
+    for (ValidatedTransaction transaction : transactions) {
+      for (AppliedChange change : transaction.changes()) {
+        digest.addUvarint(transaction.index());
+        digest.addBytes(ReplayState.buildStateKey(change.contractId(), change.key()));
+        StateValue after = change.after();
+        digest.addUvarint(after == null ? 0 : 1);
+        if (after != null) {
+          digest.addUvarint(after.guards().size());
+          after.guards().forEach(digest::addUvarint);
+          digest.addBytes(after.value());
+        }
+      }
+    }
+    return digest.finish();
+  }
+
+  private static byte[] buildReferenceKey(Proposal proposal) {
+    return ByteString.copyFromUtf8("reference/" + proposal.organizationId() + "/")
+        .concat(proposal.reference())
+        .toByteArray();
+  }
+
+  private static long getVersion(@Nullable StateValue value) {
+    return value == null ? 0 : value.version();
+  }
+
+  private static List<Integer> getGuards(@Nullable StateValue value) {
+    return value == null ? List.of() : value.guards();
+  }
+}

@@ -1,0 +1,202 @@
+package org.wuhollow.audit.validate;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.wuhollow.audit.format.BadDataException.require;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.Bundle;
+import org.wuhollow.audit.format.Decoder;
+import org.wuhollow.audit.format.Proposal;
+import org.wuhollow.audit.format.Result;
+import org.wuhollow.audit.format.SignatureVerifier;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.GuardRule;
+import org.wuhollow.protocol.Limits;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.ValidityFlag;
+
+/** Stage 1: the checks that need only the configuration. Thread-safe. */
+public final class StatelessValidator {
+  private static final int MAX_BLOCK_TRANSACTIONS = 65_535;
+  private static final Pattern ORGANIZATION_ID = Pattern.compile("[1-9][0-9]{0,9}");
+
+  private final ByteString networkId;
+  private final SignatureVerifier verifier;
+
+  public StatelessValidator(ByteString networkId, SignatureVerifier verifier) {
+    this.networkId = networkId;
+    this.verifier = verifier;
+  }
+
+  /**
+   * Returns one candidate per transaction of {@code batches}.
+   *
+   * @throws BadDataException if a batch is malformed, which no correct orderer signs
+   */
+  public List<Candidate> validateBatches(Epoch epoch, long height, List<ByteString> batches) {
+    List<Candidate> candidates = new ArrayList<>();
+    for (ByteString batch : batches) {
+      Decoder decoder = new Decoder(batch.toByteArray());
+      List<byte[]> bundles = decoder.readList(Decoder::readBytes);
+      decoder.requireEnd();
+      require(!bundles.isEmpty(), "a batch is empty");
+      for (byte[] bundle : bundles) {
+        int count = new Decoder(bundle).readInt();
+        require(
+            count >= 1 && count <= MAX_BLOCK_TRANSACTIONS - candidates.size(),
+            "a bundle's transaction_count is out of range");
+        candidates.addAll(validateBundle(epoch, height, bundle, count));
+      }
+    }
+    return candidates;
+  }
+
+  private List<Candidate> validateBundle(Epoch epoch, long height, byte[] encoded, int count) {
+    Limits limits = epoch.getConfiguration().getLimits();
+    Bundle bundle;
+    try {
+      require(encoded.length <= limits.getMaxBundleBytes(), "the bundle exceeds max_bundle_bytes");
+      bundle = Bundle.decode(encoded, networkId);
+      require(
+          bundle.entries().size() <= limits.getMaxBundleTransactions(),
+          "the bundle exceeds max_bundle_transactions");
+    } catch (BadDataException e) {
+      return Collections.nCopies(count, Candidate.reject(ValidityFlag.MALFORMED, null));
+    }
+    List<Set<Integer>> endorserIds =
+        Stream.<Set<Integer>>generate(HashSet::new).limit(bundle.entries().size()).toList();
+    for (Bundle.Endorsement endorsement : bundle.endorsements()) {
+      NodeDefinition peer = epoch.findPeer(endorsement.peerId());
+      if (peer == null
+          || !verifier.verifyCached(
+              peer.getSigningKey(),
+              SignatureVerifier.ENDORSEMENT,
+              endorsement.root(),
+              endorsement.signature())) {
+        return Collections.nCopies(count, Candidate.reject(ValidityFlag.BAD_ENDORSEMENT, null));
+      }
+      endorsement.subset().stream()
+          .forEach(index -> endorserIds.get(index).add(peer.getOrganizationId()));
+    }
+    List<Candidate> candidates = new ArrayList<>(count);
+    for (int i = 0; i < bundle.entries().size(); i++) {
+      Bundle.Transaction transaction = bundle.entries().get(i).transaction();
+      if (transaction != null) {
+        candidates.add(validateTransaction(epoch, height, transaction, endorserIds.get(i)));
+      }
+    }
+    return candidates;
+  }
+
+  private static Candidate validateTransaction(
+      Epoch epoch, long height, Bundle.Transaction encoded, Set<Integer> endorserIds) {
+    Limits limits = epoch.getConfiguration().getLimits();
+    Transaction transaction;
+    try {
+      transaction = decodeTransaction(encoded, limits);
+    } catch (BadDataException e) {
+      return Candidate.reject(ValidityFlag.MALFORMED, null);
+    }
+    Proposal proposal = transaction.proposal();
+    if (proposal.expiryHeight() < height
+        || proposal.expiryHeight() - height > limits.getExpiryWindowBlocks()) {
+      return Candidate.reject(ValidityFlag.OUTSIDE_WINDOW, transaction);
+    }
+    Result result = transaction.result();
+    if (result != null) {
+      return validateResult(epoch, transaction, result, endorserIds);
+    }
+    return endorserIds.contains(proposal.organizationId())
+        ? new Candidate(Verdict.VALID, transaction, -1)
+        : Candidate.reject(
+            ValidityFlag.ENDORSEMENT_MISSING, proposal.organizationId(), transaction);
+  }
+
+  private static Transaction decodeTransaction(Bundle.Transaction encoded, Limits limits) {
+    require(
+        encoded.proposal().length + encoded.result().length <= limits.getMaxTransactionBytes(),
+        "the transaction exceeds max_transaction_bytes");
+    Result result = encoded.result().length == 0 ? null : Result.decode(encoded.result());
+    require(
+        result == null
+            || result.ranges().stream().mapToLong(Result.RangeRead::rowLimit).sum()
+                <= limits.getMaxRangeRows(),
+        "the ranges exceed max_range_rows");
+    return new Transaction(
+        encoded.id(), Proposal.decode(encoded.proposal()), encoded.clientSignature(), result);
+  }
+
+  private static Candidate validateResult(
+      Epoch epoch, Transaction transaction, Result result, Set<Integer> endorserIds) {
+    int creatorId = transaction.proposal().organizationId();
+    ContractDefinition contract = epoch.findContract(transaction.proposal().contractId());
+    if (contract == null || contract.getVersion() != result.contractVersion()) {
+      return Candidate.reject(ValidityFlag.CONTRACT_MISMATCH, transaction);
+    }
+    if (!result.requiredOrganizations().contains(creatorId)) {
+      return Candidate.reject(ValidityFlag.ENDORSEMENT_MISSING, creatorId, transaction);
+    }
+    for (int organizationId : result.requiredOrganizations()) {
+      if (!endorserIds.contains(organizationId)) {
+        return Candidate.reject(ValidityFlag.ENDORSEMENT_MISSING, organizationId, transaction);
+      }
+    }
+    if (!epoch.isSatisfied(contract.getPolicy(), endorserIds)) {
+      return Candidate.reject(ValidityFlag.POLICY_UNSATISFIED, transaction);
+    }
+    return validateKeys(contract, transaction, result);
+  }
+
+  private static Candidate validateKeys(
+      ContractDefinition contract, Transaction transaction, Result result) {
+    int unguardedKeyIndex = -1;
+    for (int i = 0; i < result.keys().size(); i++) {
+      Result.KeyEntry entry = result.keys().get(i);
+      List<Integer> guards =
+          entry.change() == null ? List.of() : deriveGuards(contract, entry.key());
+      if (guards == null) {
+        return Candidate.reject(ValidityFlag.KEY_UNWRITABLE, i, transaction);
+      }
+      if (unguardedKeyIndex < 0 && !result.requiredOrganizations().containsAll(guards)) {
+        unguardedKeyIndex = i;
+      }
+    }
+    return new Candidate(Verdict.VALID, transaction, unguardedKeyIndex);
+  }
+
+  /** Returns null if {@code key} matches no guard rule. */
+  private static @Nullable List<Integer> deriveGuards(ContractDefinition contract, byte[] key) {
+    // ISO 8859-1 maps bytes to characters one to one, so a key need not be UTF-8.
+    String[] segments = new String(key, ISO_8859_1).split("/", -1);
+    ByteString keyType = ByteString.copyFrom(key, 0, segments[0].length());
+    for (GuardRule rule : contract.getGuardRulesList()) {
+      if (rule.getKeyTypeBytes().equals(keyType)) {
+        return parseGuards(rule, segments);
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable List<Integer> parseGuards(GuardRule rule, String[] segments) {
+    List<Integer> guards = new ArrayList<>();
+    for (int index : rule.getOrganizationSegmentsList()) {
+      if (index < 0
+          || index >= segments.length
+          || !ORGANIZATION_ID.matcher(segments[index]).matches()
+          || Long.parseLong(segments[index]) > Integer.MAX_VALUE) {
+        return null;
+      }
+      guards.add(Integer.valueOf(segments[index]));
+    }
+    return guards;
+  }
+}

@@ -1,0 +1,20 @@
+package org.wuhollow.audit.validate;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.state.StateValue;
+
+/**
+ * A transaction of a block, with the verdict that the audit computed.
+ *
+ * @param transaction null if it is malformed or its bundle failed
+ * @param identity the creator's identity record before a valid transaction, if there was one
+ * @param changes in key table order, then the reference; empty unless the transaction is valid
+ */
+public record ValidatedTransaction(
+    long height,
+    int index,
+    Verdict verdict,
+    @Nullable Transaction transaction,
+    @Nullable StateValue identity,
+    List<AppliedChange> changes) {}

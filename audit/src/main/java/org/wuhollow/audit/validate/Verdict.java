@@ -1,0 +1,18 @@
+package org.wuhollow.audit.validate;
+
+import org.wuhollow.protocol.ValidityFlag;
+
+/** A validity flag with its subject, or {@link #NO_SUBJECT}. */
+public record Verdict(ValidityFlag flag, int subject) {
+  public static final int NO_SUBJECT = -1;
+
+  static final Verdict VALID = of(ValidityFlag.VALID);
+
+  static Verdict of(ValidityFlag flag) {
+    return new Verdict(flag, NO_SUBJECT);
+  }
+
+  public boolean isValid() {
+    return flag == ValidityFlag.VALID;
+  }
+}
