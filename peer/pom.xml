@@ -27,5 +27,10 @@
       <artifactId>wuhollow-test-support</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-audit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

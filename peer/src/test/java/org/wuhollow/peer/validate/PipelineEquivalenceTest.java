@@ -8,17 +8,29 @@ import java.util.Set;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.audit.state.ReplayState;
+import org.wuhollow.audit.validate.BlockVerdict;
+import org.wuhollow.audit.validate.SequentialValidator;
 import org.wuhollow.peer.fixture.RandomBlockGenerator;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
 
-class PipelineDeterminismTest {
+/**
+ * Compares the pipeline, at two depths and on two stores, with the audit's sequential validator.
+ */
+class PipelineEquivalenceTest {
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5})
-  void flagsDoNotDependOnTheStoreOrThePipelineDepth(long seed, @TempDir Path directory)
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void randomBlocksGetTheSequentialFlagsAndCommitHashes(long seed, @TempDir Path directory)
       throws Exception {
     TestChain chain = new TestChain();
+    var sequential =
+        new SequentialValidator(
+            chain.getGenesis().getNetworkId().toByteString(),
+            chain.getGenesis().getMessage(),
+            ReplayState.createEmpty());
     Set<ValidityFlag> missingFlags =
         EnumSet.complementOf(
             EnumSet.of(ValidityFlag.UNRECOGNIZED, ValidityFlag.VALIDITY_FLAG_UNSPECIFIED));
@@ -29,7 +41,14 @@ class PipelineDeterminismTest {
       pipelined.catchUp();
 
       for (long height = 1; height <= chain.getHeight(); height++) {
-        assertThat(pipelined.get().readBlock(height)).isEqualTo(stepwise.get().readBlock(height));
+        BlockVerdict expected = sequential.validateBlock(chain.getBlock(height));
+        StoredBlock actual = pipelined.get().readBlock(height);
+        assertThat(actual.getFlags().toByteArray())
+            .as("flags of block %d", height)
+            .isEqualTo(expected.flags().toByteArray());
+        assertThat(actual.getFlagSubjectsList()).isEqualTo(expected.flagSubjects());
+        assertThat(actual.getCommitHash()).isEqualTo(expected.commitHash());
+        assertThat(stepwise.get().readBlock(height)).isEqualTo(actual);
         missingFlags.removeAll(pipelined.getFlags(height));
       }
     }
