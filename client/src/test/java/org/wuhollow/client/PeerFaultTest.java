@@ -82,6 +82,15 @@ class PeerFaultTest extends SimulatedClientTest {
   }
 
   @Test
+  void prefersSlowPeerToPausedOneWhenBothAreSuspended() {
+    network.getPeer(11).isPaused = true;
+    network.runLoad(client, 200, 100, index -> createIncrement("a" + index));
+    network.getPeer(12).latencyMs = 200;
+    assertAllCommitted(
+        network.runLoad(client, 300, 100, index -> createIncrement("b" + index)), 900);
+  }
+
+  @Test
   void neverSubmitsWrongSignature() {
     network.getPeer(11).signsWrongly = true;
     network.getPeer(21).signsWrongly = true;

@@ -22,6 +22,7 @@ public final class Peer {
   private final NodeDefinition definition;
   private final NodeHealth health = new NodeHealth();
   private final PeerConnection connection;
+  private long lastMessageTimeMs = -1;
   private boolean isProbeOpen;
 
   Peer(EventLoop loop, Connector connector, NodeDefinition definition, Listener listener) {
@@ -32,7 +33,10 @@ public final class Peer {
             loop,
             connector,
             definition,
-            listener::onMessage,
+            response -> {
+              lastMessageTimeMs = loop.getTimeMs();
+              listener.onMessage(response);
+            },
             () -> {
               suspend();
               listener.onDisconnect(this);
@@ -50,6 +54,10 @@ public final class Peer {
 
   public boolean isSuspended() {
     return health.isSuspended();
+  }
+
+  long getLastMessageTimeMs() {
+    return lastMessageTimeMs;
   }
 
   NodeHealth getHealth() {

@@ -69,13 +69,13 @@ public final class PeerGroup {
     return null;
   }
 
-  /** Falls back on the peer whose last failure is the oldest. Null only if there is no peer. */
+  /**
+   * Falls back on the suspended peer that was heard from last, which is slow rather than dead. Null
+   * only if there is no peer.
+   */
   @Nullable Peer selectPeer(int startIndex) {
-    Peer healthyPeer = selectHealthyPeer(startIndex, List.of());
-    return healthyPeer != null
-        ? healthyPeer
-        : peers.stream()
-            .min(Comparator.comparingLong(peer -> peer.getHealth().getLastFailureMs()))
-            .orElse(null);
+    return checkAvailability()
+        ? selectHealthyPeer(startIndex, List.of())
+        : peers.stream().max(Comparator.comparingLong(Peer::getLastMessageTimeMs)).orElse(null);
   }
 }
