@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       QueryCommand.class,
       StatusCommand.class,
       IdentityCommand.class,
+      VouchCommand.class,
       BenchCommand.class,
     })
 public final class WuhollowCommand {
