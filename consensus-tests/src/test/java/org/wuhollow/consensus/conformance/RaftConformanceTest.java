@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -83,6 +84,39 @@ final class RaftConformanceTest extends ConformanceSuite {
 
     cluster.decideValues(presentIds, 3);
     assertThat(cluster.getOrderer(2).getAppliedValues()).containsAll(values);
+  }
+
+  @Test
+  void asksAgainWhenTheLearnedLogEndIsLost() throws IOException {
+    List<Integer> allIds = startCluster(3);
+    List<String> values = cluster.decideValues(allIds, 3);
+    List<Integer> leaderIds = getIdsFromLeader(1);
+    int leaderId = leaderIds.getFirst();
+    List<Integer> followerIds = cluster.getIdsExcept(leaderIds);
+    cluster.stopOrderers(followerIds);
+    TestCluster.Disk oldDisk = cluster.copyDisk(leaderId);
+    cluster.submitValues(leaderIds, 3);
+    TestCluster.sleepFor(Duration.ofMillis(500));
+
+    // The followers learn the leader's uncommitted entries. The delay lets the test stop the leader
+    // before it is elected again and replicates them.
+    cluster.getNetwork().setConditions(new TestNetwork.Conditions(300, 0, 0, 0));
+    cluster.startOrderers(followerIds);
+    cluster.waitUntil("the followers have their answers", () -> haveAllAnswers(followerIds));
+    cluster.stopOrderers(leaderIds);
+    cluster.getNetwork().setConditions(new TestNetwork.Conditions(0, 0, 0, 0));
+    cluster.replaceDisk(leaderId, oldDisk);
+    cluster.startOrderers(leaderIds);
+
+    cluster.waitUntilRejoined(allIds);
+    cluster.waitUntilApplied(allIds, values);
+    cluster.decideValues(allIds, 3);
+  }
+
+  private boolean haveAllAnswers(List<Integer> ordererIds) {
+    return ordererIds.stream()
+        .map(id -> cluster.getOrderer(id).getStatus())
+        .allMatch(status -> status.view() > 0 && status.awaitedOrdererIds().isEmpty());
   }
 
   private List<Path> listSegments(int ordererId) {

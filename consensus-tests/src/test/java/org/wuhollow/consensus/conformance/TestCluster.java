@@ -102,7 +102,7 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  /** Copies the disk of a stopped orderer. */
+  /** Copies the disk of an orderer that is stopped or idle. */
   Disk copyDisk(int ordererId) throws IOException {
     Disk source = disksById.get(ordererId);
     Path target = createEmptyDisk().directory();
