@@ -91,6 +91,15 @@ class PeerFaultTest extends SimulatedClientTest {
   }
 
   @Test
+  void asksPeerAgainThatWasBehindWhileFirstPeerIsPaused() {
+    runExpecting(Outcome.Committed.class, createIncrement("a", "guard", "2"));
+    network.getPeer(21).isPaused = true;
+    network.getPeer(22).maxHeight = 0;
+    loop.schedule(700, () -> network.getPeer(22).maxHeight = Long.MAX_VALUE);
+    assertAllCommitted(List.of(network.run(client, createIncrement("b", "guard", "2"))), 1_500);
+  }
+
+  @Test
   void neverSubmitsWrongSignature() {
     network.getPeer(11).signsWrongly = true;
     network.getPeer(21).signsWrongly = true;

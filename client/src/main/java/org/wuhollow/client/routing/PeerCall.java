@@ -1,7 +1,10 @@
 package org.wuhollow.client.routing;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.runtime.EventLoop;
 import org.wuhollow.protocol.Failure;
@@ -49,9 +52,10 @@ public final class PeerCall {
   private final Route route;
   private final SessionRequest request;
   private final Listener listener;
-  private final List<Peer> askedPeers = new ArrayList<>(2);
+  private final Set<Peer> askedPeers = new HashSet<>();
+  private final List<Peer> awaitedPeers = new ArrayList<>(2);
   private EventLoop.Timer hedgeTimer = EventLoop.Timer.NONE;
-  private int openRequestCount;
+
   private boolean isDone;
 
   private PeerCall(EventLoop loop, Route route, SessionRequest request, Listener listener) {
@@ -81,7 +85,7 @@ public final class PeerCall {
 
   private void sendTo(Peer peer) {
     askedPeers.add(peer);
-    openRequestCount++;
+    awaitedPeers.add(peer);
     long sendTimeMs = loop.getTimeMs();
     peer.getConnection().send(request, response -> onResponse(peer, sendTimeMs, response));
     scheduleHedge();
@@ -98,8 +102,9 @@ public final class PeerCall {
   }
 
   private void onHedgeDelay() {
-    askedPeers.getLast().suspend();
-    Peer nextPeer = selectNextPeer();
+    awaitedPeers.getLast().suspend();
+    // A peer that failed earlier, for example while it was behind, can have recovered by now.
+    Peer nextPeer = selectNextPeer(awaitedPeers);
     if (nextPeer != null) {
       sendTo(nextPeer);
     } else {
@@ -109,7 +114,7 @@ public final class PeerCall {
   }
 
   private void onResponse(Peer peer, long sendTimeMs, SessionResponse response) {
-    openRequestCount--;
+    awaitedPeers.remove(peer);
     if (isDone) {
       return;
     }
@@ -127,18 +132,18 @@ public final class PeerCall {
 
   private void onPeerFailure(Peer peer, Failure failure) {
     peer.suspend();
-    Peer nextPeer = selectNextPeer();
+    Peer nextPeer = selectNextPeer(askedPeers);
     if (nextPeer != null) {
       sendTo(nextPeer);
-    } else if (openRequestCount == 0) {
+    } else if (awaitedPeers.isEmpty()) {
       String message = "peer " + peer.getDefinition().getName() + ": " + failure.getMessage();
       fail(failure.toBuilder().setMessage(message).build());
     }
   }
 
-  private @Nullable Peer selectNextPeer() {
-    return route.allowsFailover()
-        ? route.group().selectHealthyPeer(route.startIndex(), askedPeers)
+  private @Nullable Peer selectNextPeer(Collection<Peer> excludedPeers) {
+    return route.allowsFailover() && route.group().checkAvailability()
+        ? route.group().selectHealthyPeer(route.startIndex(), excludedPeers)
         : null;
   }
 

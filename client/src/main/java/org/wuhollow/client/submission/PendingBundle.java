@@ -73,7 +73,7 @@ final class PendingBundle {
     heightAtLastCheck = -1;
     lastResponse = "has not answered";
     orderer.submitBundle(bytes, response -> handleResponse(sendNumber, response));
-    scheduleCheck();
+    scheduleCheck(submitter.getCommitTimeoutMs());
   }
 
   void submitDuplicate() {
@@ -127,8 +127,8 @@ final class PendingBundle {
     timer = loop.schedule(delayMs, this::resubmit);
   }
 
-  private void scheduleCheck() {
-    Backoff backoff = new Backoff(submitter.getCommitTimeoutMs(), MAX_CHECK_INTERVAL_MS);
+  private void scheduleCheck(long timeoutMs) {
+    Backoff backoff = new Backoff(timeoutMs, MAX_CHECK_INTERVAL_MS);
     long delayMs = backoff.getDelayMs(Math.max(0, timeoutCount - PROMPT_RESUBMISSION_COUNT));
     timer.cancel();
     timer = loop.schedule(delayMs, this::checkStatus);
@@ -149,33 +149,30 @@ final class PendingBundle {
         });
   }
 
+  /** A needless copy takes capacity just when the network is short of it. */
   private void handleTimeout() {
-    if (isProbablyLost()) {
+    long nowMs = loop.getTimeMs();
+    long timeoutMs = submitter.getCommitTimeoutMs();
+    long recentMs = nowMs - timeoutMs / 2;
+    boolean isConnected = !orderer.hasDisconnectedSince(sendTimeMs);
+    if (isConnected
+        && nowMs - sendTimeMs < MAX_QUEUE_WAIT_MS
+        && orderer.isWorkingThroughQueue(sendTimeMs, recentMs)) {
+      scheduleCheck(timeoutMs / 2);
+    } else if (isConnected && !areBlocksArriving(recentMs) && !submitter.tryStartStallProbe()) {
+      heightAtLastCheck = topology.getHeight();
+      scheduleCheck(timeoutMs);
+    } else {
       timeoutCount++;
       orderer.suspend();
       resubmit();
-    } else {
-      heightAtLastCheck = topology.getHeight();
-      scheduleCheck();
     }
   }
 
-  /** A needless copy takes capacity just when the network is short of it. */
-  private boolean isProbablyLost() {
-    if (orderer.hasDisconnectedSince(sendTimeMs)) {
-      return true;
-    }
-    long nowMs = loop.getTimeMs();
-    long recentMs = nowMs - submitter.getCommitTimeoutMs() / 2;
-    if (nowMs - sendTimeMs < MAX_QUEUE_WAIT_MS
-        && orderer.isWorkingThroughQueue(sendTimeMs, recentMs)) {
-      return false;
-    }
-    boolean areBlocksArriving =
-        heightAtLastCheck < 0
-            ? topology.getHeightAdvanceTimeMs() >= recentMs
-            : topology.getHeight() > heightAtLastCheck;
-    return areBlocksArriving || submitter.tryStartStallProbe();
+  private boolean areBlocksArriving(long sinceMs) {
+    return heightAtLastCheck < 0
+        ? topology.getHeightAdvanceTimeMs() >= sinceMs
+        : topology.getHeight() > heightAtLastCheck;
   }
 
   private void resubmit() {
