@@ -1,0 +1,38 @@
+# How the load generator knows which receipts it may act on
+
+## Problem
+
+An operation is valid only for the organization that holds the receipt, was offered it, or has it in
+pledge. Two requirements make that hard to know. A run must continue after any earlier run, also a
+killed one with unresolved operations. And the reference setup has one process per organization,
+which holds only its own keys, while 77% of the mix passes a receipt to another organization.
+
+## Options
+
+Only the last was built. The figures for the others are estimates.
+
+| Option | Cost |
+|---|---|
+| Partition the receipts; every process acts for all organizations | Every host holds all keys. 14 processes have 196 SDK instances, so bundles are 14 times smaller than in the setup being measured. |
+| All processes simulate one seeded schedule and assume success | Wrong after the first refusal, so useless for overload and fault runs. |
+| Rely on preloaded offers and pledges, and refill with `list_receipts` | About 150 range reads a second at peak once the preload is used up; a rerun scans 40 million rows per process. |
+| Processes send each other handoffs, and save their state in a file | Needs addresses, ports and authentication between load hosts. The file is wrong after a kill or a different split. |
+| Read committed blocks with their flags | One more block stream per process in a split run; a rerun reads all earlier blocks first. |
+
+## Choice
+
+Committed blocks. One mechanism serves reruns and split runs, and it is exact whatever happened
+before. A process that acts for all organizations reads blocks only before its run, so it adds no
+stream to the measured load.
+
+Serials encode a slot and a generation, so the model is a few flat arrays and no map. Each
+organization's receipts are in pools tiered by the logarithm of their rank. Rejection sampling over
+all receipts would take about 280 draws to find an offer to one of 14 organizations, and thousands at 240.
+
+## What failed
+
+- Chained and racing operations first replaced any later arrival. With `chain_fraction: 0.1` and
+  `race_fraction: 0.05` that cut the hot share from 9% to 7.2-7.9%. They now replace arrivals of the mix only.
+- In a split run, both operations of a race committed in 1 of 494 simulated races. Another host can
+  act on the receipt between the two. A shared reference would prevent it, but would turn the race
+  into one on the reference key, so both are counted as commits.
