@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.Decoder;
 import org.wuhollow.audit.state.StateValue;
 
-/** Decodes the fields of grain values that the invariants concern. */
+/** Decodes the fields of grain values that the invariants and the history checks concern. */
 final class GrainRecords {
   private static final List<String> COMMODITIES =
       List.of("corn", "soybeans", "wheat", "sorghum", "barley", "oats", "rye", "canola", "rice");
@@ -57,7 +57,7 @@ final class GrainRecords {
 
   record Money(String currency, long minorUnits) {}
 
-  record Offer(int buyerId, Money price, int bankId, long expiryMs) {}
+  record Offer(int buyerId, Money price, int bankId, String account, long expiryMs) {}
 
   /** A receipt or a bill of lading. {@code bankId} is 0 unless a bank controls it. */
   record Title(
@@ -72,6 +72,13 @@ final class GrainRecords {
       return status.isFinal() ? 0 : quantity;
     }
   }
+
+  record Receipt(
+      Title title,
+      boolean isPartlyRedeemed,
+      String ticket,
+      List<Long> parentSerials,
+      String memo) {}
 
   record Lot(Goods goods, long net) {}
 
@@ -101,8 +108,28 @@ final class GrainRecords {
     return ByteBuffer.wrap(value.value()).getLong();
   }
 
-  static Title decodeTitle(StateValue value, boolean isReceipt) {
+  static int decodeSiteUnit(StateValue value) {
     Decoder decoder = openValue(value);
+    decoder.skipBytes(); // location
+    decoder.skipBytes(); // license
+    return decoder.readInt();
+  }
+
+  static Receipt decodeReceipt(StateValue value) {
+    Decoder decoder = openValue(value);
+    return new Receipt(
+        readTitle(decoder, true),
+        decoder.readInt() == 1,
+        decoder.readText(),
+        decoder.readList(Decoder::readUvarint),
+        decoder.readText());
+  }
+
+  static Title decodeTitle(StateValue value, boolean isReceipt) {
+    return readTitle(openValue(value), isReceipt);
+  }
+
+  private static Title readTitle(Decoder decoder, boolean isReceipt) {
     Goods goods = readGoods(decoder);
     long quantity = decoder.readUvarint();
     int holderId = decoder.readInt();
@@ -185,8 +212,7 @@ final class GrainRecords {
     int buyerId = decoder.readInt();
     Money price = readMoney(decoder);
     int bankId = decoder.readInt();
-    decoder.skipBytes(); // account
-    return new Offer(buyerId, price, bankId, decoder.readUvarint());
+    return new Offer(buyerId, price, bankId, decoder.readText(), decoder.readUvarint());
   }
 
   private static Collateral readCollateral(Decoder decoder) {

@@ -1,0 +1,185 @@
+package org.wuhollow.audit.grain;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.wuhollow.audit.format.BadDataException.require;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.Currency;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.grain.GrainRecords.TitleStatus;
+import org.wuhollow.audit.state.StateValue;
+import org.wuhollow.audit.state.StateView;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.ContractDefinition;
+
+/** Computes from the state what the benchmark's three queries must answer, without the contract. */
+public final class QueryAnswers {
+  /** A rounded conversion of the quantity, which these answers leave out. */
+  public static final String DISPLAY_FIELD = "bushels";
+
+  private static final int WEIGHT_SCALE = 3;
+  private static final List<String> UNITS = List.of("lb", "kg");
+
+  private final StateView state;
+  private final int contractId;
+  private final Map<Integer, String> organizationNames = new HashMap<>();
+
+  public QueryAnswers(StateView state, Configuration configuration) {
+    this.state = state;
+    contractId =
+        configuration.getContractsList().stream()
+            .filter(contract -> contract.getName().equals("grain"))
+            .mapToInt(ContractDefinition::getId)
+            .findFirst()
+            .orElse(-1);
+    configuration
+        .getOrganizationsList()
+        .forEach(o -> organizationNames.put(o.getId(), o.getName()));
+  }
+
+  /**
+   * Returns null if the contract must reject the query.
+   *
+   * @param arguments all of them, in parameter order, with the warehouse as a decimal ID
+   * @throws BadDataException for another function or other arguments
+   */
+  public @Nullable ObjectNode computeAnswer(String function, List<String> arguments) {
+    require(contractId >= 0, "the network has no grain contract");
+    try {
+      int warehouseId = Integer.parseInt(arguments.get(0));
+      return switch (function) {
+        case "get_receipt" -> getReceipt(warehouseId, Long.parseLong(arguments.get(1)));
+        case "list_receipts" ->
+            listReceipts(
+                warehouseId, Long.parseLong(arguments.get(1)), Integer.parseInt(arguments.get(2)));
+        case "get_balance" -> getBalance(warehouseId, arguments.get(1), arguments.get(2));
+        default -> throw new BadDataException("the audit has no model of " + function);
+      };
+    } catch (NumberFormatException | IndexOutOfBoundsException e) {
+      throw new BadDataException("the audit has no model of the arguments " + arguments);
+    }
+  }
+
+  private @Nullable ObjectNode getReceipt(int warehouseId, long serial) {
+    StateValue value = state.get(contractId, buildReceiptKey(warehouseId, serial));
+    return value == null ? null : formatReceipt(warehouseId, serial, value);
+  }
+
+  private ObjectNode listReceipts(int warehouseId, long fromSerial, int limit) {
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    ArrayNode rows = json.putArray("receipts");
+    // '0' is the character after '/'.
+    byte[] endKey = ("receipt/" + warehouseId + "0").getBytes(UTF_8);
+    state.scan(
+        contractId,
+        buildReceiptKey(warehouseId, fromSerial),
+        endKey,
+        (key, value) -> {
+          long serial = Long.parseLong(new String(key, UTF_8).substring(endKey.length));
+          if (rows.size() == limit) {
+            json.put("next_serial", Long.toString(serial));
+            return false;
+          }
+          rows.add(formatReceipt(warehouseId, serial, value));
+          return true;
+        });
+    return json;
+  }
+
+  private @Nullable ObjectNode getBalance(int warehouseId, String site, String commodity) {
+    String sitePath = warehouseId + "/" + site;
+    StateValue siteValue = state.get(contractId, ("site/" + sitePath).getBytes(UTF_8));
+    if (siteValue == null) {
+      return null;
+    }
+    StateValue stock =
+        state.get(contractId, ("balance/" + sitePath + "/" + commodity).getBytes(UTF_8));
+    var goods = new GrainRecords.Goods(site, commodity, "", GrainRecords.decodeSiteUnit(siteValue));
+    return formatGoods(warehouseId, goods, stock == null ? 0 : GrainRecords.decodeInteger(stock));
+  }
+
+  private ObjectNode formatReceipt(int warehouseId, long serial, StateValue value) {
+    GrainRecords.Receipt receipt = GrainRecords.decodeReceipt(value);
+    GrainRecords.Title title = receipt.title();
+    ObjectNode json =
+        formatGoods(warehouseId, title.goods(), title.quantity())
+            .put("serial", Long.toString(serial))
+            .put("holder", getName(title.holderId()))
+            .put("status", title.status().name().toLowerCase(Locale.ROOT));
+    if (title.status().isControlledByBank()) {
+      json.put("bank", getName(title.bankId()));
+      putNonEmpty(
+          json, title.status() == TitleStatus.PLEDGED ? "loan" : "credit", title.agreement());
+    }
+    if (receipt.isPartlyRedeemed()) {
+      json.put("partly_redeemed", true);
+    }
+    if (title.offer() != null) {
+      putOffer(json.putObject("offer"), title.offer());
+    }
+    if (!receipt.parentSerials().isEmpty()) {
+      receipt.parentSerials().stream().map(String::valueOf).forEach(json.putArray("parents")::add);
+    }
+    putNonEmpty(json, "ticket", receipt.ticket());
+    putNonEmpty(json, "memo", receipt.memo());
+    return json;
+  }
+
+  private void putOffer(ObjectNode json, GrainRecords.Offer offer) {
+    GrainRecords.Money price = offer.price();
+    json.put("buyer", getName(offer.buyerId()))
+        .put(
+            "price",
+            BigDecimal.valueOf(price.minorUnits(), getScale(price.currency())).toPlainString())
+        .put("currency", price.currency())
+        .put("bank", getName(offer.bankId()))
+        .put("account", offer.account())
+        .put("expires", Instant.ofEpochMilli(offer.expiryMs()).toString());
+  }
+
+  /** Returns the decimals that ISO 4217 gives the currency, or 2 if it gives none. */
+  private static int getScale(String currency) {
+    try {
+      int digitCount = Currency.getInstance(currency).getDefaultFractionDigits();
+      return digitCount == 0 || digitCount == 3 ? digitCount : 2;
+    } catch (IllegalArgumentException _) {
+      return 2;
+    }
+  }
+
+  private ObjectNode formatGoods(int warehouseId, GrainRecords.Goods goods, long quantity) {
+    ObjectNode json =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("warehouse", getName(warehouseId))
+            .put("site", goods.site())
+            .put("commodity", goods.commodity())
+            .put("quantity", BigDecimal.valueOf(quantity, WEIGHT_SCALE).toPlainString())
+            .put("unit", UNITS.get(goods.unit()));
+    putNonEmpty(json, "grade", goods.grade());
+    return json;
+  }
+
+  private static void putNonEmpty(ObjectNode json, String name, String text) {
+    if (!text.isEmpty()) {
+      json.put(name, text);
+    }
+  }
+
+  private String getName(int organizationId) {
+    return organizationNames.getOrDefault(organizationId, Integer.toString(organizationId));
+  }
+
+  private static byte[] buildReceiptKey(int warehouseId, long serial) {
+    return new GrainRecords.Collateral(warehouseId, serial).buildKey().getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,109 @@
+package org.wuhollow.audit.history;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.Findings;
+import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.Digest;
+import org.wuhollow.audit.grain.QueryAnswers;
+import org.wuhollow.protocol.HistoryEvent.Result;
+
+/** Compares each read with the state at the height that it reported. */
+final class ReadChecker {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED).build();
+  private static final int MAX_QUOTED_LENGTH = 400;
+
+  /** The answerDigest is empty for a rejection. */
+  private record Read(CallName name, List<String> arguments, ByteString answerDigest) {}
+
+  private final NavigableMap<Long, List<Read>> readsByHeight = new TreeMap<>();
+  private final Findings findings;
+
+  ReadChecker(Findings findings) {
+    this.findings = findings;
+  }
+
+  /** The result is an answer or a rejection. */
+  void addRead(CallName name, List<String> arguments, Result result) {
+    try {
+      JsonNode answer = result.getKind() == Result.Kind.ANSWERED ? parseAnswer(result) : null;
+      readsByHeight
+          .computeIfAbsent(result.getHeight(), _ -> new ArrayList<>())
+          .add(new Read(name, List.copyOf(arguments), digestAnswer(answer)));
+    } catch (IOException e) {
+      findings.addFailure(null, result.getHeight(), name + ": the answer is not JSON");
+    }
+  }
+
+  void checkReadsAt(long height, QueryAnswers answers) {
+    for (Read read : readsByHeight.getOrDefault(height, List.of())) {
+      try {
+        JsonNode expected = answers.computeAnswer(read.name.function(), read.arguments);
+        if (!digestAnswer(expected).equals(read.answerDigest)) {
+          findings.addFailure(null, height, describeMismatch(read, expected));
+        }
+      } catch (BadDataException e) {
+        findings.addFailure(null, height, read.name + " cannot be checked: " + e.getMessage());
+      }
+    }
+    readsByHeight.remove(height);
+  }
+
+  /** Runs after the last block, whose height is ledgerHeight. */
+  void checkRemainingReads(long ledgerHeight) {
+    readsByHeight.forEach(
+        (height, reads) ->
+            findings.addFailure(
+                null,
+                height,
+                reads.getFirst().name
+                    + " read at this height, but the ledger ends at block "
+                    + ledgerHeight));
+  }
+
+  private static String describeMismatch(Read read, @Nullable JsonNode expected) {
+    String text = expected == null ? "a rejection" : expected.toString();
+    return "%s: the read of %s differs from the state, which gives %s"
+        .formatted(
+            read.name,
+            read.arguments,
+            text.substring(0, Math.min(text.length(), MAX_QUOTED_LENGTH)));
+  }
+
+  private static JsonNode parseAnswer(Result result) throws IOException {
+    InputStream bytes = result.getValue().newInput();
+    try (InputStream text = result.getIsCompressed() ? new InflaterInputStream(bytes) : bytes) {
+      JsonNode answer = MAPPER.readTree(text);
+      for (JsonNode record : answer.findParents(QueryAnswers.DISPLAY_FIELD)) {
+        ((ObjectNode) record).remove(QueryAnswers.DISPLAY_FIELD);
+      }
+      return answer;
+    }
+  }
+
+  private static ByteString digestAnswer(@Nullable JsonNode answer) {
+    if (answer == null) {
+      return ByteString.EMPTY;
+    }
+    try {
+      return Digest.compute(
+          Digest.AUDIT_SUMMARY, ByteString.copyFrom(MAPPER.writeValueAsBytes(answer)));
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

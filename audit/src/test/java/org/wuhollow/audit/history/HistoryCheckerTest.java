@@ -1,0 +1,338 @@
+package org.wuhollow.audit.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.wuhollow.audit.Findings;
+import org.wuhollow.audit.format.Digest;
+import org.wuhollow.audit.format.Proposal;
+import org.wuhollow.audit.state.StateValue;
+import org.wuhollow.audit.state.StateView;
+import org.wuhollow.audit.validate.AppliedChange;
+import org.wuhollow.audit.validate.Transaction;
+import org.wuhollow.audit.validate.ValidatedTransaction;
+import org.wuhollow.audit.validate.Verdict;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.FunctionDefinition;
+import org.wuhollow.protocol.HistoryEvent;
+import org.wuhollow.protocol.HistoryEvent.Result;
+import org.wuhollow.protocol.HistoryEvent.Result.Kind;
+import org.wuhollow.protocol.HistoryHeader;
+import org.wuhollow.protocol.TransactionStatus;
+import org.wuhollow.protocol.TransactionStatus.State;
+import org.wuhollow.protocol.ValidityFlag;
+
+/** Plants one fault at a time in a history or a ledger of three blocks. */
+class HistoryCheckerTest {
+  private static final ByteString GENESIS = ByteString.copyFromUtf8("genesis");
+  private static final ContractDefinition CONTRACT =
+      ContractDefinition.newBuilder()
+          .setId(1)
+          .setName("grain")
+          .addFunctions(FunctionDefinition.newBuilder().setName("redeem_receipt"))
+          .addFunctions(FunctionDefinition.newBuilder().setName("get_balance").setIsQuery(true))
+          .build();
+  private static final List<String> ARGUMENTS = List.of("2", "7");
+  private static final List<String> CHANGED_KEYS = List.of("balance/2/s/corn", "receipt/2/7");
+  private static final int LEDGER_HEIGHT = 3;
+
+  @TempDir Path directory;
+  private final List<HistoryEvent> events = new ArrayList<>();
+  private final List<ValidatedTransaction> ledger = new ArrayList<>();
+  private long replayHeight;
+
+  /** A correct record: a conflict, a stripped copy, the commit, a duplicate, and a read. */
+  @BeforeEach
+  void recordCorrectRun() throws IOException {
+    Files.write(directory.resolve("genesis.bin"), GENESIS.toByteArray());
+    addOperation(1, "first");
+    addStatus(1, State.DECIDED, ValidityFlag.READ_CONFLICT, 1);
+    addEvent(1, HistoryEvent.newBuilder().setSubmittedTransactionId(toId("retry")));
+    addResult(1, Result.newBuilder().setKind(Kind.COMMITTED).setHeight(2));
+    addRead(2, 0, 2, 2);
+    addTransaction("first", ValidityFlag.READ_CONFLICT, 1);
+    addTransaction("retry", ValidityFlag.BAD_ENDORSEMENT, 1);
+    addTransaction("retry", ValidityFlag.VALID, 2);
+    addTransaction("retry", ValidityFlag.DUPLICATE, 3);
+  }
+
+  @Test
+  void acceptsACorrectRunAndEitherFateOfAnUnresolvedOperation() throws IOException {
+    for (int callId : new int[] {3, 4}) {
+      addOperation(callId, "open" + callId);
+      addResult(callId, Result.newBuilder().setKind(Kind.UNRESOLVED));
+    }
+    addTransaction("open3", ValidityFlag.VALID, 3);
+    assertThat(runChecker(writeHistory("h")).getFailures()).isEmpty();
+  }
+
+  @Test
+  void findsALostCommit() throws IOException {
+    ledger.removeIf(transaction -> transaction.height() == 2);
+    assertFailure("reported as VALID at block 2, index 0, but has no verdict");
+  }
+
+  @Test
+  void findsACommitAtAnotherPosition() throws IOException {
+    ledger.removeIf(transaction -> transaction.height() >= 2);
+    addTransaction("retry", ValidityFlag.VALID, 3);
+    assertFailure("but the ledger has it as VALID at block 3");
+  }
+
+  @Test
+  void findsACommitOfATransactionThatWasNeverSubmitted() throws IOException {
+    addOperation(3, "third");
+    addResult(
+        3, Result.newBuilder().setKind(Kind.COMMITTED).setHeight(3).setTransactionId(toId("x")));
+    assertFailure("never submitted");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REJECTED", "FAILED"})
+  void findsAFailureThatWasLaterApplied(Kind outcome) throws IOException {
+    addOperation(3, "third");
+    addResult(3, Result.newBuilder().setKind(outcome));
+    addTransaction("third", ValidityFlag.VALID, 3);
+    assertFailure("reported as " + outcome + ", but applied");
+  }
+
+  @Test
+  void findsAnExpiredTransactionThatWasLaterApplied() throws IOException {
+    addOperation(3, "third");
+    addStatus(3, State.EXPIRED, ValidityFlag.VALIDITY_FLAG_UNSPECIFIED, 0);
+    addTransaction("third", ValidityFlag.VALID, 3);
+    assertFailure("reported as EXPIRED, but the ledger has it as VALID");
+  }
+
+  @Test
+  void findsAFinalStatusThatChanged() throws IOException {
+    addStatus(1, State.DECIDED, ValidityFlag.CANCELLED, 2);
+    assertFailure("and later as CANCELLED");
+  }
+
+  @Test
+  void findsAnOperationAppliedByTwoTransactions() throws IOException {
+    addEvent(1, HistoryEvent.newBuilder().setSubmittedTransactionId(toId("extra")));
+    addTransaction("extra", ValidityFlag.VALID, 3);
+    assertFailure("applied twice");
+  }
+
+  @Test
+  void findsATransactionAppliedTwice() throws IOException {
+    addTransaction("retry", ValidityFlag.VALID, 3);
+    assertFailure("applied twice");
+  }
+
+  @Test
+  void findsAPartlyAppliedOperation() throws IOException {
+    addOperation(3, "third");
+    ledger.add(
+        createTransaction("third", ValidityFlag.VALID, 3, ARGUMENTS, CHANGED_KEYS.subList(0, 1)));
+    assertFailure("applied partly: it changed [balance] instead of [balance, receipt]");
+  }
+
+  @Test
+  void findsAnOperationAppliedWithOtherArguments() throws IOException {
+    addOperation(3, "third");
+    ledger.add(createTransaction("third", ValidityFlag.VALID, 3, List.of("2", "8"), CHANGED_KEYS));
+    assertFailure("another caller, function or arguments");
+  }
+
+  @Test
+  void findsAStaleRead() throws IOException {
+    addRead(3, 0, 3, 2);
+    assertFailure("differs from the state");
+  }
+
+  @Test
+  void findsARejectedReadOfARecordThatExists() throws IOException {
+    addQuery(3, 0);
+    addResult(3, Result.newBuilder().setKind(Kind.REJECTED).setHeight(3));
+    assertFailure("differs from the state");
+  }
+
+  @Test
+  void findsAReadAboveTheLedger() throws IOException {
+    addRead(3, 0, 4, 4);
+    assertFailure("the ledger ends at block 3");
+  }
+
+  @Test
+  void findsAFallingHeightOnlyWithinOneInstanceAndInRealTimeOrder() throws IOException {
+    addRead(3, 1, 1, 1);
+    addQuery(4, 0);
+    addRead(5, 0, 3, 3);
+    addResult(4, createAnswer(2, 2));
+    assertThat(runChecker(writeHistory("h")).getFailures()).isEmpty();
+
+    addRead(6, 0, 2, 2);
+    assertFailure("its height fell: SDK instance 0 had reported 3");
+  }
+
+  @Test
+  void checksEveryHostsHistory() throws IOException {
+    Path first = writeHistory("first-host");
+    events.clear();
+    addRead(1, 0, 1, 3);
+    assertThat(runChecker(first, writeHistory("second-host")).getFailures())
+        .singleElement()
+        .asString()
+        .contains("second-host", "differs from the state");
+  }
+
+  @Test
+  void checksEveryPrefixOfAKilledRun() throws IOException {
+    Path file = writeHistory("h");
+    byte[] bytes = Files.readAllBytes(file);
+    int eventBytes = events.stream().mapToInt(HistoryEvent::getSerializedSize).sum();
+    for (int length = bytes.length - eventBytes; length < bytes.length; length++) {
+      Findings findings = runChecker(Files.write(file, Arrays.copyOf(bytes, length)));
+      assertThat(findings.getFailures()).isEmpty();
+      assertThat(findings.getWarnings()).singleElement().asString().contains("cut short");
+    }
+  }
+
+  @Test
+  void refusesOtherFilesAndOtherNetworks() throws IOException {
+    Path text = Files.writeString(directory.resolve("report.json"), "{\"offered\": 0}");
+    assertThatThrownBy(() -> runChecker(text)).hasMessageContaining("is not a history");
+    Path history = writeHistory("h");
+    Files.writeString(directory.resolve("genesis.bin"), "other");
+    assertThatThrownBy(() -> runChecker(history)).hasMessageContaining("another network");
+  }
+
+  private void assertFailure(String expectedMessage) throws IOException {
+    assertThat(runChecker(writeHistory("h")).getFailures())
+        .singleElement()
+        .asString()
+        .contains(expectedMessage);
+  }
+
+  private Findings runChecker(Path... files) throws IOException {
+    HistoryChecker checker = HistoryChecker.load(directory, List.of(files), _ -> {});
+    var findings = new Findings();
+    checker.onStart(new StockEqualToHeight(), findings);
+    checker.onConfiguration(Configuration.newBuilder().addContracts(CONTRACT).build());
+    for (replayHeight = 0; replayHeight <= LEDGER_HEIGHT; replayHeight++) {
+      ledger.stream().filter(t -> t.height() == replayHeight).forEach(checker::onTransaction);
+      checker.onBlockEnd(replayHeight);
+    }
+    checker.onFinish(LEDGER_HEIGHT);
+    return findings;
+  }
+
+  private Path writeHistory(String name) throws IOException {
+    Path file = directory.resolve(name);
+    try (OutputStream output = Files.newOutputStream(file)) {
+      output.write(new byte[] {'W', 'H', 'H', 'I', 0, 0, 0, 1});
+      HistoryHeader.newBuilder()
+          .setNetworkId(Digest.compute(Digest.NETWORK_ID, GENESIS))
+          .setContract(CONTRACT)
+          .build()
+          .writeDelimitedTo(output);
+      for (HistoryEvent event : events) {
+        event.writeDelimitedTo(output);
+      }
+      HistoryEvent.newBuilder().setEnd(true).build().writeDelimitedTo(output);
+    }
+    return file;
+  }
+
+  private void addOperation(long callId, String transaction) {
+    var call = HistoryEvent.Call.newBuilder().setOrganizationId(1).setIdentity("b0");
+    addEvent(
+        callId,
+        HistoryEvent.newBuilder().setCall(call.addAllArguments(ARGUMENTS).addArguments("")));
+    addEvent(callId, HistoryEvent.newBuilder().setSubmittedTransactionId(toId(transaction)));
+  }
+
+  private void addStatus(long callId, State state, ValidityFlag flag, long height) {
+    var status = TransactionStatus.newBuilder().setState(state).setFlag(flag).setHeight(height);
+    addEvent(callId, HistoryEvent.newBuilder().setStatus(status));
+  }
+
+  private void addQuery(long callId, int instance) {
+    var call = HistoryEvent.Call.newBuilder().setSdkInstance(instance).setFunctionId(1);
+    addEvent(
+        callId, HistoryEvent.newBuilder().setCall(call.addAllArguments(List.of("2", "s", "corn"))));
+  }
+
+  private void addRead(long callId, int instance, long height, int stock) {
+    addQuery(callId, instance);
+    addResult(callId, createAnswer(height, stock));
+  }
+
+  private static Result.Builder createAnswer(long height, int stock) {
+    String json =
+        """
+        {"warehouse": "2", "site": "s", "commodity": "corn", "quantity": "0.00%d", "unit": "lb",
+         "bushels": "0.00"}"""
+            .formatted(stock);
+    return Result.newBuilder()
+        .setKind(Kind.ANSWERED)
+        .setHeight(height)
+        .setValue(ByteString.copyFromUtf8(json));
+  }
+
+  private void addResult(long callId, Result.Builder result) {
+    addEvent(callId, HistoryEvent.newBuilder().setResult(result));
+  }
+
+  private void addEvent(long callId, HistoryEvent.Builder event) {
+    events.add(event.setCallId(callId).build());
+  }
+
+  private void addTransaction(String name, ValidityFlag flag, long height) {
+    List<String> keys = flag == ValidityFlag.VALID ? CHANGED_KEYS : List.of();
+    ledger.add(createTransaction(name, flag, height, ARGUMENTS, keys));
+  }
+
+  private static ValidatedTransaction createTransaction(
+      String name, ValidityFlag flag, long height, List<String> arguments, List<String> keys) {
+    var proposal = new Proposal(1, "b0", 1, 0, arguments, ByteString.EMPTY, 0, 10);
+    return new ValidatedTransaction(
+        height,
+        0,
+        new Verdict(flag, Verdict.NO_SUBJECT),
+        new Transaction(toId(name), proposal, ByteString.EMPTY, null),
+        null,
+        keys.stream().map(key -> new AppliedChange(1, key.getBytes(UTF_8), null, null)).toList());
+  }
+
+  private static ByteString toId(String name) {
+    return ByteString.copyFromUtf8(name);
+  }
+
+  /** Every site weighs in pounds, and every balance equals the height. */
+  private final class StockEqualToHeight implements StateView {
+    @Override
+    public StateValue get(int contractId, byte[] key) {
+      byte[] value =
+          new String(key, UTF_8).startsWith("site/")
+              ? new byte[] {1, 0, 0, 0}
+              : ByteBuffer.allocate(Long.BYTES).putLong(replayHeight).array();
+      return new StateValue(1, List.of(), value);
+    }
+
+    @Override
+    public void scan(int contractId, byte[] startKey, byte[] endKey, RowVisitor visitor) {
+      throw new UnsupportedOperationException("these histories have no range read");
+    }
+  }
+}
