@@ -89,19 +89,29 @@ final class BenchCommand implements Callable<Integer> {
   /** A signal ends the run early, but the report and the history are still written. */
   private int runBenchmark(Benchmark benchmark) throws IOException, InterruptedException {
     var finished = new CountDownLatch(1);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopRun(benchmark, finished)));
+    var exitHook = new Thread(() -> stopRun(benchmark, finished));
+    Runtime.getRuntime().addShutdownHook(exitHook);
     try {
       Report report = benchmark.runWorkload();
       reportOptions.publishReport(report, output);
       return ExitCodes.SUCCESS;
     } finally {
       finished.countDown();
+      removeHook(exitHook);
+    }
+  }
+
+  private static void removeHook(Thread exitHook) {
+    try {
+      Runtime.getRuntime().removeShutdownHook(exitHook);
+    } catch (IllegalStateException _) {
+      // The JVM is exiting, and the hook has run.
     }
   }
 
   private static void stopRun(Benchmark benchmark, CountDownLatch finished) {
     try {
-      if (finished.getCount() > 0 && benchmark.requestStop()) {
+      if (benchmark.requestStop()) {
         var _ = finished.await(SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS);
       }
     } catch (InterruptedException _) {
