@@ -14,5 +14,10 @@
       <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-node</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -64,6 +64,10 @@ public final class Orderer implements AutoCloseable {
   private @Nullable Epoch epoch;
 
   private boolean isContinuation;
+
+  /** From then on bundles are admitted, and wait in the queue during a change of epoch. */
+  private boolean hasBeenCurrent;
+
   private volatile OrdererStatus status = new OrdererStatus(false, 0, null, List.of(), false);
 
   /** Recovers the blocks on disk. The orderer does nothing else until {@link #start}. */
@@ -101,13 +105,15 @@ public final class Orderer implements AutoCloseable {
 
   /** Returns the answer to a client of {@code organizationId}, without a request ID. */
   public SubmitResponse submitBundle(int organizationId, ByteString bundle) {
-    if (epoch == null || !epoch.isCurrent()) {
+    if (!hasBeenCurrent || getConfiguration().findOrderer(environment.selfId()) == null) {
       environment.metrics().countEvent("bundle_unavailable");
       return Admission.createRefusal(SubmitResponse.Status.UNAVAILABLE, describeUnavailability());
     }
     SubmitResponse response =
         admission.admitBundle(organizationId, bundle, getConfiguration().getLimits(), getTimeMs());
-    epoch.getOwnLane().scheduleCut();
+    if (epoch != null) {
+      epoch.getOwnLane().scheduleCut();
+    }
     return response;
   }
 
@@ -193,6 +199,7 @@ public final class Orderer implements AutoCloseable {
       listener.onConfiguration(getConfiguration());
       updateSubmissions.answerAll();
       statusExchange.broadcastIfDue();
+      publishStatus();
     } else if (epoch != null) {
       epoch.handleFinalBlock();
     }
@@ -280,6 +287,7 @@ public final class Orderer implements AutoCloseable {
       awaitedIds = statusExchange.listAwaitedIds();
     }
     if (isCurrent && !status.isCurrent()) {
+      hasBeenCurrent = true;
       LOG.info(
           "Current at height {} in epoch {}", store.getHeight(), getConfiguration().getNumber());
     }

@@ -1,0 +1,293 @@
+package org.wuhollow.consensus.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.block.Batches;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.BlockVerifier;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UpdateRules;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.node.generator.NetworkGenerator;
+import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.orderer.OrdererNode;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.DeliverRequest;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.HeadRequest;
+import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.OrderingServiceGrpc;
+import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.SubmitRequest;
+import org.wuhollow.protocol.SubmitResponse;
+import org.wuhollow.protocol.replication.ReplicationServiceGrpc;
+import org.wuhollow.protocol.replication.VouchRequest;
+import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.transport.Transport;
+
+class OrdererNodeTest {
+  private static final long TIMEOUT_SECONDS = 120;
+
+  private record RunningNode(NodeContext context, OrdererNode node) {}
+
+  @TempDir Path directory;
+  private final Map<Integer, RunningNode> nodes = new TreeMap<>();
+  private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  private ClusterDirectory cluster;
+  private NetworkConfiguration genesis;
+  private Transport client;
+
+  @AfterEach
+  void stopAll() {
+    client.close();
+    List.copyOf(nodes.keySet()).forEach(this::stopNode);
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raft", "bft"})
+  void ordersThroughUpdateEmptyDiskAndRestartOfAll(String plugin) throws Exception {
+    startNetwork(plugin, 4);
+    orderBundle(1, 1);
+    long updateHeight = createOrderingStub(2).submitConfigurationUpdate(createUpdate()).getHeight();
+    assertThat(updateHeight).isEqualTo(2);
+    waitUntil(
+        () -> nodes.values().stream().allMatch(running -> running.node().getStatus().epoch() == 1));
+    orderBundle(3, 2);
+
+    stopNode(4);
+    LocalFileSystem.INSTANCE.deleteRecursively(getNodeDirectory(4).getDataDirectory());
+    startNode(4);
+    orderBundle(4, 3);
+
+    List.copyOf(nodes.keySet()).forEach(this::stopNode);
+    for (int id = 1; id <= 4; id++) {
+      startNode(id);
+    }
+    orderBundle(2, 4);
+    for (int id = 1; id <= 4; id++) {
+      assertThat(readBundles(id, 5))
+          .containsExactly(createBundle(1), createBundle(2), createBundle(3), createBundle(4));
+    }
+  }
+
+  @Test
+  void refusesBadRequestsAndKeepsServing() throws Exception {
+    startNetwork("raft", 1);
+    orderBundle(1, 1);
+    assertThat(submitBundle(1, ByteString.EMPTY).getStatus())
+        .isEqualTo(SubmitResponse.Status.INVALID);
+    assertStatus(
+        Status.Code.FAILED_PRECONDITION,
+        () ->
+            createOrderingStub(1)
+                .submitConfigurationUpdate(SignedConfigurationUpdate.getDefaultInstance()));
+    assertStatus(
+        Status.Code.INVALID_ARGUMENT,
+        () -> createDeliveryStub(1).deliver(DeliverRequest.getDefaultInstance()).next());
+    assertStatus(
+        Status.Code.PERMISSION_DENIED,
+        () ->
+            ReplicationServiceGrpc.newBlockingStub(client.getChannel(1))
+                .vouchForDisk(VouchRequest.getDefaultInstance()));
+
+    ByteString nonce = ByteString.copyFromUtf8("nonce");
+    HeadResponse head =
+        createDeliveryStub(1).getHead(HeadRequest.newBuilder().setNonce(nonce).build());
+    assertThat(head.getNonce()).isEqualTo(nonce);
+    assertThat(head.getIsCurrent()).isTrue();
+    assertThat(BlockVerifier.verifyHeader(genesis, head.getHead()).height()).isEqualTo(1);
+  }
+
+  @Test
+  void boundsTheSubscribersOfAnOrganization() throws Exception {
+    startNetwork("raft", 1);
+    orderBundle(1, 1);
+    DeliverRequest request = DeliverRequest.newBuilder().setStartHeight(1).build();
+    List<Iterator<Block>> streams = new ArrayList<>();
+    for (int index = 0; index < 16; index++) {
+      streams.add(createDeliveryStub(1).deliver(request));
+      assertThat(streams.getLast().next().getPayloadsCount()).isEqualTo(1);
+    }
+    assertStatus(
+        Status.Code.RESOURCE_EXHAUSTED, () -> createDeliveryStub(1).deliver(request).next());
+
+    orderBundle(1, 2);
+    assertThat(streams)
+        .allMatch(stream -> Batches.decode(stream.next().getPayloads(0)).contains(createBundle(2)));
+  }
+
+  private void startNetwork(String plugin, int ordererCount) throws IOException {
+    cluster =
+        NetworkGenerator.generate(
+            directory,
+            new NetworkSpecification()
+                .setOrganizationCount(4)
+                .setPeersPerOrganization(1)
+                .setOrdererCount(ordererCount)
+                .setOrderingPlugin(plugin));
+    genesis = cluster.loadGenesisConfiguration();
+    client = cluster.loadOrganization(genesis.getOrganizationName(1)).openTransport(() -> genesis);
+    for (int id = 1; id <= ordererCount; id++) {
+      startNode(id);
+    }
+  }
+
+  private NodeDirectory getNodeDirectory(int id) {
+    return cluster.getNode(genesis.findOrderer(id).getName());
+  }
+
+  private void startNode(int id) throws IOException {
+    NodeContext context =
+        NodeContext.open(getNodeDirectory(id), Clock.systemUTC(), fatalErrors::add);
+    nodes.put(id, new RunningNode(context, OrdererNode.start(context)));
+  }
+
+  private void stopNode(int id) {
+    RunningNode running = nodes.remove(id);
+    running.node().close();
+    running.context().close();
+  }
+
+  private SignedConfigurationUpdate createUpdate() throws IOException {
+    Configuration.Builder next = genesis.getMessage().toBuilder();
+    next.getLimitsBuilder().setBlockTimeoutMs(10);
+    ByteString update = UpdateRules.createUpdate(genesis, next.build()).toByteString();
+    SignedConfigurationUpdate.Builder signed =
+        SignedConfigurationUpdate.newBuilder().setUpdate(update);
+    for (Organization organization : genesis.getOrganizations()) {
+      signed.addApprovals(
+          UpdateRules.createApproval(
+              genesis.getNetworkId(),
+              update,
+              organization.getId(),
+              cluster.loadOrganization(organization.getName()).loadAdminKey()));
+    }
+    return signed.build();
+  }
+
+  private static ByteString createBundle(int number) {
+    return new ByteWriter().writeUvarint(1).writeUvarint(number).toByteString();
+  }
+
+  private void orderBundle(int ordererId, int number) throws Exception {
+    waitUntil(
+        () -> nodes.values().stream().allMatch(running -> running.node().getStatus().isCurrent()));
+    long height = getHeight(ordererId);
+    assertThat(submitBundle(ordererId, createBundle(number)).getStatus())
+        .isEqualTo(SubmitResponse.Status.ACCEPTED);
+    waitUntil(() -> nodes.keySet().stream().allMatch(id -> getHeight(id) > height));
+  }
+
+  private long getHeight(int ordererId) {
+    return nodes.get(ordererId).node().getBlockSource().getHeight();
+  }
+
+  private SubmitResponse submitBundle(int ordererId, ByteString bundle) throws Exception {
+    CompletableFuture<SubmitResponse> response = new CompletableFuture<>();
+    StreamObserver<SubmitRequest> requests =
+        OrderingServiceGrpc.newStub(client.getChannel(ordererId))
+            .withWaitForReady()
+            .submit(
+                new StreamObserver<>() {
+                  @Override
+                  public void onNext(SubmitResponse value) {
+                    response.complete(value);
+                  }
+
+                  @Override
+                  public void onError(Throwable cause) {
+                    response.completeExceptionally(cause);
+                  }
+
+                  @Override
+                  public void onCompleted() {}
+                });
+    requests.onNext(SubmitRequest.newBuilder().setRequestId(1).setBundle(bundle).build());
+    requests.onCompleted();
+    return response.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Verifies the chain as a peer does. */
+  private List<ByteString> readBundles(int ordererId, long endHeight) {
+    Iterator<Block> blocks =
+        createDeliveryStub(ordererId)
+            .deliver(DeliverRequest.newBuilder().setStartHeight(1).setEndHeight(endHeight).build());
+    List<ByteString> bundles = new ArrayList<>();
+    NetworkConfiguration configuration = genesis;
+    Hash previousHash = genesis.getNetworkId();
+    for (long height = 1; blocks.hasNext(); height++) {
+      Block block = blocks.next();
+      if (BlockVerifier.verifyBlock(configuration, block, height, previousHash).kind()
+          == BlockHeader.Kind.CONFIGURATION) {
+        configuration = configuration.applyUpdate(block.getPayloads(0));
+      } else {
+        block.getPayloadsList().forEach(batch -> bundles.addAll(Batches.decode(batch)));
+      }
+      previousHash = BlockHeader.computeHash(block.getSignedHeader().getHeader());
+    }
+    return bundles;
+  }
+
+  private OrderingServiceGrpc.OrderingServiceBlockingStub createOrderingStub(int ordererId) {
+    return OrderingServiceGrpc.newBlockingStub(client.getChannel(ordererId))
+        .withWaitForReady()
+        .withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private DeliveryServiceGrpc.DeliveryServiceBlockingStub createDeliveryStub(int ordererId) {
+    return DeliveryServiceGrpc.newBlockingStub(client.getChannel(ordererId))
+        .withWaitForReady()
+        .withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private static void assertStatus(Status.Code expectedCode, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            StatusRuntimeException.class,
+            e -> assertThat(e.getStatus().getCode()).isEqualTo(expectedCode));
+  }
+
+  private void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+    while (!condition.getAsBoolean()) {
+      assertThat(fatalErrors).isEmpty();
+      assertThat(deadlineNanos - System.nanoTime())
+          .as(
+              () ->
+                  "timeout at "
+                      + nodes.values().stream().map(running -> running.node().getStatus()).toList())
+          .isPositive();
+      Thread.sleep(10);
+    }
+  }
+}

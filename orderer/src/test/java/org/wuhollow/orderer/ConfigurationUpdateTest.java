@@ -1,0 +1,81 @@
+package org.wuhollow.orderer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.SubmitResponse;
+
+class ConfigurationUpdateTest {
+  private final SimulatedCluster cluster = SimulatedCluster.startByzantine();
+  private final List<ConfigurationUpdateOutcome> outcomes = new ArrayList<>();
+
+  private SignedConfigurationUpdate createTimeoutUpdate(int timeoutMs) {
+    return TestNetworks.createUpdate(
+        cluster.genesis,
+        next -> next.setLimits(next.getLimits().toBuilder().setBlockTimeoutMs(timeoutMs)));
+  }
+
+  private void submitUpdate(int ordererId, SignedConfigurationUpdate update) {
+    cluster.orderers.get(ordererId).submitConfigurationUpdate(1, update, outcomes::add);
+  }
+
+  @Test
+  void updateUnderLoadLosesAndRepeatsNoBundle() {
+    for (int index = 0; index < 300; index++) {
+      cluster.submit(1 + index % 4, 10, 0);
+      cluster.events.runFor(3);
+      if (index == 100) {
+        submitUpdate(3, createTimeoutUpdate(10));
+      }
+    }
+    cluster.assertAllAcceptedBundlesOrdered();
+    long height = ((ConfigurationUpdateOutcome.Installed) outcomes.getFirst()).height();
+    assertThat(SimulatedCluster.decodeHeader(cluster.chain.get(height)).kind())
+        .isEqualTo(BlockHeader.Kind.CONFIGURATION);
+    assertThat(SimulatedCluster.decodeHeader(cluster.chain.get(height + 1)).configurationNumber())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void ofTwoConcurrentUpdatesOneIsInstalledAndResubmissionIsIdempotent() {
+    submitUpdate(1, createTimeoutUpdate(10));
+    submitUpdate(2, createTimeoutUpdate(20));
+    cluster.assertConvergence();
+    assertThat(outcomes).hasSize(2).containsOnlyOnce(new ConfigurationUpdateOutcome.Installed(1));
+    assertThat(outcomes.toString()).contains("stale");
+
+    submitUpdate(3, createTimeoutUpdate(10));
+    assertThat(outcomes.getLast()).isEqualTo(new ConfigurationUpdateOutcome.Installed(1));
+  }
+
+  @Test
+  void refusesUpdateWithoutApprovals() {
+    submitUpdate(1, createTimeoutUpdate(10).toBuilder().clearApprovals().build());
+    cluster.assertConvergence();
+    assertThat(((ConfigurationUpdateOutcome.Refused) outcomes.getFirst()).reason())
+        .contains("governance policy");
+    assertThat(cluster.chain).isEmpty();
+  }
+
+  @Test
+  void replacementOrdererJoinsFromGenesisAndRemovedOneRefusesBundles() {
+    cluster.orderBlocks(4, 3, 0);
+    cluster.start(200);
+    submitUpdate(
+        1,
+        TestNetworks.createUpdate(
+            cluster.genesis,
+            next -> next.setOrderers(3, TestNetworks.createNode(200, 5)).setNextNodeId(201)));
+    cluster.waitUntil(() -> cluster.orderers.get(200).getStatus().isCurrent());
+    assertThat(cluster.submit(4, 1, 0)).isEqualTo(SubmitResponse.Status.UNAVAILABLE);
+
+    cluster.crash(4);
+    cluster.crash(3);
+    cluster.orderBlocks(200, 3, 0);
+    cluster.assertAllAcceptedBundlesOrdered();
+  }
+}

@@ -1,0 +1,217 @@
+package org.wuhollow.orderer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.orderer.runtime.OrdererSettings;
+import org.wuhollow.orderer.store.BlockSource;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.testsupport.InMemoryFileSystem;
+
+class RecoveryTest {
+  private static final int BUNDLE_BYTES = 2_000;
+  private static final OrdererSettings SMALL_SETTINGS =
+      new OrdererSettings(8 << 20, 4_000, 8_000, 2);
+
+  private static SimulatedCluster startWithSmallSegments(
+      String plugin, int ordererCount, long seed) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            plugin,
+            ordererCount,
+            seed,
+            limits -> limits.setMaxBlockTransactions(40).setMaxBundleTransactions(20));
+    cluster.settings = SMALL_SETTINGS;
+    return cluster.startAll();
+  }
+
+  private static void reportPeerHeights(SimulatedCluster cluster, int organizationCount) {
+    for (int organizationId = 1; organizationId <= organizationCount; organizationId++) {
+      for (Orderer orderer : cluster.orderers.values()) {
+        orderer.reportPeerHeight(organizationId, cluster.chain.size());
+      }
+    }
+  }
+
+  private static void assertServesRetainedBlocks(SimulatedCluster cluster, int ordererId) {
+    BlockSource source = cluster.orderers.get(ordererId).getBlockSource();
+    for (long height = source.getFirstHeight(); height <= source.getHeight(); height++) {
+      Block block = source.readBlock(height);
+      assertThat(block).as("block %d of orderer %d", height, ordererId).isNotNull();
+      assertThat(block.getPayloadsList()).isEqualTo(cluster.chain.get(height).getPayloadsList());
+    }
+  }
+
+  @Test
+  void storesEachPayloadOnceAndServesItAfterPowerLossOfAll() {
+    SimulatedCluster cluster = SimulatedCluster.startByzantine();
+    cluster.orderBlocks(2, 10, 100_000);
+    List.of(1, 2, 3, 4).forEach(cluster::crash);
+    cluster.startAll().orderBlocks(2, 10, 100_000);
+    cluster.assertAllAcceptedBundlesOrdered();
+    assertServesRetainedBlocks(cluster, 2);
+    assertThat(cluster.disks.get(2).getUsedBytes()).isBetween(2_000_000L, 2_200_000L);
+  }
+
+  @Test
+  void laneContinuesAfterEmptyDiskAndClockInThePast() {
+    SimulatedCluster cluster = SimulatedCluster.startByzantine();
+    cluster.orderBlocks(2, 3, 0);
+    cluster.agreement.isProposing = false;
+    cluster.crash(2);
+    cluster.disks.get(2).wipe();
+    cluster.clockOffsetsMs.put(2, -86_400_000L);
+    cluster.start(2);
+    cluster.agreement.isProposing = true;
+    cluster.waitUntil(() -> cluster.orderers.get(2).getStatus().isCurrent());
+    assertThat(cluster.getHeight(2)).isEqualTo(3);
+    cluster.orderBlocks(2, 3, 0);
+    cluster.assertAllAcceptedBundlesOrdered();
+  }
+
+  @Test
+  void prunesOnlyAfterMoreThanOneThirdOfOrganizationsReport() {
+    SimulatedCluster cluster = startWithSmallSegments("raft", 3, 1);
+    cluster.orderBlocks(1, 100, BUNDLE_BYTES);
+    BlockSource source = cluster.orderers.get(1).getBlockSource();
+    long fullBytes = cluster.disks.get(1).getUsedBytes();
+    reportPeerHeights(cluster, 2);
+    cluster.events.runFor(10_000);
+    assertThat(source.getFirstHeight()).isEqualTo(1);
+
+    reportPeerHeights(cluster, 3);
+    cluster.events.runFor(10_000);
+    assertThat(source.getFirstHeight()).isBetween(80L, 93L);
+    assertThat(cluster.disks.get(1).getUsedBytes()).isLessThan(fullBytes / 4);
+    assertServesRetainedBlocks(cluster, 1);
+    cluster.crash(1);
+    cluster.start(1);
+    assertServesRetainedBlocks(cluster, 1);
+  }
+
+  @Test
+  void undecidedBatchDoesNotBlockPruning() {
+    SimulatedCluster cluster = startWithSmallSegments("bft", 4, 1);
+    cluster.submit(4, 1, BUNDLE_BYTES);
+    cluster.events.runFor(1);
+    cluster.crash(4);
+    for (int round = 0; round < 3; round++) {
+      cluster.orderBlocks(1, 30, BUNDLE_BYTES);
+      reportPeerHeights(cluster, 3);
+      cluster.events.runFor(10_000);
+    }
+    assertThat(cluster.orderers.get(1).getBlockSource().getFirstHeight()).isGreaterThan(40);
+  }
+
+  @Test
+  void emptyDiskCatchesUpAcrossPrunedBlocksAndConfigurations() {
+    SimulatedCluster cluster = startWithSmallSegments("bft", 4, 1);
+    for (int timeoutMs : List.of(10, 11)) {
+      cluster.orderBlocks(1, 20, BUNDLE_BYTES);
+      Orderer orderer = cluster.orderers.get(1);
+      long number = orderer.getConfiguration().getNumber();
+      orderer.submitConfigurationUpdate(
+          1,
+          TestNetworks.createUpdate(
+              orderer.getConfiguration(),
+              next -> next.setLimits(next.getLimits().toBuilder().setBlockTimeoutMs(timeoutMs))),
+          _ -> {});
+      cluster.waitUntil(() -> orderer.getConfiguration().getNumber() > number);
+    }
+    cluster.orderBlocks(1, 40, BUNDLE_BYTES);
+    reportPeerHeights(cluster, 3);
+    cluster.events.runFor(10_000);
+    cluster.agreement.prunedSequence = 40;
+    cluster.crash(4);
+    cluster.disks.get(4).wipe();
+    cluster.start(4);
+    cluster.crash(3);
+    cluster.waitUntil(() -> cluster.orderers.get(4).getStatus().isCurrent());
+
+    cluster.orderBlocks(4, 3, 0);
+    cluster.assertAllAcceptedBundlesOrdered();
+    assertThat(cluster.orderers.get(4).getBlockSource().getFirstHeight()).isGreaterThan(42);
+    cluster.crash(4);
+    cluster.start(4);
+    assertThat(cluster.orderers.get(4).getConfiguration().getNumber()).isEqualTo(2);
+    assertServesRetainedBlocks(cluster, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"payloads", "headers"})
+  void damagedOldBlockIsNeverServedAndIsRepaired(String logName) throws IOException {
+    SimulatedCluster cluster = startWithSmallSegments("bft", 4, 1);
+    cluster.orderBlocks(1, 30, BUNDLE_BYTES);
+    cluster.events.runFor(2_000);
+    cluster.disks.get(2).flipBit(listSegments(cluster, logName).getFirst(), 100);
+    BlockSource source = cluster.orderers.get(2).getBlockSource();
+    assertThat(source.readBlock(1)).isNull();
+    cluster.events.runFor(2_000);
+    assertServesRetainedBlocks(cluster, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"payloads", "headers"})
+  void damagedTailIsFetchedAgainAtStart(String logName) throws IOException {
+    SimulatedCluster cluster = startWithSmallSegments("bft", 4, 1);
+    cluster.orderBlocks(1, 30, BUNDLE_BYTES);
+    cluster.events.runFor(2_000);
+    cluster.crash(2);
+    cluster.disks.get(2).flipBit(listSegments(cluster, logName).getLast(), 100);
+    cluster.agreement.prunedSequence = 30;
+    cluster.start(2);
+    assertThat(cluster.getHeight(2)).isLessThan(30);
+    cluster.assertAllAcceptedBundlesOrdered();
+    assertServesRetainedBlocks(cluster, 2);
+  }
+
+  private static List<Path> listSegments(SimulatedCluster cluster, String logName)
+      throws IOException {
+    Path directory = SimulatedCluster.DATA_DIRECTORY.resolve(logName);
+    return cluster.disks.get(2).listNames(directory).stream()
+        .filter(name -> name.endsWith(".log"))
+        .map(directory::resolve)
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void convergesUnderLossCrashesOldDisksAndPruning(long seed) {
+    SimulatedCluster cluster = startWithSmallSegments(seed % 2 == 0 ? "bft" : "raft", 4, seed);
+    InMemoryFileSystem oldDisk = new InMemoryFileSystem();
+    for (int round = 0; round < 6; round++) {
+      cluster.filter = (_, _, _) -> cluster.random.nextInt(100) >= 5;
+      int victimId = 2 + round % 3;
+      for (int step = 0; step < 120; step++) {
+        int ordererId = 1 + cluster.random.nextInt(4);
+        if (cluster.orderers.containsKey(ordererId)) {
+          cluster.submit(ordererId, 1 + cluster.random.nextInt(20), 500);
+        }
+        cluster.events.runFor(cluster.random.nextInt(12));
+        if (step == 10 && victimId == 2 && round == 0) {
+          oldDisk = cluster.disks.get(victimId).copy();
+        } else if (step == 60) {
+          cluster.crash(victimId);
+        } else if (step == 90) {
+          if (round == 3) {
+            cluster.disks.put(victimId, oldDisk);
+          }
+          reportPeerHeights(cluster, 3);
+          cluster.start(victimId);
+        }
+      }
+      cluster.filter = (_, _, _) -> true;
+      cluster.assertConvergence();
+    }
+    cluster.acceptedBundles.clear();
+    cluster.orderers.keySet().forEach(ordererId -> cluster.orderBlocks(ordererId, 1, 0));
+    cluster.assertConvergence();
+    assertThat(cluster.listOrderedBundles()).containsAll(cluster.acceptedBundles);
+    cluster.orderers.keySet().forEach(ordererId -> assertServesRetainedBlocks(cluster, ordererId));
+  }
+}

@@ -1,0 +1,119 @@
+package org.wuhollow.orderer.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.orderer.TestNetworks;
+import org.wuhollow.orderer.runtime.OrdererMetrics;
+import org.wuhollow.protocol.SubmitResponse;
+
+class AdmissionTest {
+  private static final int PEER_CAPACITY_PER_SECOND = 30_000;
+  private static final int BUNDLE_TRANSACTIONS = 10;
+  private static final int STEP_MS = 10;
+  private static final int ORDERING_DELAY_MS = 200;
+
+  private final NetworkConfiguration configuration =
+      TestNetworks.createGenesis("raft", 1, limits -> limits);
+  private final Admission admission = new Admission(new OrdererMetrics(new SimpleMeterRegistry()));
+
+  private boolean admitBundle(int organizationId, int paddingBytes, long nowMs) {
+    ByteString bundle =
+        TestNetworks.createBundle(BUNDLE_TRANSACTIONS, organizationId, paddingBytes);
+    return admission
+            .admitBundle(organizationId, bundle, configuration.getLimits(), nowMs)
+            .getStatus()
+        == SubmitResponse.Status.ACCEPTED;
+  }
+
+  @Test
+  void floodingOrganizationIsRefusedWhileAnotherIsServedNext() {
+    long acceptedCount = IntStream.range(0, 1_000).filter(_ -> admitBundle(1, 100_000, 0)).count();
+    assertThat(acceptedCount).isBetween(10L, 50L);
+    admission.getQueue().removeNext();
+
+    assertThat(admitBundle(2, 0, 0)).isTrue();
+    assertThat(admission.getQueue().removeNext().bundle())
+        .isEqualTo(TestNetworks.createBundle(BUNDLE_TRANSACTIONS, 2, 0));
+  }
+
+  @Test
+  void refusesOnceTheOrganizationsOldestBundleIsOverdue() {
+    assertThat(admitBundle(1, 0, 0)).isTrue();
+    assertThat(admitBundle(1, 0, 1_000)).isFalse();
+    assertThat(admitBundle(2, 0, 1_000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,false", "4,true"})
+  void throttlesOnlyIfMostOrganizationsLag(int laggingCount, boolean isThrottlingExpected) {
+    admission.getPeerProgress().recordFinalBlock(1, 1_000, 0);
+    for (int organizationId = 1;
+        organizationId <= TestNetworks.ORGANIZATION_COUNT;
+        organizationId++) {
+      admission
+          .getPeerProgress()
+          .recordReport(organizationId, organizationId <= laggingCount ? 0 : 1, 5_000);
+    }
+    admission.updateThrottle(configuration, 5_000);
+    assertThat(admission.isThrottling()).isEqualTo(isThrottlingExpected);
+  }
+
+  /** A fluid model in simulated time: organization 1 offers little, and the others overload. */
+  @Test
+  void overloadKeepsPeersBusyWithBoundedLagAndSparesLightOrganization() {
+    List<Long> cumulativeCounts = new ArrayList<>(List.of(0L));
+    Deque<Integer> pipeline = new ArrayDeque<>(Collections.nCopies(ORDERING_DELAY_MS / STEP_MS, 0));
+    long committedCount = 0;
+    int committedHeight = 0;
+    long maxBacklog = 0;
+    int lightRefusalCount = 0;
+    for (long nowMs = 0; nowMs < 80_000; nowMs += STEP_MS) {
+      boolean isOverloaded = nowMs < 60_000;
+      lightRefusalCount += admitBundle(1, 0, nowMs) ? 0 : 1;
+      for (int index = 0; index < (isOverloaded ? 75 : 10); index++) {
+        admitBundle(2 + index % 5, 0, nowMs);
+      }
+      pipeline.add((int) admission.getQueue().getTransactionCount());
+      while (!admission.getQueue().isEmpty()) {
+        admission.getQueue().removeNext();
+      }
+      int blockCount = pipeline.remove();
+      admission.getPeerProgress().recordFinalBlock(cumulativeCounts.size(), blockCount, nowMs);
+      cumulativeCounts.add(cumulativeCounts.getLast() + blockCount);
+      committedCount =
+          Math.min(
+              cumulativeCounts.getLast(),
+              committedCount + PEER_CAPACITY_PER_SECOND * STEP_MS / 1_000);
+      while (committedHeight + 1 < cumulativeCounts.size()
+          && cumulativeCounts.get(committedHeight + 1) <= committedCount) {
+        committedHeight++;
+      }
+      maxBacklog =
+          Math.max(maxBacklog, nowMs < 10_000 ? 0 : cumulativeCounts.getLast() - committedCount);
+      for (int id = 1; nowMs % 500 == 0 && id <= TestNetworks.ORGANIZATION_COUNT; id++) {
+        admission.getPeerProgress().recordReport(id, committedHeight, nowMs);
+      }
+      if (nowMs % 250 == 0) {
+        admission.updateThrottle(configuration, nowMs);
+      }
+      if (nowMs == 60_000) {
+        assertThat(committedCount).isGreaterThan(PEER_CAPACITY_PER_SECOND * 60L * 95 / 100);
+      }
+    }
+    assertThat(maxBacklog).isLessThan(PEER_CAPACITY_PER_SECOND * 3L / 2);
+    assertThat(lightRefusalCount).isLessThan(60);
+    assertThat(admission.isThrottling()).isFalse();
+  }
+}
