@@ -1,9 +1,6 @@
 package org.wuhollow.audit;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.StringJoiner;
 
@@ -47,17 +44,5 @@ public record AuditReport(
     warnings.forEach(warning -> lines.add("WARNING " + warning));
     failures.forEach(failure -> lines.add("FAILURE " + failure));
     return lines.add(isPassed() ? "Audit passed." : "Audit failed.").toString();
-  }
-
-  public String formatJson() {
-    Map<String, Object> document = new LinkedHashMap<>();
-    document.put("passed", isPassed());
-    document.put("height", height);
-    document.put("commit_hash", commitHash);
-    document.put("flag_counts", flagCounts);
-    document.put("peer_heights", peerHeights);
-    document.put("failures", failures);
-    document.put("warnings", warnings);
-    return new ObjectMapper().valueToTree(document).toPrettyString();
   }
 }

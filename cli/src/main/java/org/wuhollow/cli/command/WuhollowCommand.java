@@ -36,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       IdentityCommand.class,
       VouchCommand.class,
       BenchCommand.class,
+      AuditCommand.class,
     })
 public final class WuhollowCommand {
   private WuhollowCommand() {}

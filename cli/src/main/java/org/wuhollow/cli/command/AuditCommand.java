@@ -1,0 +1,67 @@
+package org.wuhollow.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.AuditOptions;
+import org.wuhollow.audit.AuditReport;
+import org.wuhollow.audit.Auditor;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "audit",
+    description =
+        "Re-validates the stored ledgers, compares all peers, and checks the grain invariants.")
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class AuditCommand implements Callable<Integer> {
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "D",
+      description = "Directory of a cluster or of one peer, running or stopped.")
+  private Path directory;
+
+  @Option(
+      names = "--summary",
+      paramLabel = "F",
+      description = "Also compare the peers in this summary from another host. Repeatable.")
+  private List<Path> summaryFiles = new ArrayList<>();
+
+  @Option(
+      names = "--write-summary",
+      paramLabel = "F",
+      description = "Instead of auditing, write a summary of this host's peers for --summary.")
+  private @Nullable Path summaryOutputFile;
+
+  @Mixin private Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    if (summaryOutputFile != null) {
+      if (!summaryFiles.isEmpty()) {
+        throw new IllegalArgumentException("give either --write-summary or --summary, not both");
+      }
+      Auditor.writeSummary(directory, summaryOutputFile);
+      output.printResult(
+          Output.JSON.createObjectNode().put("summary", summaryOutputFile.toString()),
+          "Wrote " + summaryOutputFile);
+      return ExitCodes.SUCCESS;
+    }
+    AuditReport report =
+        Auditor.audit(
+            AuditOptions.of(directory)
+                .withSummaryFiles(summaryFiles)
+                .withProgress(output::printProgress));
+    output.printResult(report, report.formatText());
+    if (!report.isPassed()) {
+      output.printProgress("error: the audit failed: " + report.failures().getFirst());
+      return ExitCodes.FAILURE;
+    }
+    return ExitCodes.SUCCESS;
+  }
+}
