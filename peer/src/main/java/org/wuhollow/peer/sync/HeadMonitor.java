@@ -29,7 +29,8 @@ import org.wuhollow.protocol.NodeDefinition;
 final class HeadMonitor {
   private static final int NONCE_BYTES = 16;
   private static final Duration NOT_READY_INTERVAL = Duration.ofMillis(200);
-  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration IDLE_WITNESS_INTERVAL = Duration.ofSeconds(10);
   private static final Duration IDLE_THRESHOLD = Duration.ofSeconds(5);
   private static final Duration PEER_CHECK_INTERVAL = Duration.ofSeconds(2);
 
@@ -55,6 +56,7 @@ final class HeadMonitor {
   private NetworkConfiguration configuration;
   private HeadCheckPlan plan;
   private long lastPeerCheckNanos = System.nanoTime();
+  private long lastWitnessCheckNanos = System.nanoTime();
   private long lastUnprovenHeadNanos = System.nanoTime();
 
   HeadMonitor(
@@ -103,19 +105,27 @@ final class HeadMonitor {
     awaitedOrderers.forEach(orderer -> checkOrderer(orderer.getId()));
     if (System.nanoTime() - lastPeerCheckNanos >= PEER_CHECK_INTERVAL.toNanos()) {
       lastPeerCheckNanos = System.nanoTime();
-      plan.takeNextWitnessId().ifPresent(this::checkWitness);
+      if (!isIdle()
+          || lastPeerCheckNanos - lastWitnessCheckNanos >= IDLE_WITNESS_INTERVAL.toNanos()) {
+        lastWitnessCheckNanos = lastPeerCheckNanos;
+        plan.takeNextWitnessId().ifPresent(this::checkWitness);
+      }
       selector.findPreferredSource(receiver.getSourceId()).ifPresent(this::checkPreferredSource);
     }
     schedule(this::checkHeads, getCheckInterval());
+  }
+
+  private boolean isIdle() {
+    return receiver.getNanosSinceLastBlock() > IDLE_THRESHOLD.toNanos();
   }
 
   private Duration getCheckInterval() {
     if (!readiness.isReady()) {
       return NOT_READY_INTERVAL;
     }
-    boolean isIdle = receiver.getNanosSinceLastBlock() > IDLE_THRESHOLD.toNanos();
+
     Duration busyInterval = plan.getOrdererInterval();
-    return isIdle && busyInterval.compareTo(IDLE_INTERVAL) < 0 ? IDLE_INTERVAL : busyInterval;
+    return isIdle() && busyInterval.compareTo(IDLE_INTERVAL) < 0 ? IDLE_INTERVAL : busyInterval;
   }
 
   private void updateReadiness() {
