@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.AuditObserver;
 import org.wuhollow.audit.AuditOptions;
 import org.wuhollow.audit.AuditReport;
 import org.wuhollow.audit.Auditor;
+import org.wuhollow.audit.history.HistoryChecker;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,13 +40,21 @@ final class AuditCommand implements Callable<Integer> {
       description = "Instead of auditing, write a summary of this host's peers for --summary.")
   private @Nullable Path summaryOutputFile;
 
+  @Option(
+      names = "--history",
+      paramLabel = "H",
+      arity = "1..*",
+      description = "Also check what clients saw, as bench --history recorded it. Repeatable.")
+  private List<Path> historyFiles = new ArrayList<>();
+
   @Mixin private Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
     if (summaryOutputFile != null) {
-      if (!summaryFiles.isEmpty()) {
-        throw new IllegalArgumentException("give either --write-summary or --summary, not both");
+      if (!summaryFiles.isEmpty() || !historyFiles.isEmpty()) {
+        throw new IllegalArgumentException(
+            "--write-summary audits nothing; omit --summary and --history");
       }
       Auditor.writeSummary(directory, summaryOutputFile);
       output.printResult(
@@ -56,6 +66,7 @@ final class AuditCommand implements Callable<Integer> {
         Auditor.audit(
             AuditOptions.of(directory)
                 .withSummaryFiles(summaryFiles)
+                .withObservers(loadHistories())
                 .withProgress(output::printProgress));
     output.printResult(report, report.formatText());
     if (!report.isPassed()) {
@@ -63,5 +74,11 @@ final class AuditCommand implements Callable<Integer> {
       return ExitCodes.FAILURE;
     }
     return ExitCodes.SUCCESS;
+  }
+
+  private List<AuditObserver> loadHistories() throws IOException {
+    return historyFiles.isEmpty()
+        ? List.of()
+        : List.of(HistoryChecker.load(directory, historyFiles, output::printProgress));
   }
 }
