@@ -4,7 +4,7 @@
 
 An orderer can accept a bundle and drop it, so the client has to resubmit on a timeout. But the same
 timeout fires when the network is merely slow, and then each copy takes capacity that is already
-short. Peers and witnesses pose the same question. All figures here are simulated time, from the
+short. Peers and witnesses pose the same question. Up to the last section, figures are simulated time, from the
 scripted peers and orderers of the `client` tests. They compare policies, not hardware.
 
 ## Resubmission
@@ -62,3 +62,22 @@ organization ranks last.
 
 A suspended peer is probed with a configuration request and not with live traffic. Otherwise a paused
 peer would cost a hedge delay at every expiry of its suspension.
+
+## What real nodes showed
+
+These are single runs in real time: 4 organizations with 2 peers each and 3 `raft` orderers, on a
+32-core machine that other work kept at a load average of 45 to 140. The simulation had missed both
+faults, and now has a test for each.
+
+| Fault | Cause | Before | After |
+|---|---|---|---|
+| First peer paused, second slow | With both suspended, the client chose the one whose failure was oldest: the paused one. It now chooses the one heard from last. | 1,302 ms, simulated | at most 900 ms, simulated |
+| First peer paused, at 400 tx/s | The second peer gets its blocks from the first, so it failed once as `BEHIND`, and was never asked again. The request waited for the disconnect. | worst one-second p99: 6,111 ms | 1,067 ms |
+
+With a paused follower orderer that figure was 2,516 ms, and 1,895 ms once a bundle that seems queued
+was checked again after half a timeout.
+
+One client with 4,000 operations open committed 9,700 `open_account` a second. Its event loop took 18
+to 20 µs of CPU per transaction and its signing workers 14 to 16 µs. The loop would thus saturate near
+50,000 tx/s, which is an extrapolation. Opening 1,000 clients for a network of 63 nodes took 11.4 s,
+and 1.3 s once they shared the validated genesis.
