@@ -1,0 +1,85 @@
+package org.wuhollow.grain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.testing.ContractHarness;
+import org.wuhollow.grain.model.GrainKeys;
+
+/**
+ * A network in which seller holds receipt elevator/1 for 5,000 bushels of corn, and seller, buyer
+ * and bank each have an account "main" at bank. Commands are a function and its arguments, split at
+ * spaces.
+ */
+abstract class GrainTestBase {
+  static final String RECEIPT = " warehouse=elevator serial=1";
+  static final String RECEIPT_KEY = GrainKeys.buildReceiptKey(1, 1);
+
+  final ContractHarness harness = new ContractHarness(new GrainContract());
+  final Caller elevator = harness.addOrganization("elevator", Roles.WAREHOUSE);
+  final Caller seller = harness.addOrganization("seller", Roles.TRADER);
+  final Caller buyer = harness.addOrganization("buyer", Roles.TRADER);
+  final Caller bank = harness.addOrganization("bank", Roles.BANK);
+  final Caller otherBank = harness.addOrganization("other-bank", Roles.BANK);
+  final Caller port = harness.addOrganization("port", Roles.WAREHOUSE, Roles.TRADER);
+  final Caller barge = harness.addOrganization("barge", Roles.SHIPPER);
+
+  @BeforeEach
+  void createOpeningState() {
+    invoke(elevator, "register_site site=ames location=Iowa license=L1");
+    invoke(port, "register_site site=gulf location=Louisiana license=L2 unit=kg");
+    issueReceipt(1, "corn", "5000bu");
+    for (String owner : List.of("seller", "buyer", "bank")) {
+      invoke(bank, "open_account account=main owner=" + owner);
+    }
+    invoke(bank, "deposit_cash owner=buyer account=main amount=30000");
+    invoke(bank, "deposit_cash owner=bank account=main amount=100000");
+  }
+
+  void issueReceipt(int serial, String commodity, String gross) {
+    invoke(
+        elevator,
+        "issue_receipt site=ames owner=seller grade=2 ticket=T%d serial=%d commodity=%s gross=%s"
+            .formatted(serial, serial, commodity, gross));
+  }
+
+  /** Commits a command and returns the organizations that must endorse it. */
+  Set<String> invoke(Caller caller, String command) {
+    String[] words = command.split(" ", -1);
+    return harness
+        .invoke(caller, words[0], Arrays.copyOfRange(words, 1, words.length))
+        .requiredEndorsers();
+  }
+
+  String query(String command) {
+    String[] words = command.split(" ", -1);
+    return harness.query(barge, words[0], Arrays.copyOfRange(words, 1, words.length));
+  }
+
+  void assertRejected(Caller caller, String command, String expectedMessage) {
+    assertThatThrownBy(() -> invoke(caller, command))
+        .isInstanceOf(ContractRejection.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  /** Asserts that a query's result has each {@code name=value} as a string field. */
+  void assertFields(String command, String... fields) {
+    for (String field : fields) {
+      assertThat(query(command)).contains('"' + field.replace("=", "\":\"") + '"');
+    }
+  }
+
+  void assertCash(String owner, String balance) {
+    assertFields("get_account bank=bank account=main owner=" + owner, "balance=" + balance);
+  }
+
+  void assertCornStock(String quantity) {
+    assertFields("get_balance warehouse=elevator site=ames commodity=corn", "quantity=" + quantity);
+  }
+}

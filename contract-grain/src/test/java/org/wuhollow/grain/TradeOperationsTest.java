@@ -1,0 +1,171 @@
+package org.wuhollow.grain;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.contract.Caller;
+
+class TradeOperationsTest extends GrainTestBase {
+  private static final String OFFER = "offer_trade buyer=buyer bank=bank account=main" + RECEIPT;
+  private static final String SETTLE = "settle_trade account=main" + RECEIPT;
+
+  @Test
+  void settlesTitleAgainstCashWithFourEndorsers() {
+    invoke(seller, OFFER + " price_per_bushel=4.4725");
+    assertFields("get_receipt" + RECEIPT, "price=22362.50");
+    assertThat(invoke(buyer, SETTLE + " price=22362.50"))
+        .containsExactly("bank", "buyer", "elevator", "seller");
+    assertCash("seller", "22362.50");
+    assertCash("buyer", "7637.50");
+    assertThat(harness.getGuards(RECEIPT_KEY)).containsExactly("buyer", "elevator");
+    assertRejected(buyer, SETTLE + " price=22362.50", "no open offer");
+  }
+
+  @Test
+  void roundsThePriceHalfUpOnce() {
+    invoke(seller, OFFER + " price_per_bushel=4.472501");
+    assertFields("get_receipt" + RECEIPT, "price=22362.51");
+  }
+
+  @Test
+  void movesNothingWithoutFunds() {
+    invoke(seller, OFFER + " price=30000.01");
+    assertRejected(buyer, SETTLE + " price=30000.01", "insufficient funds");
+    assertFields("get_receipt" + RECEIPT, "holder=seller");
+    assertCash("seller", "0.00");
+  }
+
+  @Test
+  void settlesOnlyTheOfferThatTheBuyerAccepts() {
+    invoke(seller, OFFER + " price=100 expires=2030-01-02T00:00:00Z");
+    assertRejected(port, SETTLE + " price=100", "no open offer to port");
+    assertRejected(buyer, SETTLE + " price=99", "offered at 100.00 USD, not at 99.00 USD");
+    assertRejected(buyer, SETTLE + " price=100 currency=EUR", "not at 100.00 EUR");
+    harness.setTime(Instant.parse("2030-01-02T00:00:00Z"));
+    assertRejected(buyer, SETTLE + " price=100", "expired");
+    invoke(seller, "cancel_offer" + RECEIPT);
+    assertRejected(buyer, SETTLE + " price=100", "no open offer");
+  }
+
+  @Test
+  void sellerCannotShrinkAnOfferedReceiptUnnoticed() {
+    invoke(seller, OFFER + " price=100");
+    invoke(seller, "redeem_receipt quantity=4999bu" + RECEIPT);
+    assertRejected(buyer, SETTLE + " price=100", "no open offer");
+    invoke(seller, OFFER + " price=100");
+    assertRejected(buyer, SETTLE + " price=100", "partly redeemed");
+    assertRejected(buyer, SETTLE + " price=100 quantity=5000bu", "56.000");
+    invoke(buyer, SETTLE + " price=100 quantity=1bu");
+    assertCash("seller", "100.00");
+  }
+
+  @Test
+  void onlyTheHolderDisposesOfAReceiptAndNotWhilePledged() {
+    List<String> commands =
+        Stream.of(
+                "transfer_receipt to=port",
+                "redeem_receipt",
+                "split_receipt quantities=1",
+                "pledge_receipt bank=other-bank",
+                "cancel_offer",
+                "offer_trade buyer=port price=1 bank=bank account=main",
+                "ship_lot shipper=barge shipment=B1 destination=port destination_site=gulf")
+            .map(command -> command + RECEIPT)
+            .toList();
+    for (Caller caller : List.of(buyer, elevator, bank)) {
+      commands.forEach(command -> assertRejected(caller, command, "is held by seller"));
+    }
+    assertThat(invoke(seller, "pledge_receipt bank=bank" + RECEIPT))
+        .containsExactly("bank", "elevator", "seller");
+    assertThat(harness.getGuards(RECEIPT_KEY)).containsExactly("bank", "elevator");
+    commands.forEach(command -> assertRejected(seller, command, "is pledged to bank"));
+    assertRejected(otherBank, "release_pledge" + RECEIPT, "not to other-bank");
+    invoke(bank, "release_pledge" + RECEIPT);
+    assertThat(harness.getGuards(RECEIPT_KEY)).containsExactly("elevator", "seller");
+  }
+
+  @Test
+  void transferEndsTheOfferAndNeedsBothHolders() {
+    invoke(seller, OFFER + " price=100");
+    assertRejected(
+        seller, "transfer_receipt to=port terms_hash=abc" + RECEIPT, "64 hexadecimal digits");
+    assertThat(
+            invoke(
+                seller,
+                "transfer_receipt to=port memo=C-17 terms_hash=" + "ab".repeat(32) + RECEIPT))
+        .containsExactly("elevator", "port", "seller");
+    assertFields("get_receipt" + RECEIPT, "holder=port", "memo=C-17");
+    assertRejected(buyer, SETTLE + " price=100", "no open offer");
+  }
+
+  @Test
+  void splitsAndMergesConserveQuantity() {
+    assertRejected(seller, "split_receipt quantities=5000bu" + RECEIPT, "at least two parts");
+    assertRejected(
+        seller, "split_receipt quantities=3000bu,2001bu" + RECEIPT, "at least two parts");
+    assertRejected(
+        seller, "split_receipt quantities=1 new_serials=2,3" + RECEIPT, "argument new_serials");
+    invoke(
+        seller, "split_receipt quantities=1000bu new_serials=100000000001,100000000002" + RECEIPT);
+    assertFields("get_receipt warehouse=elevator serial=100000000002", "bushels=4000.00");
+    assertRejected(seller, "redeem_receipt" + RECEIPT, "is split");
+    String merge =
+        "merge_receipts warehouse=elevator new_serial=100000000003 serials=100000000001,";
+    issueReceipt(2, "wheat", "60");
+    assertRejected(seller, merge + "2", "differs");
+    assertRejected(seller, merge + "100000000001", "twice");
+    assertRejected(seller, merge + "100000000002 new_serial=100000000001", "already exists");
+    invoke(seller, merge + "100000000002");
+    assertFields("get_receipt warehouse=elevator serial=100000000003", "bushels=5000.00");
+    assertCornStock("280000.000");
+  }
+
+  @Test
+  void returnsTheSerialsThatItDerives() {
+    byte[] json =
+        harness
+            .invoke(
+                seller,
+                "split_receipt",
+                "warehouse=elevator",
+                "serial=1",
+                "quantities=80000, 200000")
+            .result()
+            .returnValue();
+    List<String> serials =
+        Pattern.compile("[0-9]{12}")
+            .matcher(new String(json, UTF_8))
+            .results()
+            .map(match -> match.group())
+            .toList();
+    assertThat(serials).hasSize(2);
+    assertFields(
+        "get_receipt warehouse=elevator serial=" + serials.getLast(),
+        "quantity=200000.000",
+        "holder=seller");
+  }
+
+  @Test
+  void cashEntersAndLeavesOnlyThroughBankAndOwner() {
+    assertRejected(buyer, "deposit_cash owner=buyer account=main amount=1", "role bank");
+    assertRejected(otherBank, "deposit_cash owner=buyer account=main amount=1", "does not exist");
+    assertRejected(bank, "open_account owner=buyer account=main", "already exists");
+    assertRejected(
+        bank, "deposit_cash owner=buyer account=main amount=92233720368547758.07", "overflow");
+    assertRejected(buyer, "withdraw_cash bank=bank account=main amount=-1", "argument amount");
+    assertRejected(
+        buyer, "withdraw_cash bank=bank account=main amount=30000.01", "insufficient funds");
+    assertThat(invoke(buyer, "withdraw_cash bank=bank account=main amount=0.01"))
+        .containsExactly("bank", "buyer");
+    assertCash("buyer", "29999.99");
+    invoke(bank, "open_account owner=buyer account=tokyo currency=jpy");
+    assertRejected(
+        bank, "deposit_cash owner=buyer account=tokyo currency=JPY amount=1.5", "an integer");
+    assertFields("list_accounts bank=bank owner=buyer currency=JPY", "account=tokyo", "balance=0");
+  }
+}
