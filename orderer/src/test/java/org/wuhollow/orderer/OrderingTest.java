@@ -109,6 +109,22 @@ class OrderingTest {
   }
 
   @Test
+  void stalledConsensusLeadsToRefusalsAndLosesNoAcceptedBundle() {
+    SimulatedCluster cluster = SimulatedCluster.startByzantine();
+    cluster.orderBlocks(2, 1, 0);
+    cluster.agreement.isProposing = false;
+    for (int index = 0; index < 25; index++) {
+      cluster.submit(2, 1, 0);
+      cluster.events.runFor(100);
+    }
+    assertThat(cluster.submit(2, 1, 0)).isEqualTo(SubmitResponse.Status.OVERLOADED);
+
+    cluster.agreement.isProposing = true;
+    cluster.agreement.instances.get(1).onWorkPending();
+    cluster.assertAllAcceptedBundlesOrdered();
+  }
+
+  @Test
   void replayedDecisionProducesNoBlock() {
     SimulatedCluster cluster = SimulatedCluster.startByzantine();
     cluster.orderBlocks(2, 2, 0);

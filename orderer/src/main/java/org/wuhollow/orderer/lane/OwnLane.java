@@ -49,6 +49,12 @@ public final class OwnLane {
   /** No batch is cut while an earlier one has been uncertified for this long. */
   private static final long MAX_CERTIFICATION_DELAY_MS = 500;
 
+  /**
+   * Nor while an earlier one is not final this long after the block timeout. The byte window alone
+   * would let admitted bundles wait many seconds on orderers that lack CPU.
+   */
+  private static final long MAX_ORDERING_DELAY_MS = 1_500;
+
   private static final long RETRANSMISSION_CHECK_MS = 100;
   private static final long MIN_RETRANSMISSION_DELAY_MS = 400;
   private static final long MAX_RETRANSMISSION_DELAY_MS = 1_600;
@@ -182,11 +188,17 @@ public final class OwnLane {
         getFinalCursor().incarnation() == incarnation && incarnation > 0
             ? 1
             : INITIAL_WINDOW_DIVISOR;
-    long minCutTimeMs = context.getTimeMs() - MAX_CERTIFICATION_DELAY_MS;
     return inFlightBytes < context.getEnvironment().settings().laneWindowBytes() / divisor
         && batchesBySequence.size() < MAX_BATCHES_IN_FLIGHT / divisor
-        && batchesBySequence.values().stream()
-            .noneMatch(batch -> batch.certificate == null && batch.cutTimeMs < minCutTimeMs);
+        && batchesBySequence.values().stream().noneMatch(this::isOverdue);
+  }
+
+  private boolean isOverdue(InFlightBatch batch) {
+    long maxAgeMs =
+        batch.certificate == null
+            ? MAX_CERTIFICATION_DELAY_MS
+            : MAX_ORDERING_DELAY_MS + context.getLimits().getBlockTimeoutMs();
+    return context.getTimeMs() - batch.cutTimeMs > maxAgeMs;
   }
 
   private List<ByteString> removeBundlesForBatch() {
