@@ -27,5 +27,15 @@
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-yaml</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-contract-grain</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-storage</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,107 @@
+package org.wuhollow.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.state.ReplayState;
+import org.wuhollow.audit.state.StateValue;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.storage.StateFileWriter;
+import org.wuhollow.storage.StateRecord;
+
+class ReplayStateTest {
+  private static final int KEY_COUNT = 3000;
+
+  private final NavigableMap<String, Long> expectedVersions = new TreeMap<>();
+  @TempDir Path directory;
+  private Path file;
+  private ByteString hash;
+
+  private static String formatKey(int number) {
+    return Integer.toString(10_000 + number);
+  }
+
+  /** Writes several chunks: every second key, in the contracts 0 and 1. */
+  @BeforeEach
+  void writeInitialState() {
+    file = directory.resolve("state.bin");
+    try (StateFileWriter writer = new StateFileWriter(LocalFileSystem.INSTANCE, file)) {
+      for (char contractId = 0; contractId <= 1; contractId++) {
+        for (int number = 10; number < KEY_COUNT; number += 2) {
+          writer.add(
+              new StateRecord(
+                  ByteString.copyFromUtf8(contractId + formatKey(number)),
+                  1,
+                  OrganizationSet.of(1, 200),
+                  ByteString.copyFrom(new byte[1000])));
+          expectedVersions.put(formatKey(number), 1L);
+        }
+      }
+      hash = ByteString.fromHex(writer.finish().toHex());
+    }
+  }
+
+  @Test
+  void agreesWithASortedMapUnderRandomChanges() throws IOException {
+    ReplayState state = ReplayState.open(file, hash);
+    Random random = new Random(1);
+    for (long version = 2; version < 3000; version++) {
+      String changedKey = formatKey(random.nextInt(KEY_COUNT));
+      Long newVersion = random.nextBoolean() ? version : null;
+      state.put(
+          0,
+          changedKey.getBytes(UTF_8),
+          newVersion == null ? null : new StateValue(version, List.of(), new byte[0]));
+      expectedVersions.compute(changedKey, (_, _) -> newVersion);
+
+      int start = random.nextInt(KEY_COUNT);
+      StateValue value = state.get(0, formatKey(start).getBytes(UTF_8));
+      assertThat(value == null ? null : value.version())
+          .isEqualTo(expectedVersions.get(formatKey(start)));
+      String endKey = start > KEY_COUNT - 200 ? "" : formatKey(start + random.nextInt(200));
+      List<Map.Entry<String, Long>> rows = new ArrayList<>();
+      state.scan(
+          0,
+          formatKey(start).getBytes(UTF_8),
+          endKey.getBytes(UTF_8),
+          (key, row) -> rows.add(Map.entry(new String(key, UTF_8), row.version())));
+      assertThat(rows)
+          .isEqualTo(
+              List.copyOf(
+                  expectedVersions
+                      .subMap(formatKey(start), endKey.isEmpty() ? "~" : endKey)
+                      .entrySet()));
+    }
+  }
+
+  @Test
+  void refusesAChangedOrTruncatedFile() throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(content, content.length - 1));
+    assertThatThrownBy(() -> ReplayState.open(file, hash))
+        .isInstanceOf(BadDataException.class)
+        .hasMessageContaining("truncated");
+    content[content.length - 10] ^= 1;
+    Files.write(file, content);
+    assertThatThrownBy(() -> ReplayState.open(file, hash))
+        .isInstanceOf(BadDataException.class)
+        .hasMessageContaining("hash");
+  }
+}
