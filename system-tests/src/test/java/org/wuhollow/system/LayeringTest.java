@@ -1,0 +1,59 @@
+package org.wuhollow.system;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LayeringTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("org.wuhollow");
+
+  @ParameterizedTest
+  @CsvSource({
+    "protocol, ''",
+    "core, protocol",
+    "storage, protocol core",
+    "transport, protocol core",
+    "node, protocol core storage transport",
+    "orderer, protocol core storage transport node",
+    "consensus.raft, protocol core storage orderer",
+    "consensus.bft, protocol core storage orderer",
+    "contract, ''",
+    "grain, contract",
+    "peer, protocol core storage transport node contract",
+    "client, protocol core transport",
+    "audit, protocol",
+    "bench, protocol core storage transport node client contract grain"
+  })
+  void moduleUsesOnlyTheModulesBelowIt(String module, String allowedModules) {
+    String forbiddenPackages =
+        "org\\.wuhollow\\.(?!(%s)\\.).*"
+            .formatted((module + " " + allowedModules).strip().replace(' ', '|'));
+
+    noClasses()
+        .that()
+        .resideInAPackage("org.wuhollow." + module + "..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(forbiddenPackages)
+        .check(CLASSES);
+  }
+
+  @Test
+  void coreDoesNoInputOrOutput() {
+    noClasses()
+        .that()
+        .resideInAPackage("org.wuhollow.core..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.nio.file..", "java.nio.channels..", "java.net..", "io.grpc..")
+        .check(CLASSES);
+  }
+}
