@@ -34,9 +34,11 @@ final class DemoCommand implements Callable<Integer> {
       account_count: 200
       client_count: 40
       phases:
-        - {duration_s: 5, rate: 10, end_rate: 100, warmup: true}
-        - {duration_s: 10, rate: 100}
-      """;
+        - {duration_s: 5, rate: 5, end_rate: %1$d, warmup: true}
+        - {duration_s: 10, rate: %1$d}
+      """
+          // Seven cold JVMs share the cores with the load generator.
+          .formatted(Math.min(200, 12 * Runtime.getRuntime().availableProcessors()));
 
   /** The serial is far above those that the workload uses. */
   private static final String RECEIPT = "warehouse=warehouse1 serial=99000000001";
