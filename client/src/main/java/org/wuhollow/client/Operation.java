@@ -10,7 +10,7 @@ import java.util.Map;
  *     bytes of UTF-8, or empty for none
  * @param timeout when to stop trying; cancelling a pending transaction can take 3 s more
  * @param minHeight the lowest height at which the contract may run
- * @param isDuplicated also submits each endorsed bundle, unchanged, through a second orderer
+ * @param isDuplicated also submits each endorsed transaction, unchanged, through a second orderer
  */
 public record Operation(
     ClientIdentity identity,

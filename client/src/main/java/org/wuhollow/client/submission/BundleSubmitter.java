@@ -1,10 +1,16 @@
 package org.wuhollow.client.submission;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.wuhollow.client.routing.LatencyEstimator;
 import org.wuhollow.client.routing.Topology;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleEntry;
 
 /** Sends bundles to orderers, and holds what all bundles in flight share. */
 final class BundleSubmitter {
@@ -42,8 +48,31 @@ final class BundleSubmitter {
     bundle.submit();
     tracker.track(attempts);
     if (attempts.stream().anyMatch(attempt -> attempt.operation.request.isDuplicated())) {
-      bundle.submitDuplicate();
+      bundle.submitDuplicate(keepOnlyDuplicated(bytes, attempts));
     }
+  }
+
+  /** Replaces the other transactions by bare hashes, which keeps the endorsements valid. */
+  private ByteString keepOnlyDuplicated(ByteString bytes, List<Attempt> attempts) {
+    Set<Hash> keptIds =
+        attempts.stream()
+            .filter(attempt -> attempt.operation.request.isDuplicated())
+            .map(attempt -> attempt.proposal.transactionId())
+            .collect(Collectors.toSet());
+    Bundle bundle = Bundle.decode(bytes);
+    List<BundleEntry> entries = new ArrayList<>(bundle.entries());
+    for (int i = 0; i < entries.size(); i++) {
+      if (entries.get(i) instanceof BundleEntry.Transaction transaction) {
+        Hash id = transaction.computeId(topology.getConfiguration().getNetworkId());
+        if (!keptIds.contains(id)) {
+          entries.set(
+              i,
+              new BundleEntry.BareHash(
+                  BundleEntry.computeLeafHash(id, transaction.signature(), transaction.result())));
+        }
+      }
+    }
+    return new Bundle(entries, bundle.endorsements()).encode();
   }
 
   /** Orders cancellations. Whichever copy of a transaction is ordered first decides it. */

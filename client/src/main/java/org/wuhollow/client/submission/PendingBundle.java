@@ -76,8 +76,8 @@ final class PendingBundle {
     scheduleCheck(submitter.getCommitTimeoutMs());
   }
 
-  void submitDuplicate() {
-    router.selectAlternative(orderer).submitBundle(bytes, _ -> {});
+  void submitDuplicate(ByteString copy) {
+    router.selectAlternative(orderer).submitBundle(copy, _ -> {});
   }
 
   void removeAttempt(Attempt attempt) {
