@@ -33,6 +33,12 @@ all receipts would take about 280 draws to find an offer to one of 14 organizati
 
 - Chained and racing operations first replaced any later arrival. With `chain_fraction: 0.1` and
   `race_fraction: 0.05` that cut the hot share from 9% to 7.2-7.9%. They now replace arrivals of the mix only.
+- Goodput was commits divided by the schedule's duration. A 10 s overload whose backlog drained for
+  20 s more reported 59,696 a second while at most 21,000 committed. Late commits are now left out.
+- The history was written under a lock. On an oversubscribed machine the scheduling thread spent 5.0 of
+  25 s waiting for it. A lock-free queue and a writer thread replaced it.
+- A duplicate was the whole bundle, so `duplicate_fraction: 0.02` put 7.9% duplicates on the ledger at
+  600 operations a second. The copy now has bare hashes in place of the other transactions.
 - In a split run, both operations of a race committed in 1 of 494 simulated races. Another host can
   act on the receipt between the two. A shared reference would prevent it, but would turn the race
   into one on the reference key, so both are counted as commits.

@@ -9,7 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.ContractDefinition;
@@ -24,14 +27,22 @@ import org.wuhollow.protocol.HistoryHeader;
 public final class HistoryWriter implements AutoCloseable {
   private static final byte[] MAGIC_AND_VERSION = {'W', 'H', 'H', 'I', 0, 0, 0, 1};
   private static final int BUFFER_BYTES = 1 << 16;
+  private static final long MAX_PENDING_BYTES = 32 << 20;
+  private static final long WRITE_INTERVAL_NANOS = 10_000_000;
 
   private final Path file;
   private final ContractDefinition contract;
   private final List<String> functionNames;
   private final OutputStream output;
   private final AtomicLong lastCallId = new AtomicLong();
-  private @Nullable IOException failure;
-  private boolean isClosed;
+
+  /** Lock-free, so that a descheduled SDK thread cannot delay the arrivals. */
+  private final Queue<MessageLite> pendingMessages = new ConcurrentLinkedQueue<>();
+
+  private final AtomicLong pendingBytes = new AtomicLong();
+  private final Thread writerThread;
+  private volatile @Nullable IOException failure;
+  private volatile boolean isClosed;
 
   public HistoryWriter(Path file, Hash networkId, ContractDefinition contract) throws IOException {
     this.file = file;
@@ -41,7 +52,7 @@ public final class HistoryWriter implements AutoCloseable {
     output.write(MAGIC_AND_VERSION);
     ByteString id = networkId.toByteString();
     writeMessage(HistoryHeader.newBuilder().setNetworkId(id).setContract(contract).build());
-    output.flush();
+    writerThread = Thread.ofPlatform().daemon().name("bench-history").start(this::writeUntilClosed);
   }
 
   /** Records a call, given with everything but its function and arguments. */
@@ -57,26 +68,52 @@ public final class HistoryWriter implements AutoCloseable {
     return new CallHistory(this, callId);
   }
 
-  /** Keeps a failure for {@link #close}, since the SDK's threads cannot handle it. */
-  synchronized void writeMessage(MessageLite message) {
-    if (failure == null && !isClosed) {
-      try {
-        message.writeDelimitedTo(output);
-      } catch (IOException e) {
-        failure = e;
-      }
+  /** Queues the message. It waits only while the disk is MAX_PENDING_BYTES behind. */
+  void writeMessage(MessageLite message) {
+    while (pendingBytes.get() > MAX_PENDING_BYTES && !isClosed) {
+      LockSupport.parkNanos(WRITE_INTERVAL_NANOS);
+    }
+    if (!isClosed) {
+      pendingBytes.addAndGet(message.getSerializedSize());
+      pendingMessages.add(message);
     }
   }
 
+  /** Keeps a failure for {@link #close}, since the SDK's threads cannot handle it. */
+  private void writeUntilClosed() {
+    try {
+      while (!isClosed) {
+        writePendingMessages();
+        LockSupport.parkNanos(WRITE_INTERVAL_NANOS);
+      }
+      writePendingMessages();
+      HistoryEvent.newBuilder().setEnd(true).build().writeDelimitedTo(output);
+    } catch (IOException e) {
+      failure = e;
+      isClosed = true;
+    }
+  }
+
+  private void writePendingMessages() throws IOException {
+    for (MessageLite message; (message = pendingMessages.poll()) != null; ) {
+      message.writeDelimitedTo(output);
+      pendingBytes.addAndGet(-message.getSerializedSize());
+    }
+    output.flush();
+  }
+
   @Override
-  public synchronized void close() throws IOException {
-    writeMessage(HistoryEvent.newBuilder().setEnd(true).build());
+  public void close() throws IOException {
     isClosed = true;
     try (output) {
+      writerThread.join();
       if (failure != null) {
         throw new IOException(
             "history " + file + " is incomplete: " + failure.getMessage(), failure);
       }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("history " + file + " is incomplete: the run was interrupted", e);
     }
   }
 }

@@ -18,11 +18,13 @@ final class RunRecorder {
   private final RunStatistics statistics;
   private final Members members;
   private final int windowCount;
+  private final long endNanos;
   private Tally recentWrites = new Tally();
 
   RunRecorder(RunStatistics statistics, Members members, double durationS) {
     this.statistics = statistics;
     this.members = members;
+    this.endNanos = (long) (durationS * SECOND_NANOS);
     // The subtraction keeps a rounding error in a scaled duration from adding an empty window.
     this.windowCount = Math.max(1, (int) Math.ceil(durationS - 1e-6));
   }
@@ -78,6 +80,10 @@ final class RunRecorder {
     recentWrites.recordOutcome(outcome, latencyNanos, 0);
     if (outcome == Outcome.COMMITTED && completedNanos / SECOND_NANOS < windowCount) {
       statistics.getWindow((int) (completedNanos / SECOND_NANOS)).notifiedCommitCount++;
+    } else if (outcome == Outcome.COMMITTED
+        && entry.isMeasured
+        && completedNanos > endNanos + SECOND_NANOS) {
+      statistics.addCount(RunStatistics.Counter.LATE_COMMITS, 1);
     } else if (outcome == Outcome.REFUSED && entry.isMeasured) {
       statistics.recordDelay(Series.REFUSAL_DELAY, latencyNanos);
     }

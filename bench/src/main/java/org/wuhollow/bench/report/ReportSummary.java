@@ -17,7 +17,9 @@ public final class ReportSummary {
     Tally writes = statistics.getTally(Series.WRITES);
     ObjectNode json = putCounts(Report.MAPPER.createObjectNode(), writes);
     double measuredS = report.run().measuredS();
-    json.put("goodput_tps", divide(writes.getCount(Outcome.COMMITTED), measuredS));
+    long timelyCount =
+        writes.getCount(Outcome.COMMITTED) - statistics.getCount(Counter.LATE_COMMITS);
+    json.put("goodput_tps", divide(timelyCount, measuredS));
     json.putObject("latency_ms")
         .put("p50", writes.getPercentileMs(50))
         .put("p99", writes.getPercentileMs(99))

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 public final class RunStatistics {
   private static final int MAX_REASON_COUNT = 200;
   private static final int MAX_REASON_LENGTH = 240;
-  private static final Pattern VARIABLE_TOKEN = Pattern.compile("\\w*\\d\\w*");
+  private static final Pattern VARIABLE_TOKEN = Pattern.compile("\\b\\w*\\d\\w*");
 
   /** The classes of the measured phases. The last two hold delays, recorded as commits. */
   public enum Series {
@@ -35,12 +35,14 @@ public final class RunStatistics {
     SUBSTITUTIONS,
     CHAINED,
     RACES,
-    DUPLICATES
+    DUPLICATES,
+    /** Commits notified more than a second after the schedule ended. They are not goodput. */
+    LATE_COMMITS
   }
 
   /** One second: the writes that arrived in it, and the number of commits notified in it. */
   public static final class Window {
-    public final Tally arrivals = new Tally();
+    public final Tally arrivals = Tally.createCompact();
     public long notifiedCommitCount;
   }
 
@@ -51,6 +53,8 @@ public final class RunStatistics {
   private final Map<String, Long> reasons = new TreeMap<>();
   private final Map<String, PeerUsage> peers = new TreeMap<>();
   private final List<Window> windows = new ArrayList<>();
+  private String lastMessage = "";
+  private String lastTemplate = "";
 
   public Tally getTally(Series name) {
     return series.computeIfAbsent(name, _ -> new Tally());
@@ -87,8 +91,13 @@ public final class RunStatistics {
 
   /** Groups messages that differ only in numbers and IDs. */
   public void recordReason(Outcome outcome, String message) {
-    String prefix = message.substring(0, Math.min(message.length(), MAX_REASON_LENGTH));
-    addReason(toFieldName(outcome) + ": " + VARIABLE_TOKEN.matcher(prefix).replaceAll("#"), 1);
+    // Overload repeats one message at a rate at which the pattern would slow the generator.
+    if (!message.equals(lastMessage)) {
+      lastMessage = message;
+      String prefix = message.substring(0, Math.min(message.length(), MAX_REASON_LENGTH));
+      lastTemplate = VARIABLE_TOKEN.matcher(prefix).replaceAll("#");
+    }
+    addReason(toFieldName(outcome) + ": " + lastTemplate, 1);
   }
 
   private void addReason(String reason, long count) {

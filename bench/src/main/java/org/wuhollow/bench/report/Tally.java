@@ -16,10 +16,25 @@ import org.jspecify.annotations.Nullable;
 /** The outcomes and commit latencies of one class of operations. Not thread-safe. */
 @SuppressWarnings("EnumOrdinal") // Ordinals index arrays that never leave the process.
 public final class Tally {
+  private static final int SIGNIFICANT_DIGITS = 3;
+
   private final long[] outcomeCounts = new long[Outcome.values().length];
-  private final Histogram latencyMicros = new PackedHistogram(3);
+  private final Histogram latencyMicros;
   private long offeredCount;
   private long attemptCount;
+
+  public Tally() {
+    this(new Histogram(SIGNIFICANT_DIGITS));
+  }
+
+  private Tally(Histogram latencyMicros) {
+    this.latencyMicros = latencyMicros;
+  }
+
+  /** Returns a tally that records more slowly and is far smaller, for a run's many windows. */
+  static Tally createCompact() {
+    return new Tally(new PackedHistogram(SIGNIFICANT_DIGITS));
+  }
 
   public void recordOffer() {
     offeredCount++;
