@@ -43,6 +43,11 @@ shared 32-core machine; one run.
 | 1,000 values, 32 in flight | 2,119 ms |
 | Idle | 80 ms of CPU a second and 69 threads for all seven, harness and JIT included |
 
+Seven orderer and four peer processes on loopback at 300 operations a second, with the machine's load
+average near 100: after SIGKILL of the leader and the next two, a peer's height stood still for 1.74,
+1.80 and 1.81 s. While the three restarted, the longest pauses were 1.19 and 0.15 s; the load ended
+during the third restart. The audit passed.
+
 ## A wrong guess
 
 The first version replaced the log at every `skipTo`. Closing Ratis takes up to a second, since its

@@ -34,6 +34,9 @@ spin 6.5.2, exhaustive search. "Violated" gives the states visited before the co
 The crash model needs n=5 to show the missing fence. With n=3 the leader is always among the
 responders, and its log shows the entry whose acknowledgement is in flight.
 
+With the rule switched off in the `raft` plugin, the conformance scenario for old and empty disks
+fails in both variants, and reports a fork.
+
 ## Changes to the starting design
 
 - **A raise round.** Implemented as a term, the fence itself creates v+1 without a quorum holding v.

@@ -1,0 +1,220 @@
+package org.wuhollow.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.cli.cluster.NodeReport;
+
+/** Orderers that fail for long, or return with an old or empty disk, as real processes. */
+final class OrdererFaultTest {
+  private static final String STALL_TIMEOUT_S = "6";
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  private TestCluster cluster;
+  private List<String> orderers;
+  private final Set<String> depositReferences = new HashSet<>();
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"raft, 4", "bft, 5"})
+  void commitsResumeAfterLeaderChangesAndALongLossOfTheQuorum(String plugin, int quorumSize)
+      throws Exception {
+    startCluster(plugin, 7);
+    for (int round = 0; round < 3; round++) {
+      String leader = cluster.findLeader();
+      cluster.signalNode(leader, "STOP");
+      depositCash("isolated-" + round);
+      cluster.signalNode(leader, "CONT");
+      cluster.getProcesses().waitUntilCaughtUp(orderers, TestCluster.TIMEOUT);
+    }
+
+    int leaderIndex = orderers.indexOf(cluster.findLeader());
+    List<String> stopped =
+        IntStream.range(0, 7 - quorumSize + 1)
+            .mapToObj(offset -> orderers.get((leaderIndex + offset) % 7))
+            .toList();
+    cluster.getProcesses().killNodes(stopped.subList(0, stopped.size() - 1));
+    depositCash("exact-quorum");
+    cluster.getProcesses().killNodes(List.of(stopped.getLast()));
+    assertDepositStalls("no-quorum");
+
+    for (String name : stopped) {
+      cluster.getProcesses().startNodes(List.of(name));
+      waitForReport(name, "a status", report -> report.details().has("consensus_role"));
+    }
+    depositCash("no-quorum");
+    assertEveryDepositAppliedOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"raft, 3", "bft, 4"})
+  void oldOrEmptyDiskNeverYieldsAnotherBlock(String plugin, int ordererCount) throws Exception {
+    startCluster(plugin, ordererCount);
+    String restored = orderers.getFirst();
+    String uninformed = orderers.getLast();
+    List<String> witnesses = orderers.subList(1, ordererCount - 1);
+    Path oldCopy = directory.resolve("old-data");
+    cluster.getProcesses().killNodes(List.of(restored));
+    copyTree(getDataDirectory(restored), oldCopy);
+    startAndWaitUntilReady(List.of(restored));
+
+    cluster.getProcesses().killNodes(List.of(uninformed));
+    long decidedHeight = depositCash("exact-quorum").path("height").asLong();
+    cluster.getProcesses().killNodes(orderers);
+    Files.move(getDataDirectory(restored), directory.resolve("lost-data"));
+    Files.move(oldCopy, getDataDirectory(restored));
+    cluster.getProcesses().startNodes(List.of(restored, uninformed));
+    waitUntilWaitingFor(restored, witnesses);
+    assertDepositStalls("after-restore");
+    assertThat(cluster.getProcesses().fetchStatus(List.of(restored, uninformed)))
+        .allSatisfy(report -> assertThat(report.height()).isLessThan(decidedHeight));
+
+    startAndWaitUntilReady(orderers);
+    depositCash("after-restore");
+
+    String leader = cluster.findLeader();
+    String wiped = orderers.stream().filter(name -> !name.equals(leader)).findFirst().orElseThrow();
+    cluster.getProcesses().killNodes(List.of(wiped));
+    Files.move(getDataDirectory(wiped), directory.resolve("wiped-data"));
+    depositCash("while-wiped");
+    startAndWaitUntilReady(List.of(wiped));
+    // The quorum now needs the wiped orderer.
+    cluster.getProcesses().killNodes(List.of(leader));
+    depositCash("after-wipe");
+    startAndWaitUntilReady(orderers);
+    assertEveryDepositAppliedOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"raft, 3", "bft, 4"})
+  void vouchEndsTheWaitForAnAbsentOrderer(String plugin, int ordererCount) throws Exception {
+    startCluster(plugin, ordererCount);
+    String absent = orderers.getLast();
+    List<String> present = orderers.subList(0, ordererCount - 1);
+    cluster.getProcesses().killNodes(orderers);
+    cluster.getProcesses().startNodes(present);
+    for (String name : present) {
+      waitUntilWaitingFor(name, List.of(absent));
+    }
+    runVouch(absent).assertFailure(absent, "check that it is running");
+    runVouch("bank1-peer1").assertFailure("only an orderer");
+    assertDepositStalls("vouched");
+
+    present.forEach(name -> runVouch(name).assertSuccess());
+    depositCash("vouched");
+    startAndWaitUntilReady(orderers);
+    assertEveryDepositAppliedOnce();
+  }
+
+  private void startCluster(String plugin, int ordererCount) throws IOException {
+    cluster = new TestCluster(directory.resolve("cluster"));
+    orderers =
+        IntStream.rangeClosed(1, ordererCount).mapToObj(number -> "orderer" + number).toList();
+    cluster
+        .startCluster("--ordering", plugin, "--orderers", Integer.toString(ordererCount))
+        .assertSuccess();
+    cluster.invokeGrain("bank1", "open_account owner=trader1 account=test").assertSuccess();
+    depositCash("first");
+  }
+
+  private void startAndWaitUntilReady(List<String> names) throws Exception {
+    cluster.getProcesses().startNodes(names);
+    cluster.getProcesses().waitUntilReady(names, TestCluster.TIMEOUT, _ -> {});
+  }
+
+  private JsonNode depositCash(String reference) throws IOException {
+    depositReferences.add(reference);
+    return cluster
+        .invokeGrain(
+            "bank1", "deposit_cash owner=trader1 account=test amount=1", "--reference", reference)
+        .assertSuccess()
+        .parseJson();
+  }
+
+  /** The deposit can still commit later, so the caller repeats it under the same reference. */
+  private void assertDepositStalls(String reference) {
+    CommandResult result =
+        cluster.runCommand(
+            "invoke --as bank1 grain deposit_cash owner=trader1 account=test amount=1",
+            "--timeout-s",
+            STALL_TIMEOUT_S,
+            "--reference",
+            reference);
+    assertThat(result.exitCode()).as("exit code of %s", result).isIn(1, 3);
+  }
+
+  private void assertEveryDepositAppliedOnce() throws Exception {
+    String height = depositCash("last").path("height").asText();
+    CommandResult account =
+        cluster.queryGrain(
+            "bank1", "get_account bank=bank1 owner=trader1 account=test", "--min-height", height);
+    assertThat(account.assertSuccess().output())
+        .contains("\"" + depositReferences.size() + ".00\"");
+    cluster.assertConsistent();
+  }
+
+  private CommandResult runVouch(String name) {
+    return CommandResult.runCommand(
+        List.of("vouch", "--dir", cluster.getDirectory().getNode(name).path().toString()));
+  }
+
+  private void waitUntilWaitingFor(String name, List<String> expectedNames) throws Exception {
+    waitForReport(
+        name,
+        "waiting_for " + expectedNames,
+        report ->
+            report.state() == NodeReport.State.RECOVERING
+                && report
+                    .details()
+                    .path("waiting_for")
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .toList()
+                    .equals(expectedNames));
+  }
+
+  private void waitForReport(String name, String description, Predicate<NodeReport> condition)
+      throws Exception {
+    long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
+    NodeReport report = cluster.getProcesses().fetchStatus(List.of(name)).getFirst();
+    while (!condition.test(report)) {
+      assertThat(System.nanoTime() - deadlineNanos)
+          .as("timeout: expected %s in %s", description, report)
+          .isNegative();
+      Thread.sleep(200);
+      report = cluster.getProcesses().fetchStatus(List.of(name)).getFirst();
+    }
+  }
+
+  private Path getDataDirectory(String name) {
+    return cluster.getDirectory().getNode(name).getDataDirectory();
+  }
+
+  private static void copyTree(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+}
