@@ -146,9 +146,10 @@ final class Chain {
     return entries.reversed();
   }
 
-  /** Drops the undecided entries that do not lead to {@code id}. */
-  void removeOtherBranches(EntryId id) {
-    Set<Entry> retainedEntries = new HashSet<>(listUndecidedEntries(id));
+  /** Drops the undecided entries that lead to none of {@code ids}. */
+  void removeOtherBranches(List<EntryId> ids) {
+    Set<Entry> retainedEntries = new HashSet<>();
+    ids.forEach(id -> retainedEntries.addAll(listUndecidedEntries(id)));
     store.removeEntries(entry -> !retainedEntries.contains(entry));
   }
 

@@ -1,6 +1,7 @@
 package org.wuhollow.consensus.bft;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -45,7 +46,7 @@ final class Voter {
   private final NavigableSet<Long> committedSequences = new TreeSet<>();
   private State state = State.AWAITING_NEW_VIEW;
 
-  /** The base, then the last accepted entry. All PREPARE votes of this view lie on its chain. */
+  /** The base, then the last accepted entry. Its sequence number rises with each PREPARE vote. */
   private EntryId tipId = EntryId.ORIGIN;
 
   private Message.@Nullable Vote lastPrepare;
@@ -94,10 +95,11 @@ final class Voter {
   /** Casts the votes that have become possible. */
   void advance() {
     if (!isOpen() && chain.getDecidedView() >= view) {
+      // A lying leader can name different bases, so a prepared base can be above the decided one.
+      tipId = state == State.BASE_PREPARED ? tipId : chain.getDecidedId();
       state = State.OPEN;
-      tipId = chain.getDecidedId();
       // No later view can start from a lock of an earlier view any more.
-      chain.removeOtherBranches(store.getLock().getEntryId());
+      chain.removeOtherBranches(List.of(store.getLock().getEntryId(), tipId));
     }
     if (state == State.AWAITING_BASE && chain.findMissingAncestor(tipId) == null) {
       state = State.BASE_PREPARED;
@@ -138,7 +140,7 @@ final class Voter {
   }
 
   private void acceptProposals() {
-    if (tipId.sequence() < chain.getDecidedSequence()) {
+    if (tipId.sequence() <= chain.getDecidedSequence()) {
       tipId = chain.getDecidedId();
     }
     while (!bufferedProposals.isEmpty()

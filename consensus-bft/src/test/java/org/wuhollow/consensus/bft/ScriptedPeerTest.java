@@ -152,6 +152,18 @@ class ScriptedPeerTest {
   }
 
   @Test
+  void preparedBaseAboveTheCommittedOneIsNotContradicted() {
+    propose(ENTRY_A);
+    deliver(3, new Certified(certify(Statement.createWish(2))));
+    deliver(2, new NewView(2, reportLocks(2, PREPARE_A.getRank()), certify(PREPARE_A)));
+    deliver(2, new Certified(certify(new Statement(Phase.COMMIT, 2, EntryId.ORIGIN))));
+    Statement prepareB = new Statement(Phase.PREPARE, 2, ENTRY_B.id());
+    deliver(2, new PrePrepare(2, ENTRY_B, sign(2, prepareB).signature()));
+    assertThat(listOwnVotes())
+        .containsExactly(PREPARE_A, new Statement(Phase.PREPARE, 2, ENTRY_A.id()));
+  }
+
+  @Test
   void fenceAnswerWaitsForTheViewAndCarriesALockTakenMeanwhile() {
     deliver(6, new RejoinRequest(9, 3));
     propose(ENTRY_A);
