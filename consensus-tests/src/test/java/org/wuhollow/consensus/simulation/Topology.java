@@ -1,0 +1,133 @@
+package org.wuhollow.consensus.simulation;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.wuhollow.core.config.ConfigurationDefaults;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.Policies;
+import org.wuhollow.core.config.UpdateRules;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.Genesis;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+
+/**
+ * A genesis and the updates that a run applies to it. Orderer i belongs to organization i.
+ *
+ * @param configurations element i has number i
+ * @param updates element i replaces configuration i
+ */
+record Topology(
+    List<NetworkConfiguration> configurations, List<SignedConfigurationUpdate> updates) {
+  enum Change {
+    NONE,
+    TWO_LIMIT_UPDATES,
+    ADD_ORDERER,
+    /** The orderer with the highest ID gives way to a new one. */
+    REPLACE_ORDERER
+  }
+
+  private record Key(int ordererCount, Change change) {}
+
+  /** Real key generation and approvals cost more than a run. */
+  private static final Map<Key, Topology> CACHE = new ConcurrentHashMap<>();
+
+  static Topology get(int ordererCount, Change change) {
+    return CACHE.computeIfAbsent(new Key(ordererCount, change), Topology::create);
+  }
+
+  NetworkConfiguration getGenesis() {
+    return configurations.getFirst();
+  }
+
+  /** Returns the orderers of all configurations. */
+  List<Integer> listOrdererIds() {
+    return configurations.stream()
+        .flatMap(configuration -> configuration.getOrderers().stream())
+        .map(NodeDefinition::getId)
+        .distinct()
+        .toList();
+  }
+
+  boolean isFinalMember(int ordererId) {
+    return configurations.getLast().findOrderer(ordererId) != null;
+  }
+
+  private static Topology create(Key key) {
+    int count = key.ordererCount();
+    Topology topology =
+        new Topology(new ArrayList<>(List.of(createGenesis(count))), new ArrayList<>());
+    Configuration.Builder next = topology.getGenesis().getMessage().toBuilder();
+    switch (key.change()) {
+      case NONE -> {}
+      case TWO_LIMIT_UPDATES -> {
+        for (int blockTimeoutMs : List.of(0, 50)) {
+          next.getLimitsBuilder().setBlockTimeoutMs(blockTimeoutMs);
+          topology.addUpdate(next.build());
+        }
+      }
+      case ADD_ORDERER, REPLACE_ORDERER -> {
+        if (key.change() == Change.REPLACE_ORDERER) {
+          next.removeOrderers(count - 1);
+        }
+        addMember(next, count + 1);
+        topology.addUpdate(next.build());
+      }
+    }
+    return topology;
+  }
+
+  private static NetworkConfiguration createGenesis(int ordererCount) {
+    Configuration.Builder builder =
+        ConfigurationDefaults.createBuilder(NetworkConfiguration.BFT)
+            .setGovernancePolicy(Policies.requireAny(1));
+    // Small blocks make one decision span several of them.
+    builder.getLimitsBuilder().setMaxBlockTransactions(8).setMaxBundleTransactions(4);
+    for (int id = 1; id <= ordererCount; id++) {
+      addMember(builder, id);
+    }
+    return NetworkConfiguration.fromGenesis(
+        Genesis.newBuilder().setFormatVersion(1).setConfiguration(builder).build().toByteString());
+  }
+
+  private void addUpdate(Configuration next) {
+    NetworkConfiguration current = configurations.getLast();
+    ByteString bytes = UpdateRules.createUpdate(current, next).toByteString();
+    SignedConfigurationUpdate.Builder update =
+        SignedConfigurationUpdate.newBuilder().setUpdate(bytes);
+    for (int id :
+        UpdateRules.getAffectedOrganizations(current.getMessage(), next).with(1).toList()) {
+      update.addApprovals(
+          UpdateRules.createApproval(current.getNetworkId(), bytes, id, createKey(-id)));
+    }
+    updates.add(update.build());
+    configurations.add(current.applyUpdate(update.build()));
+  }
+
+  private static void addMember(Configuration.Builder builder, int id) {
+    builder
+        .addOrganizations(
+            Organization.newBuilder()
+                .setId(id)
+                .setName("member" + id)
+                .addAdminKeys(createKey(-id).getVerifyingKey().getBytes()))
+        .addOrderers(
+            NodeDefinition.newBuilder()
+                .setId(id)
+                .setName("orderer" + id)
+                .setOrganizationId(id)
+                .setSigningKey(createKey(id).getVerifyingKey().getBytes()))
+        .setNextOrganizationId(id + 1)
+        .setNextNodeId(id + 1);
+  }
+
+  private static SigningKey createKey(int number) {
+    return SigningKey.fromSeed(new Hash(number, 0, 0, 0).toByteArray());
+  }
+}

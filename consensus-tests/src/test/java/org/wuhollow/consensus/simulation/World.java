@@ -1,0 +1,17 @@
+package org.wuhollow.consensus.simulation;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.wuhollow.consensus.bft.BftSettings;
+import org.wuhollow.orderer.runtime.OrdererSettings;
+import org.wuhollow.testsupport.EventQueue;
+
+/** What the machines of one run share. */
+record World(
+    EventQueue events,
+    SplittableRandom random,
+    SimulatedNetwork network,
+    Topology topology,
+    OrdererSettings ordererSettings,
+    BftSettings bftSettings,
+    List<Invariant> invariants) {}
