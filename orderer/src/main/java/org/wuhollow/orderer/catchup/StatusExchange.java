@@ -12,10 +12,12 @@ import org.wuhollow.protocol.replication.OrdererMessage;
 /** Exchanges heights and clocks with the other orderers, whatever epoch each of them is in. */
 public final class StatusExchange {
   private static final long IDLE_INTERVAL_MS = 1_000;
+  private static final long MIN_ANSWER_INTERVAL_MS = 100;
   private static final long MAX_CLOCK_OFFSET_MS = Long.MAX_VALUE / 4;
 
   private static final class Remote {
     long nonce;
+    long nextAnswerTimeMs = Long.MIN_VALUE;
     long clockOffsetMs;
 
     /** The lowest height that it reported in answer to this start's nonce. */
@@ -47,9 +49,18 @@ public final class StatusExchange {
     }
     if (remote.nonce != status.getNonce()) {
       remote.nonce = status.getNonce();
-      sendStatus(senderId);
+      answerNewNonce(senderId, remote);
     }
     updateClockOffset();
+  }
+
+  /** Two copies of one identity alternate nonces, and unlimited answers would then multiply. */
+  private void answerNewNonce(int ordererId, Remote remote) {
+    long nowMs = environment.scheduler().getMonotonicTimeMs();
+    if (nowMs >= remote.nextAnswerTimeMs) {
+      remote.nextAnswerTimeMs = nowMs + MIN_ANSWER_INTERVAL_MS;
+      sendStatus(ordererId);
+    }
   }
 
   /** Sends the status to all others if it has changed, or if they have not had it for a while. */
