@@ -113,10 +113,13 @@ final class Voter {
 
   /** Votes to commit. The store's lock must rank at least as high as the certificate. */
   void onPrepared(Certificate prepared) {
+    Certificate highestCommit = chain.getHighestCommit();
     if (prepared.getView() == view
-        && prepared.getRank().isAbove(chain.getHighestCommit().getRank())
+        && prepared.getRank().isAbove(highestCommit.getRank())
         && committedSequences.add(prepared.getSequence())) {
-      committedSequences.headSet(chain.getHighestCommit().getSequence()).clear();
+      if (highestCommit.getView() == view) {
+        committedSequences.headSet(highestCommit.getSequence()).clear();
+      }
       castVote(Phase.COMMIT, prepared.getEntryId(), ByteString.EMPTY);
     }
   }

@@ -88,6 +88,18 @@ class ScriptedPeerTest {
   }
 
   @Test
+  void undecidedEntriesSurviveACheckpoint() {
+    Entry first = createEntry(EntryId.ORIGIN, "x".repeat(3_000));
+    propose(first);
+    for (long view = 2; view < 40; view++) {
+      deliver(1, new Certified(certify(Statement.createWish(view))));
+    }
+    replica = cluster.start(7, cluster.crash(7), false);
+    deliver(1, new FetchRequest(0, first.id()));
+    assertThat(listSent(FetchResponse.class).getLast().entries()).containsExactly(first);
+  }
+
+  @Test
   void ignoresProposalsThatAreInvalidUnchainedOrNotFromTheLeader() {
     deliver(2, new PrePrepare(1, ENTRY_A, sign(2, PREPARE_A).signature()));
     propose(createEntry(ENTRY_B.id(), "orphan"));
