@@ -19,6 +19,9 @@ final class SimulatedNetwork {
         Machine sender, Machine recipient, OrdererMessage message, @Nullable Message body);
   }
 
+  /** About 100 times an average run. */
+  private static final long MAX_EVENT_COUNT = 1_000_000;
+
   private static final int MAX_MACHINES = 12;
   private static final int MAX_DUPLICATE_DELAY_MS = 3_000;
 
@@ -68,6 +71,9 @@ final class SimulatedNetwork {
   }
 
   void send(Machine sender, int recipientId, OrdererMessage message, @Nullable Message body) {
+    if (events.getScheduledCount() > MAX_EVENT_COUNT) {
+      throw new InvariantViolation("BoundedTraffic", sender + " sends " + message.getBodyCase());
+    }
     // The hash code of a generated message depends on the identity of its descriptor.
     int contentHash =
         body == null ? message.getSerializedSize() : message.getConsensus().hashCode();

@@ -46,7 +46,7 @@ final class Simulation {
     int ordererCount = ORDERER_COUNTS[random.nextInt(ORDERER_COUNTS.length)];
     Topology.Change change =
         ordererCount > 1 && random.nextInt(5) == 0
-            ? Topology.Change.values()[random.nextInt(1, 4)]
+            ? List.of(Topology.Change.values()).get(random.nextInt(1, 4))
             : Topology.Change.NONE;
     topology = Topology.get(ordererCount, change);
     maxFaultyCount = topology.getGenesis().getMaxFaultyOrderers();

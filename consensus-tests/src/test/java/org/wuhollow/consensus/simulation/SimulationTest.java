@@ -11,9 +11,10 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,6 +25,9 @@ import org.wuhollow.consensus.simulation.Simulation.Result;
 class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
   private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 500);
+  private static final int THREAD_COUNT =
+      Integer.getInteger(
+          "simulation.threadCount", Math.min(4, Runtime.getRuntime().availableProcessors()));
   private static final int MAX_LISTED_SEEDS = 12;
 
   @BeforeAll
@@ -39,16 +43,19 @@ class SimulationTest {
   void everySeedKeepsTheInvariants() {
     Queue<Result> results = new ConcurrentLinkedQueue<>();
     Map<Long, InvariantViolation> violations = new ConcurrentSkipListMap<>();
-    LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
-        .parallel()
-        .forEach(
-            seed -> {
+    try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+      for (long offset = 0; offset < SEED_COUNT; offset++) {
+        long seed = FIRST_SEED + offset;
+        executor.execute(
+            () -> {
               try {
                 results.add(new Simulation(seed).run());
               } catch (InvariantViolation e) {
                 violations.put(seed, e);
               }
             });
+      }
+    }
     System.out.printf(
         "%d seeds passed, %d of them after vouching: %d events, %d blocks; healing %s; failover %s%n",
         results.size(),
@@ -60,6 +67,9 @@ class SimulationTest {
     if (!violations.isEmpty()) {
       throw describeViolations(violations);
     }
+    assertThat((long) results.size())
+        .as("runs without an unexpected exception")
+        .isEqualTo(SEED_COUNT);
   }
 
   @Test
