@@ -42,3 +42,15 @@ all receipts would take about 280 draws to find an offer to one of 14 organizati
 - In a split run, both operations of a race committed in 1 of 494 simulated races. Another host can
   act on the receipt between the two. A shared reference would prevent it, but would turn the race
   into one on the reference key, so both are counted as commits.
+
+## Open: 75,000 operations a second from one process
+
+All figures are single runs on a 32-core machine at a load average of 45 to 60.
+
+| Sender | Result at 75,000 a second offered |
+|---|---|
+| A stub that commits after 25 ms; 40 million keys | On schedule: dispatch delay p50 0.08 ms, p99 18-44 ms. 9 µs of the scheduling thread per operation; 969 MiB of heap. |
+| The SDK with `--history`, cluster on the same machine | About 37,000 a second dispatched; dispatch delay p99 6.2 s after 6 s. The delay is counted in the latency. |
+
+Plain instead of packed histograms changed the thread's CPU time from 12.0 s to 11.6 s, which is
+within the noise. Not yet tried: an idle machine, and calling the SDK from other threads than the scheduler's.
