@@ -70,9 +70,11 @@ final class ViewState {
       return statement.equals(Statement.createWish(view + 1)) ? wishes : null;
     }
     long distance = statement.getSequence() - environment.chain().getDecidedSequence();
-    if (statement.view() != view
-        || distance < -environment.settings().windowSize()
-        || distance > environment.settings().getBufferedSequenceCount()) {
+    // After a power loss of all replicas, the base can be far above their last logged decisions.
+    boolean isTooFar =
+        distance > environment.settings().getBufferedSequenceCount()
+            && statement.getSequence() != getTipId().sequence();
+    if (statement.view() != view || distance < -environment.settings().windowSize() || isTooFar) {
       return null;
     }
     return statement.phase() == Phase.PREPARE ? prepares : commits;

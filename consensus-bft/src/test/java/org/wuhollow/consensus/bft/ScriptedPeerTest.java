@@ -3,6 +3,7 @@ package org.wuhollow.consensus.bft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -173,6 +174,22 @@ class ScriptedPeerTest {
     deliver(2, new PrePrepare(2, ENTRY_B, sign(2, prepareB).signature()));
     assertThat(listOwnVotes())
         .containsExactly(PREPARE_A, new Statement(Phase.PREPARE, 2, ENTRY_A.id()));
+  }
+
+  @Test
+  void baseFarAboveTheLastDecisionIsCommitted() {
+    List<Entry> entries = new ArrayList<>(List.of(ENTRY_A));
+    while (entries.size() < 100) {
+      entries.addFirst(createEntry(entries.getFirst().id(), "v" + entries.size()));
+    }
+    EntryId baseId = entries.getFirst().id();
+    Certificate base = certify(new Statement(Phase.PREPARE, 1, baseId));
+    deliver(3, new Certified(certify(Statement.createWish(2))));
+    deliver(2, new NewView(2, reportLocks(2, base.getRank()), base));
+    deliver(2, new FetchResponse(false, Certificate.ORIGIN, entries));
+    vote(new Statement(Phase.PREPARE, 2, baseId), 1, 2, 3, 4);
+    vote(new Statement(Phase.COMMIT, 2, baseId), 1, 2, 3, 4);
+    assertThat(replica.decidedValues).hasSize(100);
   }
 
   @Test
