@@ -37,7 +37,7 @@ final class DemoCommand implements Callable<Integer> {
         - {duration_s: 5, rate: 5, end_rate: %1$d, warmup: true}
         - {duration_s: 10, rate: %1$d}
       """
-          // Seven cold JVMs share the cores with the load generator.
+          // Eight cold JVMs share the cores with the load generator.
           .formatted(Math.min(200, 12 * Runtime.getRuntime().availableProcessors()));
 
   /** The serial is far above those that the workload uses. */
@@ -53,9 +53,9 @@ final class DemoCommand implements Callable<Integer> {
 
   @Option(
       names = "--ordering",
-      paramLabel = "raft|bft",
+      paramLabel = "bft|raft",
       description = "Consensus plugin (default: ${DEFAULT-VALUE}).")
-  private String orderingPlugin = NetworkConfiguration.RAFT;
+  private String orderingPlugin = NetworkConfiguration.BFT;
 
   private Path directory;
 

@@ -27,13 +27,13 @@ final class NetworkOptions {
   @Option(
       names = "--orderers",
       paramLabel = "N",
-      description = "Orderers (default: 3 under raft, 4 under bft).")
+      description = "Orderers (default: 4 under bft, 3 under raft).")
   private @Nullable Integer ordererCount;
 
   @Option(
       names = "--ordering",
-      paramLabel = "raft|bft",
-      description = "Consensus plugin (default: raft).")
+      paramLabel = "bft|raft",
+      description = "Consensus plugin (default: bft).")
   private @Nullable String orderingPlugin;
 
   @Option(
@@ -72,7 +72,7 @@ final class NetworkOptions {
   }
 
   NetworkSpecification createSpecification(Consumer<String> progress) throws IOException {
-    String plugin = Objects.requireNonNullElse(orderingPlugin, NetworkConfiguration.RAFT);
+    String plugin = Objects.requireNonNullElse(orderingPlugin, NetworkConfiguration.BFT);
     int defaultOrdererCount = plugin.equals(NetworkConfiguration.BFT) ? 4 : 3;
     int organizations = checkCount("--orgs", organizationCount, 4, MIN_ORGANIZATIONS, MAX_NODES);
     var specification =

@@ -13,14 +13,14 @@ import org.wuhollow.protocol.Limits;
 
 /**
  * A mutable description of the network to generate. The default is 4 organizations with one peer
- * each and 3 orderers under {@code raft}, on free loopback ports, with no contracts.
+ * each and 4 orderers under {@code bft}, on free loopback ports, with no contracts.
  */
 public final class NetworkSpecification {
   String networkName = "wuhollow";
   List<OrganizationSpecification> organizations = OrganizationSpecification.createDefaults(4);
   int peersPerOrganization = 1;
-  int ordererCount = 3;
-  String orderingPlugin = NetworkConfiguration.RAFT;
+  int ordererCount = 4;
+  String orderingPlugin = NetworkConfiguration.BFT;
   List<ContractDefinition> contracts = List.of();
   Limits limits = ConfigurationDefaults.LIMITS;
   int basePort;
