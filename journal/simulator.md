@@ -1,0 +1,62 @@
+# The deterministic simulator
+
+## Problem
+
+Scripted tests cover the interleavings that their author thought of. 100,000 random runs of whole
+orderers had to fit into a few minutes.
+
+## Making a run cheap
+
+| Choice | Reason |
+|---|---|
+| A 64-bit checksum in place of Ed25519 | A run has thousands of signatures and checks, at 11 and 47 µs each. Not tried with real ones. |
+| Bursts of load around faults, not steady load | One bundle costs about 150 messages at n = 7. |
+| Half of the runs have 4 orderers | Messages grow with n squared. |
+| Real admin signatures on configuration updates, in a fifth of the runs | They take 27% of the profile, and were left as they are. |
+
+## Result
+
+Seeds 0 to 99,999 pass: 647 million events and 1.5 million blocks in 145 s on 12 threads of a shared
+AMD EPYC machine. In simulated time, and at a resolution of 100 ms:
+
+| | p50 | p99 | Maximum |
+|---|---|---|---|
+| From healing until everything is ordered | 0.4 s | 2.1 s | 17.2 s, with the operator's 15 s |
+| The same after f orderers stop | 0.8 s | 1.3 s | 2.7 s |
+
+## What it found
+
+The plugin had passed its scenario tests and the conformance suite before each of these.
+
+| Symptom | Frequency | Cause and fix |
+|---|---|---|
+| `NoEquivocation` | 4 of 12,000 | Twin leaders named different bases. A replica that had prepared the higher one moved its tip back when the lower one committed, and voted twice. The tip no longer moves back. |
+| The simulator ran out of memory | not counted | Each new nonce in a chain status got an answer. Twins alternate nonces, so two pairs doubled the traffic at each hop. Answers are now rate-limited, and `BoundedTraffic` was added. |
+| `ProgressAfterHealing` | 1 of 100,000 | After a power loss, the lock was further above the last logged decision than votes are buffered, so no view could start. Votes for the base are now always collected. |
+| An endless repetition of one commit vote | only with a planted bug | A commit of an earlier view erased the record of the vote. |
+
+## A stall that remains
+
+In the first 12,000 seeds, 7 stalled after a configuration change. An orderer that has not yet joined
+the new epoch has an empty plugin directory, as one with a lost disk has. Together with real losses
+that makes more than f, and the rejoin rule then waits for an operator. The progress check was
+relaxed for exactly this state: the simulator vouches for the intact disks after 15 s, which 65 of the
+100,000 runs need. A `disk_lost` marker for the whole orderer, not per epoch, would remove most of these
+stalls. It was not built, because it changes the rule for both plugins.
+
+## Planted bugs
+
+Each ran on seeds 0 to 299, with `consensus-tests/planted-bugs/check`.
+
+| Patch | Violations |
+|---|---|
+| `quorum-one-too-small` | `DecisionAgreement` 7, `ProgressAfterHealing` 27 |
+| `vote-sent-before-fsync` | `LockRetention` 28 |
+| `new-view-from-any-lock` | `DecisionAgreement` 2, `ProgressAfterHealing` 3 |
+| `rejoin-without-fence` | `NoEquivocation` 11 |
+| `rejoin-ignores-locks` | `LockRetention` 54 |
+| `batch-acknowledged-before-fsync` | `ProgressAfterHealing` 15 |
+
+A seventh was **not** caught in 1,000 seeds: a checkpoint that omits the undecided entries. It does harm
+only if every holder of an entry deletes its segment and crashes before the decision.
+`ScriptedPeerTest.undecidedEntriesSurviveACheckpoint` was written for it instead.
