@@ -24,6 +24,8 @@ import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.storage.FileSystem;
+import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.RpcServer;
 import org.wuhollow.transport.Transport;
 
@@ -37,6 +39,7 @@ public final class NodeContext implements AutoCloseable {
   private final NetworkConfiguration genesisConfiguration;
   private final SigningKey signingKey;
   private final Clock clock;
+  private final FileSystem fileSystem;
   private final FatalErrorHandler fatalErrorHandler;
   private final Transport transport;
   private final PrometheusMeterRegistry registry =
@@ -45,10 +48,15 @@ public final class NodeContext implements AutoCloseable {
   private volatile NetworkConfiguration configuration;
   private volatile Supplier<NodeStatus> statusSupplier = () -> NodeStatus.STARTING;
 
-  private NodeContext(NodeDirectory directory, Clock clock, FatalErrorHandler fatalErrorHandler)
+  private NodeContext(
+      NodeDirectory directory,
+      Clock clock,
+      FileSystem fileSystem,
+      FatalErrorHandler fatalErrorHandler)
       throws IOException {
     this.directory = directory;
     this.clock = clock;
+    this.fileSystem = fileSystem;
     this.fatalErrorHandler = fatalErrorHandler;
     this.settings = directory.loadSettings();
     this.genesisConfiguration = directory.loadGenesisConfiguration();
@@ -65,7 +73,16 @@ public final class NodeContext implements AutoCloseable {
   public static NodeContext open(
       NodeDirectory directory, Clock clock, FatalErrorHandler fatalErrorHandler)
       throws IOException {
-    var context = new NodeContext(directory, clock, fatalErrorHandler);
+    return open(directory, clock, LocalFileSystem.INSTANCE, fatalErrorHandler);
+  }
+
+  public static NodeContext open(
+      NodeDirectory directory,
+      Clock clock,
+      FileSystem fileSystem,
+      FatalErrorHandler fatalErrorHandler)
+      throws IOException {
+    var context = new NodeContext(directory, clock, fileSystem, fatalErrorHandler);
     try {
       context.acquireResources();
     } catch (IOException | RuntimeException e) {
@@ -143,6 +160,10 @@ public final class NodeContext implements AutoCloseable {
 
   public Clock getClock() {
     return clock;
+  }
+
+  public FileSystem getFileSystem() {
+    return fileSystem;
   }
 
   public MeterRegistry getMeterRegistry() {

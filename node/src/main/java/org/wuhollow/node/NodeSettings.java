@@ -15,7 +15,8 @@ public record NodeSettings(
     int listenPort,
     String monitoringHost,
     int monitoringPort,
-    long memoryBudgetMib) {
+    long memoryBudgetMib,
+    int logSegmentKib) {
   public static final long MIN_MEMORY_BUDGET_MIB = 256;
 
   private static final long MIN_OFF_HEAP_BYTES = 64L << 20;
@@ -24,9 +25,14 @@ public record NodeSettings(
     checkRange("node_id", nodeId, 1, Integer.MAX_VALUE);
     checkRange("listen_port", listenPort, 1, 65535);
     checkRange("monitoring_port", monitoringPort, 1, 65535);
+    checkRange("log_segment_kib", logSegmentKib, 4, 1 << 20);
     if (memoryBudgetMib != 0) {
       checkRange("memory_budget_mib", memoryBudgetMib, MIN_MEMORY_BUDGET_MIB, Integer.MAX_VALUE);
     }
+  }
+
+  public long getLogSegmentBytes() {
+    return (long) logSegmentKib << 10;
   }
 
   /** Returns the budget of the whole process, Java heap included. */

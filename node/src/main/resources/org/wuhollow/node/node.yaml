@@ -17,3 +17,7 @@ monitoring_port:
 
 # Memory that the node plans for, Java heap included, in MiB. 0 means 75% of the machine's memory.
 memory_budget_mib: 0
+
+# Size of a segment of the block log, in KiB. A peer flushes its state every 3 segments, and an
+# orderer retains at least 16. Small values serve tests of recovery and pruning.
+log_segment_kib: 65536

@@ -29,7 +29,6 @@ import org.wuhollow.orderer.runtime.OrdererSettings;
 import org.wuhollow.orderer.store.BlockSource;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.RpcServer;
 
 /** A running orderer: the {@link Orderer} core on real threads, files and gRPC. */
@@ -105,7 +104,9 @@ public final class OrdererNode implements AutoCloseable {
     return new OrdererEnvironment(
         context.getNodeId(),
         context.getGenesisConfiguration(),
-        OrdererSettings.DEFAULT.withBlockCacheBytes(cacheBytes),
+        OrdererSettings.DEFAULT
+            .withBlockCacheBytes(cacheBytes)
+            .withSegmentBytes(context.getSettings().getLogSegmentBytes()),
         ServiceLoader.load(ConsensusFactory.class).stream()
             .map(ServiceLoader.Provider::get)
             .toList(),
@@ -113,7 +114,7 @@ public final class OrdererNode implements AutoCloseable {
             context.getGenesisConfiguration().getNetworkId(), context.getSigningKey()),
         loop,
         new StreamMessageSender(context.getTransport(), loop, metrics),
-        LocalFileSystem.INSTANCE,
+        context.getFileSystem(),
         context.getDataDirectory(),
         new SecureRandom(),
         metrics);

@@ -27,7 +27,6 @@ import org.wuhollow.peer.state.RocksStateStoreFactory;
 import org.wuhollow.peer.sync.GrpcDeliveryClient;
 import org.wuhollow.peer.sync.Synchronizer;
 import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.storage.LocalFileSystem;
 
 /** A running peer. */
 public final class PeerNode implements AutoCloseable {
@@ -162,13 +161,16 @@ public final class PeerNode implements AutoCloseable {
     Runtime runtime = Runtime.getRuntime();
 
     return new LedgerEnvironment(
-        LocalFileSystem.INSTANCE,
+        context.getFileSystem(),
         context.getDataDirectory(),
         context.getDirectory().getInitialStateFile(),
         context.getGenesisConfiguration(),
         new RocksStateStoreFactory(
             getStateDirectory(context), context.getSettings().getOffHeapBudgetBytes()),
-        LedgerSettings.forMachine(runtime.availableProcessors(), runtime.maxMemory()),
+        LedgerSettings.forMachine(
+            runtime.availableProcessors(),
+            runtime.maxMemory(),
+            context.getSettings().getLogSegmentBytes()),
         context.getMeterRegistry(),
         context::reportFatalError);
   }

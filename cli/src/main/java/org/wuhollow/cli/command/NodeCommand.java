@@ -12,6 +12,8 @@ import org.wuhollow.node.FatalErrorHandler;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeRole;
+import org.wuhollow.storage.FileSystem;
+import org.wuhollow.storage.LocalFileSystem;
 import picocli.CommandLine.Option;
 
 /** Runs one node in the foreground, until a signal or a fatal error ends the process. */
@@ -40,13 +42,18 @@ abstract class NodeCommand implements Callable<Integer> {
           "%s has role %s; run 'wuhollow %s --dir %s'"
               .formatted(path, actualRole, actualRole, path));
     }
+    Clock clock =
+        Clock.offset(Clock.systemUTC(), Duration.ofMillis(Long.getLong(CLOCK_OFFSET_PROPERTY, 0)));
+    return runNode(directory, clock, LocalFileSystem.INSTANCE);
+  }
+
+  final int runNode(NodeDirectory directory, Clock clock, FileSystem fileSystem)
+      throws IOException, InterruptedException {
     LoggingConfigurator.configureForNode();
     // A node without one of its threads would look alive and do nothing.
     Thread.setDefaultUncaughtExceptionHandler(
         (_, cause) -> FatalErrorHandler.HALT.handleFatalError(cause));
-    Clock clock =
-        Clock.offset(Clock.systemUTC(), Duration.ofMillis(Long.getLong(CLOCK_OFFSET_PROPERTY, 0)));
-    NodeContext context = NodeContext.open(directory, clock, FatalErrorHandler.HALT);
+    NodeContext context = NodeContext.open(directory, clock, fileSystem, FatalErrorHandler.HALT);
     AutoCloseable node = startNode(context);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
     LoggerFactory.getLogger(NodeCommand.class)

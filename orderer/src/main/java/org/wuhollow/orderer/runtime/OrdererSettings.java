@@ -14,6 +14,11 @@ public record OrdererSettings(
   public static final OrdererSettings DEFAULT =
       new OrdererSettings(8 << 20, 32 << 20, 64 << 20, 16);
 
+  public OrdererSettings withSegmentBytes(long newSegmentBytes) {
+    return new OrdererSettings(
+        laneWindowBytes, blockCacheBytes, newSegmentBytes, retainedSegmentCount);
+  }
+
   public OrdererSettings withBlockCacheBytes(long newBlockCacheBytes) {
     return new OrdererSettings(
         laneWindowBytes, newBlockCacheBytes, segmentBytes, retainedSegmentCount);

@@ -1,7 +1,5 @@
 package org.wuhollow.peer.commit;
 
-import org.wuhollow.storage.LogOptions;
-
 /**
  * The sizes of a ledger's queues, caches and files. None affects a flag.
  *
@@ -21,14 +19,14 @@ public record LedgerSettings(
   private static final long MIB = 1 << 20;
 
   /** Decoded blocks take several times their encoded size, and a cache slot about 300 bytes. */
-  public static LedgerSettings forMachine(int processorCount, long heapBytes) {
+  public static LedgerSettings forMachine(int processorCount, long heapBytes, long segmentBytes) {
     return new LedgerSettings(
         Math.clamp(processorCount, 2, 16),
         Math.clamp(heapBytes / 128, MIB, Math.max(4, processorCount) * MIB),
         Math.clamp(heapBytes / 16_384, 1 << 12, 1 << 16),
-        LogOptions.DEFAULT_SEGMENT_BYTES,
-        192 * MIB,
-        Math.clamp(heapBytes / 2_048, 1 << 16, 1 << 20),
+        segmentBytes,
+        3 * segmentBytes,
+        (int) Math.min(segmentBytes / 64, Math.clamp(heapBytes / 2_048, 1 << 16, 1 << 20)),
         32_768);
   }
 }
