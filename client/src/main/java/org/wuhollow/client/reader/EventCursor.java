@@ -1,0 +1,44 @@
+package org.wuhollow.client.reader;
+
+import org.wuhollow.core.transaction.Bundle;
+
+/** A position in the ledger, the same on every peer. A stream resumes with the event after it. */
+public record EventCursor(long height, int index) {
+  /** Above the index of every transaction. */
+  private static final int END_INDEX = Bundle.MAX_TRANSACTIONS;
+
+  /** Before the first transaction of the ledger. */
+  public static final EventCursor START = atEndOfBlock(0);
+
+  public EventCursor {
+    if (height < 0 || height == Long.MAX_VALUE || index < 0 || index > END_INDEX) {
+      throw new IllegalArgumentException("cursor %d:%d is out of range".formatted(height, index));
+    }
+  }
+
+  public static EventCursor atEndOfBlock(long height) {
+    return new EventCursor(height, END_INDEX);
+  }
+
+  /** Parses the result of {@link #toString}, or throws {@link IllegalArgumentException}. */
+  public static EventCursor parse(String text) {
+    if (!text.matches("[0-9]{1,18}:[0-9]{1,5}")) {
+      throw new IllegalArgumentException(
+          "cursor is '" + text + "', but must have the form HEIGHT:INDEX");
+    }
+    int separatorIndex = text.indexOf(':');
+    return new EventCursor(
+        Long.parseLong(text.substring(0, separatorIndex)),
+        Integer.parseInt(text.substring(separatorIndex + 1)));
+  }
+
+  /** Returns the lowest height that can hold a later event. */
+  long getNextHeight() {
+    return index == END_INDEX || height == 0 ? height + 1 : height;
+  }
+
+  @Override
+  public String toString() {
+    return height + ":" + index;
+  }
+}

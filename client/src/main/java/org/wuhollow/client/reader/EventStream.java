@@ -1,0 +1,207 @@
+package org.wuhollow.client.reader;
+
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.StoredTransaction;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.StoredBlock;
+
+/**
+ * The valid transactions after a cursor, in ledger order, without gaps or repetitions. It changes
+ * to another peer of the organization when one fails or stops committing. One thread polls; any
+ * thread may close.
+ */
+public final class EventStream implements AutoCloseable {
+  private static final long STALL_CHECK_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private final PeerCaller caller;
+  private final EventFilter filter;
+  private final Deque<LedgerEvent> pendingEvents = new ArrayDeque<>();
+  private final Set<Integer> peerIdsWithoutHeight = new HashSet<>();
+  private EventCursor returnedCursor;
+  private EventCursor receivedCursor;
+  private int peerIndex;
+  private int failureCount;
+  private long idleNanos;
+  private String lastFailure = "";
+  private @Nullable BlockSubscription subscription;
+  private boolean isClosed;
+
+  EventStream(PeerCaller caller, EventCursor cursor, EventFilter filter) {
+    this.caller = caller;
+    this.filter = filter;
+    returnedCursor = cursor;
+    receivedCursor = cursor;
+  }
+
+  /**
+   * Returns the next event. Returns empty after {@code timeout}, and also after a block without a
+   * matching event, so that the caller can store the advanced {@link #getCursor}.
+   *
+   * @throws LedgerException if the stream is closed, or no peer holds the cursor's block any more
+   */
+  public Optional<LedgerEvent> pollEvent(Duration timeout) {
+    if (pendingEvents.isEmpty()) {
+      receiveBlock(timeout);
+    }
+    LedgerEvent event = pendingEvents.poll();
+    returnedCursor = event == null || pendingEvents.isEmpty() ? receivedCursor : event.cursor();
+    return Optional.ofNullable(event);
+  }
+
+  /** Returns the position up to which every matching event has been returned. */
+  public EventCursor getCursor() {
+    return returnedCursor;
+  }
+
+  /** Returns why the stream has no peer at the moment, or empty if it has one. */
+  public Optional<String> findFailure() {
+    return failureCount == 0 ? Optional.empty() : Optional.of(lastFailure);
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    closeSubscription();
+  }
+
+  private void receiveBlock(Duration timeout) {
+    long startNanos = System.nanoTime();
+    do {
+      BlockSubscription current = openSubscription();
+      long waitNanos =
+          Math.min(
+              timeout.toNanos() - (System.nanoTime() - startNanos), STALL_CHECK_NANOS - idleNanos);
+      switch (current.pollMessage(waitNanos)) {
+        case BlockSubscription.Message.OfBlock message -> {
+          if (acceptBlock(current.getPeer(), message.block())) {
+            return;
+          }
+        }
+        case BlockSubscription.Message.OfEnd end -> handleEnd(current.getPeer(), end.status());
+        case null -> handleIdle(current.getPeer(), Math.max(0, waitNanos));
+      }
+    } while (System.nanoTime() - startNanos < timeout.toNanos());
+  }
+
+  private boolean acceptBlock(NodeDefinition peer, StoredBlock block) {
+    BlockHeader header = BlockHeader.decode(block.getBlock().getSignedHeader().getHeader());
+    if (header.height() != receivedCursor.getNextHeight()) {
+      handleEnd(
+          peer,
+          Status.DATA_LOSS.withDescription(
+              "sent block " + header.height() + ", not " + receivedCursor.getNextHeight()));
+      return false;
+    }
+    NetworkConfiguration configuration;
+    try {
+      configuration = caller.getConfiguration(header.configurationNumber());
+    } catch (LedgerException e) {
+      handleEnd(peer, Status.UNAVAILABLE.withDescription(e.getMessage()));
+      return false;
+    }
+    if (configuration.getNumber() < header.configurationNumber()) {
+      handleEnd(
+          peer,
+          Status.UNAVAILABLE.withDescription(
+              "configuration " + header.configurationNumber() + " is not available yet"));
+      return false;
+    }
+    int startIndex = header.height() == receivedCursor.height() ? receivedCursor.index() + 1 : 0;
+    for (StoredTransaction stored :
+        StoredTransaction.decodeRange(block, startIndex, block.getFlags().size())) {
+      BundleEntry.Transaction entry = stored.findValidEntry();
+      if (entry != null) {
+        TransactionContent content =
+            TransactionContent.decode(
+                configuration, entry.salt(), entry.proposal(), entry.result());
+        if (filter.matches(content)) {
+          pendingEvents.add(
+              new LedgerEvent(
+                  new EventCursor(header.height(), stored.index()), header.timeMs(), content));
+        }
+      }
+    }
+    receivedCursor = EventCursor.atEndOfBlock(header.height());
+    peerIdsWithoutHeight.clear();
+    failureCount = 0;
+    idleNanos = 0;
+    return true;
+  }
+
+  private void handleEnd(NodeDefinition peer, Status status) {
+    closeSubscription();
+    peerIndex++;
+    lastFailure =
+        "peer "
+            + peer.getName()
+            + ": "
+            + Objects.requireNonNullElse(status.getDescription(), status.getCode().name());
+    int peerCount = caller.listPeers(caller.getOrganizationId()).size();
+    if (status.getCode() == Status.Code.OUT_OF_RANGE
+        && peerIdsWithoutHeight.add(peer.getId())
+        && peerIdsWithoutHeight.size() >= peerCount) {
+      peerIdsWithoutHeight.clear();
+      throw new LedgerException(
+          ErrorCode.INVALID_REQUEST,
+          "no peer holds the blocks after cursor " + receivedCursor + "; " + lastFailure);
+    }
+    if (++failureCount % peerCount == 0) {
+      PeerCaller.sleepBeforeRetry();
+    }
+  }
+
+  /** A peer that is cut off from the orderers keeps its stream open, but others get ahead. */
+  private void handleIdle(NodeDefinition currentPeer, long waitedNanos) {
+    idleNanos += waitedNanos;
+    if (idleNanos < STALL_CHECK_NANOS) {
+      return;
+    }
+    idleNanos = 0;
+    failureCount = 0;
+    List<NodeDefinition> peers = caller.listPeers(caller.getOrganizationId());
+    for (int i = 0; i < peers.size(); i++) {
+      if (peers.get(i).getId() != currentPeer.getId()
+          && caller.requestHead(peers.get(i)).map(PeerCaller::getHeight).orElse(0L)
+              >= receivedCursor.getNextHeight()) {
+        closeSubscription();
+        peerIndex = i;
+        return;
+      }
+    }
+  }
+
+  private synchronized BlockSubscription openSubscription() {
+    if (isClosed) {
+      throw new LedgerException(ErrorCode.CLOSED, "the event stream was closed");
+    }
+    if (subscription == null) {
+      List<NodeDefinition> peers = caller.listPeers(caller.getOrganizationId());
+      peerIndex %= peers.size();
+      NodeDefinition peer = peers.get(peerIndex);
+      subscription =
+          new BlockSubscription(peer, caller.createChannel(peer), receivedCursor.getNextHeight());
+    }
+    return subscription;
+  }
+
+  private synchronized void closeSubscription() {
+    if (subscription != null) {
+      subscription.close();
+      subscription = null;
+    }
+  }
+}

@@ -1,0 +1,256 @@
+package org.wuhollow.client.reader;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Channel;
+import io.grpc.Status;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.protocol.AttestationRequest;
+import org.wuhollow.protocol.DeliverRequest;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.ReferenceRequest;
+import org.wuhollow.protocol.ReferenceResponse;
+import org.wuhollow.protocol.ReportRequest;
+import org.wuhollow.protocol.ReportResponse;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.protocol.TransactionStatus;
+import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.transport.GenesisFile;
+import org.wuhollow.transport.OrganizationDirectory;
+import org.wuhollow.transport.Transport;
+
+/**
+ * One organization's access to reports, events, blocks and proofs. It is thread-safe. Its methods
+ * block, so they suit virtual threads; they fail over between the organization's peers, and throw
+ * {@link LedgerException}.
+ */
+public final class LedgerReader implements AutoCloseable {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  private final LedgerClient client;
+  private final PeerCaller caller;
+  private final ByteString genesis;
+
+  private LedgerReader(LedgerClient client, Transport transport, ByteString genesis) {
+    this.client = client;
+    this.caller = new PeerCaller(client, transport);
+    this.genesis = genesis;
+  }
+
+  /** Opens a reader with the genesis and TLS keys in {@code organizationDirectory}. */
+  public static LedgerReader open(Path organizationDirectory) throws IOException {
+    LedgerClient client = LedgerClient.open(organizationDirectory);
+    try {
+      OrganizationDirectory directory = OrganizationDirectory.load(organizationDirectory);
+      ByteString genesis =
+          ByteString.copyFrom(
+              Files.readAllBytes(directory.getPath().resolve(GenesisFile.FILE_NAME)));
+      return new LedgerReader(client, directory.openTransport(client::getConfiguration), genesis);
+    } catch (IOException | RuntimeException e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  public Hash getGenesisHash() {
+    return client.getConfiguration().getNetworkId();
+  }
+
+  public ReportPage runReport(ReportQuery query) {
+    return runReport(query, _ -> {});
+  }
+
+  /**
+   * {@code progressConsumer} gets a message several times a second while the peer builds an index.
+   */
+  public ReportPage runReport(ReportQuery query, Consumer<String> progressConsumer) {
+    ReportRequest request = query.toRequest();
+    ReportResponse response =
+        caller.callPeer(
+            caller.getOrganizationId(),
+            query.timeout(),
+            progressConsumer,
+            (_, channel, timeout) -> PeerCaller.createStub(channel, timeout).runReport(request));
+    return new ReportPage(
+        response.getHeight(),
+        response.getValue().toStringUtf8(),
+        Base64.getUrlEncoder()
+            .withoutPadding()
+            .encodeToString(response.getNextCursor().toByteArray()));
+  }
+
+  /** Looks up a reference of this organization, at {@code minHeight} or above. */
+  public ReferenceStatus getReferenceStatus(String reference, long minHeight) {
+    ReferenceRequest request =
+        ReferenceRequest.newBuilder()
+            .setReference(ByteString.copyFromUtf8(reference))
+            .setMinHeight(minHeight)
+            .build();
+    ReferenceResponse response =
+        caller.callOwnPeer(
+            DEFAULT_TIMEOUT,
+            (_, channel, timeout) ->
+                PeerCaller.createStub(channel, timeout).findReference(request));
+    TransactionStatus status = response.getStatus();
+    return new ReferenceStatus(
+        response.getHeight(),
+        response.hasStatus()
+            ? Optional.of(
+                new ReferenceStatus.Commit(
+                    Hash.fromBytes(status.getTransactionId()),
+                    status.getHeight(),
+                    status.getIndex()))
+            : Optional.empty());
+  }
+
+  /** Returns the height of a ready peer of this organization. */
+  public long fetchHeight() {
+    return caller.callOwnPeer(
+        DEFAULT_TIMEOUT, (_, channel, timeout) -> fetchReadyHeight(channel, timeout));
+  }
+
+  /**
+   * Returns empty for a height that is not committed yet, and for 0: the genesis is not a block.
+   */
+  public Optional<BlockView> findBlock(long height) {
+    return height < 1 || height > fetchHeight()
+        ? Optional.empty()
+        : Optional.of(fetchBlock(height));
+  }
+
+  /** Returns the copy of the transaction that has its verdict, or empty if there is no verdict. */
+  public Optional<TransactionView> findTransaction(Hash transactionId) {
+    TransactionStatus status = PeerCaller.awaitResult(client.getStatus(transactionId, 0));
+    return status.getState() == TransactionStatus.State.DECIDED
+        ? Optional.of(fetchBlock(status.getHeight()).transactions().get(status.getIndex()))
+        : Optional.empty();
+  }
+
+  /** Asks all orderers and peers at once, and waits up to 3 s for each. */
+  public List<NodeHead> fetchHeads() {
+    NetworkConfiguration configuration = client.getConfiguration();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<NodeHead>> heads =
+          Stream.concat(configuration.getOrderers().stream(), configuration.getPeers().stream())
+              .map(node -> executor.submit(() -> fetchHead(configuration, node)))
+              .toList();
+      return heads.stream().map(PeerCaller::awaitResult).toList();
+    }
+  }
+
+  /** Opens a stream of the events after {@code cursor}. The caller closes it. */
+  public EventStream openEvents(EventCursor cursor, EventFilter filter) {
+    try {
+      filter.checkNames(client.getConfiguration());
+    } catch (LedgerException e) {
+      filter.checkNames(caller.refreshConfiguration());
+    }
+    return new EventStream(caller, cursor, filter);
+  }
+
+  /** Returns a proof file that shows that the transaction is valid. See {@link ProofVerifier}. */
+  public byte[] exportTransactionProof(Hash transactionId, Duration timeout) {
+    TransactionStatus status = PeerCaller.awaitResult(client.getStatus(transactionId, 0));
+    if (status.getFlag() != ValidityFlag.VALID) {
+      throw new LedgerException(
+          ErrorCode.REJECTED,
+          "transaction %s is %s, and only a valid one has a proof"
+              .formatted(
+                  transactionId.toHex(),
+                  status.getState() == TransactionStatus.State.DECIDED
+                      ? status.getFlag()
+                      : status.getState()));
+    }
+    return new ProofExporter(caller, genesis, timeout)
+        .exportProof(
+            AttestationRequest.newBuilder()
+                .setHeight(status.getHeight())
+                .setTransactionIndex(status.getIndex()));
+  }
+
+  /**
+   * Returns a proof file for the answer of a report that uses no index, such as the grain
+   * contract's {@code receipt}. The query's row limit and cursor do not apply.
+   */
+  public byte[] exportReportProof(ReportQuery query) {
+    long height = query.height().orElseGet(() -> Math.max(query.minHeight(), fetchHeight()));
+    return new ProofExporter(caller, genesis, query.timeout())
+        .exportProof(
+            AttestationRequest.newBuilder()
+                .setHeight(height)
+                .setReport(query.toRequest().getCall()));
+  }
+
+  @Override
+  public void close() {
+    caller.close();
+  }
+
+  private BlockView fetchBlock(long height) {
+    DeliverRequest request =
+        DeliverRequest.newBuilder().setStartHeight(height).setEndHeight(height).build();
+    StoredBlock block =
+        caller.callOwnPeer(
+            DEFAULT_TIMEOUT,
+            (_, channel, timeout) -> {
+              List<StoredBlock> blocks = new ArrayList<>();
+              DeliveryServiceGrpc.newBlockingStub(channel)
+                  .withDeadlineAfter(timeout)
+                  .deliverCommitted(request)
+                  .forEachRemaining(blocks::add);
+              if (blocks.size() != 1) {
+                throw Status.UNAVAILABLE
+                    .withDescription("sent " + blocks.size() + " blocks, not 1")
+                    .asRuntimeException();
+              }
+              return blocks.getFirst();
+            });
+    BlockHeader header = BlockHeader.decode(block.getBlock().getSignedHeader().getHeader());
+    return BlockView.decode(caller.getConfiguration(header.configurationNumber()), block);
+  }
+
+  private NodeHead fetchHead(NetworkConfiguration configuration, NodeDefinition node) {
+    Optional<HeadResponse> response = caller.requestHead(node);
+    return new NodeHead(
+        node.getName(),
+        configuration.findPeer(node.getId()) == null ? "orderer" : "peer",
+        configuration.getOrganizationName(node.getOrganizationId()),
+        response
+            .map(head -> head.getIsCurrent() ? NodeHead.State.READY : NodeHead.State.RECOVERING)
+            .orElse(NodeHead.State.DOWN),
+        response.map(PeerCaller::getHeight).orElse(0L),
+        response
+            .map(head -> HexFormat.of().formatHex(head.getCommitHash().toByteArray()))
+            .orElse(""));
+  }
+
+  private static long fetchReadyHeight(Channel channel, Duration timeout) {
+    HeadResponse response = PeerCaller.requestHead(channel, timeout);
+    if (!response.getIsCurrent()) {
+      throw Status.UNAVAILABLE
+          .withDescription("the peer is catching up with the network")
+          .asRuntimeException();
+    }
+    return PeerCaller.getHeight(response);
+  }
+}

@@ -1,0 +1,18 @@
+package org.wuhollow.client.reader;
+
+/**
+ * A node's answer to a head request.
+ *
+ * @param role {@code peer} or {@code orderer}
+ * @param height 0 if the node is down
+ * @param commitHash hexadecimal; empty for an orderer or a node that is down
+ */
+public record NodeHead(
+    String name, String role, String organization, State state, long height, String commitHash) {
+  /** {@code DOWN} means that the node did not answer in time. */
+  public enum State {
+    READY,
+    RECOVERING,
+    DOWN
+  }
+}

@@ -1,0 +1,179 @@
+package org.wuhollow.client.reader;
+
+import io.grpc.Channel;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.HeadRequest;
+import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.InspectionServiceGrpc;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.transport.Transport;
+
+/** Makes blocking calls to an organization's peers, with failover. Thread-safe. */
+final class PeerCaller {
+  private static final long MAX_ATTEMPT_MS = 10_000;
+  private static final long RETRY_DELAY_MS = 100;
+  private static final long HEAD_TIMEOUT_MS = 3_000;
+
+  /** One try at one peer. It throws {@link StatusRuntimeException}. */
+  interface Attempt<T> {
+    T call(NodeDefinition peer, Channel channel, Duration timeout);
+  }
+
+  private final LedgerClient client;
+  private final Transport transport;
+
+  /** Calls stay with a peer until it fails, so that only one has to build its indexes. */
+  private final Map<Integer, Integer> peerIndexesByOrganization = new ConcurrentHashMap<>();
+
+  private volatile boolean isClosed;
+
+  PeerCaller(LedgerClient client, Transport transport) {
+    this.client = client;
+    this.transport = transport;
+  }
+
+  int getOrganizationId() {
+    return client.getOrganizationId();
+  }
+
+  /** Returns the configuration numbered {@code minNumber}, or a later one. */
+  NetworkConfiguration getConfiguration(long minNumber) {
+    NetworkConfiguration known = client.getConfiguration();
+    return known.getNumber() >= minNumber ? known : refreshConfiguration();
+  }
+
+  NetworkConfiguration refreshConfiguration() {
+    return awaitResult(client.refreshConfiguration());
+  }
+
+  List<NodeDefinition> listPeers(int organizationId) {
+    if (isClosed) {
+      throw new LedgerException(ErrorCode.CLOSED, "the reader was closed");
+    }
+    List<NodeDefinition> peers = client.getConfiguration().getPeers(organizationId);
+    if (peers.isEmpty()) {
+      throw new LedgerException(
+          ErrorCode.UNAVAILABLE,
+          client.getConfiguration().getOrganizationName(organizationId) + " has no peer");
+    }
+    return peers;
+  }
+
+  ManagedChannel createChannel(NodeDefinition peer) {
+    return transport.createChannel(peer.getId());
+  }
+
+  <T> T callOwnPeer(Duration timeout, Attempt<T> attempt) {
+    return callPeer(getOrganizationId(), timeout, _ -> {}, attempt);
+  }
+
+  /** {@code progressConsumer} gets the messages of a peer that builds an index. */
+  <T> T callPeer(
+      int organizationId, Duration timeout, Consumer<String> progressConsumer, Attempt<T> attempt) {
+    long startNanos = System.nanoTime();
+    String lastFailure = "no peer has answered";
+    for (long remainingMs = timeout.toMillis();
+        remainingMs > 0;
+        remainingMs = timeout.minusNanos(System.nanoTime() - startNanos).toMillis()) {
+      List<NodeDefinition> peers = listPeers(organizationId);
+      int peerIndex = peerIndexesByOrganization.getOrDefault(organizationId, 0) % peers.size();
+      NodeDefinition peer = peers.get(peerIndex);
+      try {
+        return attempt.call(
+            peer,
+            transport.getChannel(peer.getId()),
+            Duration.ofMillis(Math.min(remainingMs, MAX_ATTEMPT_MS)));
+      } catch (StatusRuntimeException e) {
+        Status status = e.getStatus();
+        String description =
+            Objects.requireNonNullElse(status.getDescription(), status.getCode().name());
+        // The last attempt can be too short for an answer, which must not hide the earlier cause.
+        if (status.getCode() != Status.Code.DEADLINE_EXCEEDED) {
+          lastFailure = "peer " + peer.getName() + ": " + description;
+        }
+        switch (status.getCode()) {
+          case INVALID_ARGUMENT ->
+              throw new LedgerException(ErrorCode.INVALID_REQUEST, description);
+          case FAILED_PRECONDITION -> throw new LedgerException(ErrorCode.REJECTED, description);
+          case PERMISSION_DENIED -> throw new LedgerException(ErrorCode.UNAUTHORIZED, lastFailure);
+          case ABORTED -> progressConsumer.accept(lastFailure);
+          default -> peerIndexesByOrganization.put(organizationId, peerIndex + 1);
+        }
+      }
+      sleepBeforeRetry();
+    }
+    throw new LedgerException(
+        ErrorCode.UNAVAILABLE, "timed out after " + timeout.toMillis() + " ms: " + lastFailure);
+  }
+
+  /** Asks one node, once. Returns empty if it does not answer. */
+  Optional<HeadResponse> requestHead(NodeDefinition node) {
+    try {
+      return Optional.of(
+          requestHead(transport.getChannel(node.getId()), Duration.ofMillis(HEAD_TIMEOUT_MS)));
+    } catch (StatusRuntimeException e) {
+      return Optional.empty();
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    transport.close();
+    client.close();
+  }
+
+  static HeadResponse requestHead(Channel channel, Duration timeout) {
+    return DeliveryServiceGrpc.newBlockingStub(channel)
+        .withDeadlineAfter(timeout)
+        .getHead(HeadRequest.getDefaultInstance());
+  }
+
+  static long getHeight(HeadResponse response) {
+    return response.hasHead() ? BlockHeader.decode(response.getHead().getHeader()).height() : 0;
+  }
+
+  static InspectionServiceGrpc.InspectionServiceBlockingStub createStub(
+      Channel channel, Duration timeout) {
+    return InspectionServiceGrpc.newBlockingStub(channel).withDeadlineAfter(timeout);
+  }
+
+  static <T> T awaitResult(Future<T> future) {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    } catch (InterruptedException e) {
+      throw handleInterrupt();
+    }
+  }
+
+  static LedgerException handleInterrupt() {
+    Thread.currentThread().interrupt();
+    return new LedgerException(ErrorCode.CLOSED, "the thread was interrupted");
+  }
+
+  static void sleepBeforeRetry() {
+    try {
+      Thread.sleep(RETRY_DELAY_MS);
+    } catch (InterruptedException e) {
+      throw handleInterrupt();
+    }
+  }
+}

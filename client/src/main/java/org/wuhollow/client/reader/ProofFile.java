@@ -1,0 +1,81 @@
+package org.wuhollow.client.reader;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.crypto.VerifyingKey;
+import org.wuhollow.protocol.NodeSignature;
+
+/** The content of a proof file. docs/proofs.md gives the format. */
+record ProofFile(
+    ByteString genesis,
+    List<ByteString> configurationUpdates,
+    ByteString statement,
+    List<NodeSignature> signatures) {
+  private static final ByteString MAGIC = ByteString.copyFromUtf8("WHPF");
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 8;
+
+  byte[] encode() {
+    ByteWriter writer =
+        new ByteWriter()
+            .writeRaw(MAGIC)
+            .writeRaw(ByteBuffer.allocate(Integer.BYTES).putInt(FORMAT_VERSION).array())
+            .writeBytes(genesis)
+            .writeList(configurationUpdates, (update, output) -> output.writeBytes(update))
+            .writeBytes(statement)
+            .writeList(
+                signatures,
+                (signature, output) ->
+                    output.writeUvarint(signature.getNodeId()).writeRaw(signature.getSignature()));
+    return writer
+        .writeRaw(
+            ByteBuffer.allocate(Integer.BYTES)
+                .putInt(computeChecksum(writer.asByteBuffer()))
+                .array())
+        .toByteArray();
+  }
+
+  /** Throws {@link MalformedDataException}. */
+  static ProofFile decode(byte[] bytes) {
+    int checksumOffset = bytes.length - Integer.BYTES;
+    if (checksumOffset < HEADER_BYTES
+        || !ByteString.copyFrom(bytes, 0, MAGIC.size()).equals(MAGIC)) {
+      throw new MalformedDataException("the file is not a proof: it does not start with WHPF");
+    }
+    int version = ByteBuffer.wrap(bytes).getInt(MAGIC.size());
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "the format version is " + version + ", but this release reads " + FORMAT_VERSION);
+    }
+    if (ByteBuffer.wrap(bytes).getInt(checksumOffset)
+        != computeChecksum(ByteBuffer.wrap(bytes, 0, checksumOffset))) {
+      throw new MalformedDataException("the checksum is wrong: the file was changed or truncated");
+    }
+    ByteReader reader =
+        new ByteReader(ByteString.copyFrom(bytes, HEADER_BYTES, checksumOffset - HEADER_BYTES));
+    ProofFile file =
+        new ProofFile(
+            reader.readBytes(),
+            reader.readList(ByteReader::readBytes),
+            reader.readBytes(),
+            reader.readList(
+                item ->
+                    NodeSignature.newBuilder()
+                        .setNodeId(item.readInt())
+                        .setSignature(item.readRaw(VerifyingKey.SIGNATURE_BYTES))
+                        .build()));
+    reader.requireEnd();
+    return file;
+  }
+
+  private static int computeChecksum(ByteBuffer content) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,141 @@
+package org.wuhollow.client.reader;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.ConfigurationException;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UnsupportedVersionException;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.HashDomain;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.NodeSignature;
+import org.wuhollow.protocol.ReportCall;
+import org.wuhollow.protocol.Statement;
+
+/** Verifies proof files offline. */
+public final class ProofVerifier {
+  public static final int MAX_FILE_BYTES = 256 << 20;
+
+  private ProofVerifier() {}
+
+  /**
+   * Returns what {@code bytes} proves about the network with {@code genesisHash}.
+   *
+   * @throws LedgerException with {@code REJECTED} if it proves nothing
+   */
+  public static VerifiedProof verifyProof(byte[] bytes, Hash genesisHash) {
+    try {
+      return verifyFile(ProofFile.decode(bytes), genesisHash);
+    } catch (MalformedDataException
+        | ConfigurationException
+        | UnsupportedVersionException
+        | InvalidProtocolBufferException e) {
+      throw new LedgerException(ErrorCode.REJECTED, "the proof is invalid: " + e.getMessage());
+    }
+  }
+
+  /** Returns the least count that is more than a third of the organizations, and at least 2. */
+  static int getRequiredSignerCount(NetworkConfiguration configuration) {
+    return Math.max(2, configuration.getOrganizations().size() / 3 + 1);
+  }
+
+  private static VerifiedProof verifyFile(ProofFile file, Hash genesisHash)
+      throws InvalidProtocolBufferException {
+    Hash actualHash = Hash.compute(HashDomain.GENESIS, file.genesis());
+    if (!actualHash.equals(genesisHash)) {
+      throw new MalformedDataException(
+          "its genesis has the hash " + actualHash.toHex() + ", not " + genesisHash.toHex());
+    }
+    NetworkConfiguration configuration = NetworkConfiguration.fromGenesis(file.genesis());
+    for (ByteString update : file.configurationUpdates()) {
+      configuration = configuration.applyUpdate(update);
+    }
+    List<String> signers = verifySignatures(file, configuration);
+    Statement statement = Statement.parseFrom(file.statement());
+    if (!statement.getConfigurationHash().equals(configuration.getHash().toByteString())) {
+      throw new MalformedDataException(
+          "the statement is not of configuration "
+              + configuration.getNumber()
+              + ", the last one in the file");
+    }
+    return new VerifiedProof(
+        configuration.getGenesis().getNetworkName(),
+        genesisHash,
+        configuration.getNumber(),
+        signers,
+        configuration.getOrganizations().size(),
+        statement.getHeight(),
+        Hash.fromBytes(statement.getBlockHash()),
+        statement.getBlockTimeMs(),
+        decodeClaim(statement, configuration));
+  }
+
+  private static List<String> verifySignatures(ProofFile file, NetworkConfiguration configuration) {
+    Set<String> signers = new TreeSet<>();
+    for (NodeSignature signature : file.signatures()) {
+      NodeDefinition peer = configuration.findPeer(signature.getNodeId());
+      if (peer == null) {
+        throw new MalformedDataException(
+            "node "
+                + signature.getNodeId()
+                + " is not a peer in configuration "
+                + configuration.getNumber());
+      }
+      if (!configuration
+          .getNodeKey(peer.getId())
+          .verify(
+              SignatureDomain.ATTESTATION,
+              configuration.getNetworkId(),
+              file.statement(),
+              signature.getSignature())) {
+        throw new MalformedDataException("the signature of " + peer.getName() + " is wrong");
+      }
+      String organization = configuration.getOrganizationName(peer.getOrganizationId());
+      if (!signers.add(organization)) {
+        throw new MalformedDataException("it has two signatures of " + organization);
+      }
+    }
+    if (signers.size() < getRequiredSignerCount(configuration)) {
+      throw new MalformedDataException(
+          "it has signatures of %d organizations, but needs %d"
+              .formatted(signers.size(), getRequiredSignerCount(configuration)));
+    }
+    return List.copyOf(signers);
+  }
+
+  private static VerifiedProof.Claim decodeClaim(
+      Statement statement, NetworkConfiguration configuration) {
+    if (statement.hasTransaction()) {
+      Statement.ValidTransaction transaction = statement.getTransaction();
+      return new VerifiedProof.ValidTransaction(
+          transaction.getIndex(),
+          TransactionContent.decode(
+              configuration,
+              transaction.getSalt(),
+              transaction.getProposal(),
+              transaction.getResult()));
+    }
+    if (!statement.hasReport()) {
+      throw new MalformedDataException(
+          "the statement is of a kind that this release does not know");
+    }
+    ReportCall call = statement.getReport().getCall();
+    Map<String, String> arguments = new LinkedHashMap<>();
+    call.getArgumentsList()
+        .forEach(argument -> arguments.put(argument.getName(), argument.getValue()));
+    return new VerifiedProof.ReportAnswer(
+        call.getContract(),
+        call.getReport(),
+        arguments,
+        statement.getReport().getValue().toStringUtf8());
+  }
+}
