@@ -17,6 +17,7 @@ import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeStatus;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
+import org.wuhollow.orderer.rpc.BundleReceiver;
 import org.wuhollow.orderer.rpc.DeliveryEndpoint;
 import org.wuhollow.orderer.rpc.EventLoop;
 import org.wuhollow.orderer.rpc.OrderingEndpoint;
@@ -40,18 +41,21 @@ public final class OrdererNode implements AutoCloseable {
    *
    * @param environmentDecorator may replace the sender, the plugins or any other input of the core
    * @param deliveryDecorator may replace the blocks that subscribers get
+   * @param submissionDecorator may replace the bundles that reach the core
    */
   public record Wiring(
       UnaryOperator<OrdererEnvironment> environmentDecorator,
-      UnaryOperator<BlockSource> deliveryDecorator) {
+      UnaryOperator<BlockSource> deliveryDecorator,
+      UnaryOperator<BundleReceiver> submissionDecorator) {
     public static final Wiring STANDARD =
-        new Wiring(UnaryOperator.identity(), UnaryOperator.identity());
+        new Wiring(UnaryOperator.identity(), UnaryOperator.identity(), UnaryOperator.identity());
   }
 
   private final NodeContext context;
   private final EventLoop loop;
   private final Orderer orderer;
   private final DeliveryEndpoint delivery;
+  private final BundleReceiver bundleReceiver;
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private @Nullable RpcServer server;
 
@@ -61,6 +65,7 @@ public final class OrdererNode implements AutoCloseable {
     OrdererEnvironment environment =
         wiring.environmentDecorator().apply(createEnvironment(context, loop));
     orderer = new Orderer(environment, new Listener());
+    bundleReceiver = wiring.submissionDecorator().apply(orderer::submitBundle);
     delivery =
         new DeliveryEndpoint(
             wiring.deliveryDecorator().apply(orderer.getBlockSource()),
@@ -127,7 +132,7 @@ public final class OrdererNode implements AutoCloseable {
       server =
           context.startServer(
               List.of(
-                  new OrderingEndpoint(orderer, loop),
+                  new OrderingEndpoint(orderer, bundleReceiver, loop),
                   new ReplicationEndpoint(
                       context.getNodeId(), orderer, loop, context::getConfiguration),
                   delivery));

@@ -21,9 +21,11 @@ public final class OrderingEndpoint extends OrderingServiceGrpc.OrderingServiceI
   private static final long MAX_RESPONSE_BYTES = 256 << 10;
 
   private final Orderer orderer;
+  private final BundleReceiver bundleReceiver;
   private final LoopInbox inbox;
 
-  public OrderingEndpoint(Orderer orderer, Scheduler scheduler) {
+  public OrderingEndpoint(Orderer orderer, BundleReceiver bundleReceiver, Scheduler scheduler) {
+    this.bundleReceiver = bundleReceiver;
     this.orderer = orderer;
     this.inbox = new LoopInbox(scheduler, MAX_WAITING_BYTES);
   }
@@ -83,7 +85,7 @@ public final class OrderingEndpoint extends OrderingServiceGrpc.OrderingServiceI
       if (!inbox.offer(
           organizationId,
           bundle.size(),
-          () -> sendResponse(requestId, orderer.submitBundle(organizationId, bundle)))) {
+          () -> sendResponse(requestId, bundleReceiver.submitBundle(organizationId, bundle)))) {
         sendResponse(
             requestId,
             Admission.createRefusal(

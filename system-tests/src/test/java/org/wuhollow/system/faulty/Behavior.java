@@ -1,0 +1,33 @@
+package org.wuhollow.system.faulty;
+
+/** One way to deviate from the protocol. */
+enum Behavior {
+  /** Sends conflicting proposals and votes to two halves of the correct orderers. */
+  EQUIVOCATE,
+  /** Sends heartbeats, but no proposal, vote, new view or receipt. */
+  STALL,
+  /** Proposes in bursts, at intervals just under the progress timeout. */
+  SLOW_LEADER,
+  /** Delays every proposal by less than the leader monitor can detect. */
+  DELAY_PROPOSALS,
+  /** Leaves the lanes of two correct orderers out of its proposals. */
+  CENSOR_LANE,
+  /** Accepts the bundles of every organization that submits to it, and drops them. */
+  CENSOR_ORGANIZATION,
+  /** Sends its batches and proposals to a bare quorum, and serves no fetch or header signature. */
+  WITHHOLD_BATCHES,
+  /** Reports its true head to peers, and delivers no block. */
+  WITHHOLD_BLOCKS,
+  /** Serves a different forgery for each request, and wrong header signatures. */
+  FORGE_BLOCKS,
+  /** Orders replayed, stripped, truncated and random bundles besides the true ones. */
+  BAD_BUNDLES,
+  /** Reports false heights, views and clocks. */
+  FALSE_HEIGHTS,
+  /** Sends about 100,000 useless messages and 20 MiB a second to each correct orderer. */
+  FLOOD_MESSAGES,
+  /** Fills its lane with replayed bundles, regardless of the peers' lag. */
+  FLOOD_LANE,
+  /** Claims to rejoin all the time, which asks for view changes. */
+  FORCE_VIEW_CHANGES
+}
