@@ -65,7 +65,6 @@ public final class OrdererNode implements AutoCloseable {
     OrdererEnvironment environment =
         wiring.environmentDecorator().apply(createEnvironment(context, loop));
     orderer = new Orderer(environment, new Listener());
-    bundleReceiver = wiring.submissionDecorator().apply(orderer::submitBundle);
     delivery =
         new DeliveryEndpoint(
             wiring.deliveryDecorator().apply(orderer.getBlockSource()),
@@ -73,6 +72,7 @@ public final class OrdererNode implements AutoCloseable {
             context::getConfiguration,
             loop,
             environment.metrics());
+    bundleReceiver = wiring.submissionDecorator().apply(orderer::submitBundle);
   }
 
   /** Starts an orderer with the consensus plugins on the class path. */

@@ -10,7 +10,7 @@ import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockSource;
 
 /** Puts the faulty decorators around a real orderer's inputs and outputs. */
-@SuppressWarnings("NullAway.Init") // OrdererNode decorates the environment first.
+@SuppressWarnings("NullAway.Init") // OrdererNode decorates in the order of the arguments.
 final class FaultyWiring {
   private final Faults faults;
   private OrdererEnvironment environment;
