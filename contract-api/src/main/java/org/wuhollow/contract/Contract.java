@@ -1,5 +1,9 @@
 package org.wuhollow.contract;
 
+import java.util.List;
+import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.contract.report.Report;
+
 /**
  * A contract, found through {@link java.util.ServiceLoader}.
  *
@@ -9,4 +13,12 @@ package org.wuhollow.contract;
  */
 public interface Contract {
   ContractDescriptor getDescriptor();
+
+  default List<Report> getReports() {
+    return List.of();
+  }
+
+  default Indexer getIndexer() {
+    return Indexer.NONE;
+  }
 }

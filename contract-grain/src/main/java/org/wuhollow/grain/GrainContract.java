@@ -8,6 +8,8 @@ import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.GuardRule;
+import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.contract.report.Report;
 
 /** The definition of the grain contract. docs/grain.md describes its functions. */
 public final class GrainContract implements Contract {
@@ -252,5 +254,15 @@ public final class GrainContract implements Contract {
   @Override
   public ContractDescriptor getDescriptor() {
     return DESCRIPTOR;
+  }
+
+  @Override
+  public List<Report> getReports() {
+    return GrainReports.REPORTS;
+  }
+
+  @Override
+  public Indexer getIndexer() {
+    return new GrainIndexer();
   }
 }

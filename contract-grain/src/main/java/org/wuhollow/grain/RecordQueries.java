@@ -95,6 +95,10 @@ final class RecordQueries {
             state.getValue(
                 GrainKeys.buildLotKey(warehouseId, ticket),
                 () -> state.describeRecord("ticket", warehouseId, ticket)));
+    writeLot(state, warehouseId, ticket, lot, json);
+  }
+
+  static void writeLot(GrainState state, int warehouseId, String ticket, Lot lot, JsonObject json) {
     writeTitle(state, new Title.OfReceipt(warehouseId, lot.serial()), json);
     json.putText("ticket", ticket);
     writeGoods(lot.goods(), lot.net(), json);
@@ -147,7 +151,11 @@ final class RecordQueries {
   static void getShipment(Request request, JsonObject json) {
     GrainState state = request.state();
     Title.OfShipment title = request.arguments().getShipmentTitle();
-    Shipment shipment = state.getShipment(title);
+    writeShipment(state, title, state.getShipment(title), json);
+  }
+
+  static void writeShipment(
+      GrainState state, Title.OfShipment title, Shipment shipment, JsonObject json) {
     writeTitle(state, title, json);
     writeTitle(state, shipment.origin(), json);
     writeGoods(shipment.goods(), shipment.quantity(), json);
@@ -175,7 +183,7 @@ final class RecordQueries {
     }
   }
 
-  private static void writeReceipt(
+  static void writeReceipt(
       GrainState state, Title.OfReceipt title, Receipt receipt, JsonObject json) {
     writeTitle(state, title, json);
     writeGoods(receipt.goods(), receipt.quantity(), json);
@@ -203,7 +211,7 @@ final class RecordQueries {
     json.putTime("expires", offer.expiryMs());
   }
 
-  private static void writeGoods(Goods goods, long quantity, JsonObject json) {
+  static void writeGoods(Goods goods, long quantity, JsonObject json) {
     json.putText("site", goods.site());
     json.putText("commodity", goods.commodity().getName());
     json.putNonEmptyText("grade", goods.grade());

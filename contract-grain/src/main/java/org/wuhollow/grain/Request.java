@@ -49,7 +49,7 @@ record Request(ContractContext context, GrainArguments arguments, GrainState sta
     context.setReturnValue(JsonObject.encode(content));
   }
 
-  private static void run(Consumer<Request> operation, ContractContext context) {
+  static void run(Consumer<Request> operation, ContractContext context) {
     try {
       operation.accept(new Request(context, new GrainArguments(context), new GrainState(context)));
     } catch (ArithmeticException e) {

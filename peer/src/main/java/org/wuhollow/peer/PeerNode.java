@@ -21,7 +21,9 @@ import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.commit.LedgerSettings;
 import org.wuhollow.peer.contract.BundledContracts;
+import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.peer.report.InspectionService;
 import org.wuhollow.peer.session.SessionService;
 import org.wuhollow.peer.state.RocksStateStoreFactory;
 import org.wuhollow.peer.sync.GrpcDeliveryClient;
@@ -108,8 +110,17 @@ public final class PeerNode implements AutoCloseable {
             ledger,
             new BundledContracts(ServiceLoader.load(Contract.class)));
     resources.push(sessions);
+    InspectionService inspection =
+        new InspectionService(
+            context,
+            self.getOrganizationId(),
+            ledger,
+            new BlockSource(ledger::getFirstHeight, ledger::readBlock),
+            ServiceLoader.load(Contract.class));
+    resources.push(inspection);
     try {
-      resources.push(context.startServer(List.of(synchronizer.getDeliveryService(), sessions)));
+      resources.push(
+          context.startServer(List.of(synchronizer.getDeliveryService(), sessions, inspection)));
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }

@@ -44,6 +44,10 @@ final class CallOptions {
   }
 
   Map<String, String> parseArguments() {
+    return parseAssignments(assignments);
+  }
+
+  static Map<String, String> parseAssignments(List<String> assignments) {
     Map<String, String> arguments = new LinkedHashMap<>();
     for (String assignment : assignments) {
       String[] parts = assignment.split("=", 2);

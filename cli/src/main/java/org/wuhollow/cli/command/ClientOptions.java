@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.transport.OrganizationDirectory;
 import picocli.CommandLine.Option;
@@ -46,6 +47,10 @@ final class ClientOptions {
 
   LedgerClient openClient() throws IOException {
     return LedgerClient.open(loadOrganization().getPath());
+  }
+
+  LedgerReader openReader() throws IOException {
+    return LedgerReader.open(loadOrganization().getPath());
   }
 
   ClientIdentity loadIdentity(String name) throws IOException {

@@ -4,7 +4,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.client.reader.ReferenceStatus;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.TransactionStatus;
 import picocli.CommandLine.Command;
@@ -18,8 +21,20 @@ final class StatusCommand implements Callable<Integer> {
   @Mixin private ClientOptions clientOptions;
   @Mixin private Output output;
 
-  @Parameters(paramLabel = "TRANSACTION_ID", description = "64 hexadecimal digits.")
-  private String transactionId;
+  @Parameters(paramLabel = "TRANSACTION_ID", arity = "0..1", description = "64 hexadecimal digits.")
+  private @Nullable String transactionId;
+
+  @Option(
+      names = "--reference",
+      paramLabel = "TEXT",
+      description = "The organization's own reference, instead of an ID.")
+  private @Nullable String reference;
+
+  @Option(
+      names = "--min-height",
+      paramLabel = "H",
+      description = "With --reference: look at a state that includes this block.")
+  private long minHeight;
 
   @Option(
       names = "--expiry-height",
@@ -29,6 +44,12 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (reference != null && transactionId == null) {
+      return printReferenceStatus(reference);
+    }
+    if (reference != null || transactionId == null) {
+      throw new IllegalArgumentException("give either TRANSACTION_ID or --reference");
+    }
     Hash id = Hash.fromHex(transactionId);
     TransactionStatus status;
     try (LedgerClient client = clientOptions.openClient()) {
@@ -50,6 +71,32 @@ final class StatusCommand implements Callable<Integer> {
             .put("index", status.getIndex()),
         "%s at height %d, index %d"
             .formatted(status.getFlag(), status.getHeight(), status.getIndex()));
+    return ExitCodes.SUCCESS;
+  }
+
+  private int printReferenceStatus(String text) throws IOException {
+    ReferenceStatus status;
+    try (LedgerReader reader = clientOptions.openReader()) {
+      status = reader.getReferenceStatus(text, minHeight);
+    }
+    ObjectNode document =
+        Output.JSON.createObjectNode().put("reference", text).put("read_height", status.height());
+    if (status.commit().isEmpty()) {
+      output.printResult(
+          document.put("state", "unknown"),
+          "No valid transaction up to height " + status.height() + " has this reference");
+      return ExitCodes.UNRESOLVED;
+    }
+    ReferenceStatus.Commit commit = status.commit().get();
+    output.printResult(
+        document
+            .put("state", "decided")
+            .put("flag", "VALID")
+            .put("transaction_id", commit.transactionId().toHex())
+            .put("height", commit.height())
+            .put("index", commit.index()),
+        "VALID at height %d, index %d: transaction %s"
+            .formatted(commit.height(), commit.index(), commit.transactionId().toHex()));
     return ExitCodes.SUCCESS;
   }
 }

@@ -1,0 +1,180 @@
+package org.wuhollow.cli.command;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.reader.EventCursor;
+import org.wuhollow.client.reader.EventFilter;
+import org.wuhollow.client.reader.EventStream;
+import org.wuhollow.client.reader.LedgerEvent;
+import org.wuhollow.client.reader.LedgerReader;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "events",
+    description =
+        "Prints the valid transactions in ledger order, one per line, and follows new ones.")
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class EventsCommand implements Callable<Integer> {
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+  @Spec private CommandSpec specification;
+  @Mixin private ClientOptions clientOptions;
+
+  @Option(names = "--json", description = "Print each event as one line of JSON.")
+  private boolean isJson;
+
+  @Option(
+      names = "--after",
+      paramLabel = "CURSOR",
+      description = "An event's cursor, 'start' or 'now' (default: ${DEFAULT-VALUE}).")
+  private String startPosition = "now";
+
+  @Option(
+      names = "--cursor-file",
+      paramLabel = "F",
+      description = "Keeps the position. If F exists, it replaces --after.")
+  private @Nullable Path cursorFile;
+
+  @Option(names = "--to-height", paramLabel = "H", description = "Exit after this block.")
+  private long endHeight = Long.MAX_VALUE;
+
+  @Option(names = "--count", paramLabel = "N", description = "Exit after this many events.")
+  private long maxEventCount = Long.MAX_VALUE;
+
+  @Option(
+      names = "--contract",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Only these contracts.")
+  private Set<String> contracts = new HashSet<>();
+
+  @Option(
+      names = "--function",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Only these functions.")
+  private Set<String> functions = new HashSet<>();
+
+  @Option(
+      names = "--caller",
+      split = ",",
+      paramLabel = "ORG",
+      description = "Only calls by these organizations.")
+  private Set<String> organizations = new HashSet<>();
+
+  @Option(
+      names = "--key-prefix",
+      paramLabel = "TEXT",
+      description = "Only changes of such a key. Repeatable.")
+  private Set<String> keyPrefixes = new HashSet<>();
+
+  @Option(
+      names = "--event",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Only transactions that emit such an event.")
+  private Set<String> eventNames = new HashSet<>();
+
+  @Override
+  public Integer call() throws IOException {
+    var filter = new EventFilter(contracts, functions, organizations, keyPrefixes, eventNames);
+    try (LedgerReader reader = clientOptions.openReader();
+        EventStream stream = reader.openEvents(resolveStart(reader), filter)) {
+      storeCursor(stream.getCursor());
+      printEvents(stream);
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private void printEvents(EventStream stream) throws IOException {
+    EventCursor storedCursor = stream.getCursor();
+    EventCursor cursor = storedCursor;
+    boolean hasReportedFailure = false;
+    for (long eventCount = 0; eventCount < maxEventCount && !isPastEnd(cursor); ) {
+      Optional<LedgerEvent> event = stream.pollEvent(POLL_TIMEOUT);
+      if (event.isPresent()) {
+        printEvent(event.get());
+        eventCount++;
+      }
+      cursor = stream.getCursor();
+      if (isAtEndOfBlock(cursor) && !cursor.equals(storedCursor)) {
+        storeCursor(cursor);
+        storedCursor = cursor;
+      }
+      Optional<String> failure = stream.findFailure();
+      if (failure.isPresent() && !hasReportedFailure) {
+        specification.commandLine().getErr().println("Reconnecting: " + failure.get());
+      }
+      hasReportedFailure = failure.isPresent();
+    }
+    storeCursor(cursor);
+  }
+
+  private void printEvent(LedgerEvent event) throws IOException {
+    PrintWriter output = specification.commandLine().getOut();
+    Instant time = Instant.ofEpochMilli(event.timeMs());
+    if (isJson) {
+      ObjectNode document =
+          Output.JSON
+              .createObjectNode()
+              .put("cursor", event.cursor().toString())
+              .put("height", event.cursor().height())
+              .put("index", event.cursor().index())
+              .put("time", time.toString());
+      output.println(TransactionDocuments.putContent(document, event.content()));
+    } else {
+      output.println(
+          event.cursor() + " " + time + " " + TransactionDocuments.formatCall(event.content()));
+    }
+    // The stored cursor must not pass an event that nobody received.
+    if (output.checkError() || System.out.checkError()) {
+      throw new IOException("cannot write to standard output");
+    }
+  }
+
+  private boolean isPastEnd(EventCursor cursor) {
+    return cursor.height() > endHeight || (cursor.height() == endHeight && isAtEndOfBlock(cursor));
+  }
+
+  private static boolean isAtEndOfBlock(EventCursor cursor) {
+    return cursor.equals(EventCursor.atEndOfBlock(cursor.height()));
+  }
+
+  private EventCursor resolveStart(LedgerReader reader) throws IOException {
+    if (cursorFile != null && Files.exists(cursorFile)) {
+      try {
+        return EventCursor.parse(Files.readString(cursorFile).strip());
+      } catch (IllegalArgumentException e) {
+        throw new IOException(cursorFile + " does not hold a cursor of the form HEIGHT:INDEX", e);
+      }
+    }
+    return switch (startPosition) {
+      case "start" -> EventCursor.START;
+      case "now" -> EventCursor.atEndOfBlock(reader.fetchHeight());
+      default -> EventCursor.parse(startPosition);
+    };
+  }
+
+  private void storeCursor(EventCursor cursor) throws IOException {
+    if (cursorFile != null) {
+      Path temporaryFile = cursorFile.resolveSibling(cursorFile.getFileName() + ".tmp");
+      Files.writeString(temporaryFile, cursor + "\n");
+      Files.move(temporaryFile, cursorFile, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+}

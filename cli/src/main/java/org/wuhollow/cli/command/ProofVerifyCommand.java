@@ -1,0 +1,104 @@
+package org.wuhollow.cli.command;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.wuhollow.client.reader.ProofVerifier;
+import org.wuhollow.client.reader.TransactionContent;
+import org.wuhollow.client.reader.VerifiedProof;
+import org.wuhollow.core.crypto.Hash;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "verify", description = "Verifies a proof offline, and shows what it proves.")
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class ProofVerifyCommand implements Callable<Integer> {
+  @Mixin private Output output;
+
+  @Parameters(paramLabel = "FILE", description = "The result of 'proof export'.")
+  private Path file;
+
+  @Option(
+      names = "--genesis-hash",
+      required = true,
+      paramLabel = "HEX",
+      description = "The network's genesis hash, from a source other than the file's sender.")
+  private String genesisHash;
+
+  @Override
+  public Integer call() throws IOException {
+    if (Files.size(file) > ProofVerifier.MAX_FILE_BYTES) {
+      throw new IOException(
+          file + " is not a proof: it has more than " + ProofVerifier.MAX_FILE_BYTES + " bytes");
+    }
+    printProof(
+        output, ProofVerifier.verifyProof(Files.readAllBytes(file), Hash.fromHex(genesisHash)));
+    return ExitCodes.SUCCESS;
+  }
+
+  static void printProof(Output output, VerifiedProof proof) throws IOException {
+    ObjectNode document =
+        Output.JSON
+            .createObjectNode()
+            .put("network", proof.networkName())
+            .put("genesis_hash", proof.genesisHash().toHex())
+            .put("configuration_number", proof.configurationNumber())
+            .put("organization_count", proof.organizationCount())
+            .put("height", proof.height())
+            .put("block_hash", proof.blockHash().toHex());
+    proof.signers().forEach(document.putArray("signers")::add);
+    String position = "height " + proof.height();
+    if (proof.height() > 0) {
+      String time = Instant.ofEpochMilli(proof.blockTimeMs()).toString();
+      document.put("time", time);
+      position += " (" + time + ")";
+    }
+    String claim =
+        switch (proof.claim()) {
+          case VerifiedProof.ValidTransaction(int index, TransactionContent content) -> {
+            TransactionDocuments.putContent(
+                document.putObject("transaction").put("index", index), content);
+            yield "Transaction %s is valid at %s, index %d:%n%s"
+                .formatted(
+                    content.id().toHex(),
+                    position,
+                    index,
+                    TransactionDocuments.formatCall(content));
+          }
+          case VerifiedProof.ReportAnswer answer -> {
+            JsonNode value = Output.JSON.readTree(answer.json());
+            ObjectNode report =
+                document
+                    .putObject("report")
+                    .put("contract", answer.contract())
+                    .put("name", answer.report());
+            answer.arguments().forEach(report.putObject("arguments")::put);
+            report.set("value", value);
+            yield "At %s, %s.%s %s is:%n%s"
+                .formatted(
+                    position,
+                    answer.contract(),
+                    answer.report(),
+                    report.get("arguments"),
+                    value.toPrettyString());
+          }
+        };
+    output.printResult(
+        document,
+        "%s%nSigned by %d of the %d organizations of configuration %d: %s%nNetwork %s, genesis hash %s"
+            .formatted(
+                claim,
+                proof.signers().size(),
+                proof.organizationCount(),
+                proof.configurationNumber(),
+                String.join(", ", proof.signers()),
+                proof.networkName(),
+                proof.genesisHash().toHex()));
+  }
+}

@@ -1,0 +1,101 @@
+package org.wuhollow.cli.command;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.client.reader.ReportPage;
+import org.wuhollow.client.reader.ReportQuery;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "report",
+    description =
+        "Lists holdings, offers, collateral, a receipt's history or provenance, or a daily position.")
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class ReportCommand implements Callable<Integer> {
+  private static final long PROGRESS_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+  @Mixin private ClientOptions clientOptions;
+  @Mixin private Output output;
+
+  @Parameters(index = "0", paramLabel = "CONTRACT", description = "Such as grain.")
+  private String contract;
+
+  @Parameters(
+      index = "1",
+      paramLabel = "REPORT",
+      description =
+          "For grain: holdings, offers, collateral, receipt, receipt_history, provenance or daily_position.")
+  private String report;
+
+  @Parameters(index = "2..*", paramLabel = "name=value", description = "Its arguments.")
+  private List<String> assignments = new ArrayList<>();
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "Rows in the page, at most 1000 (default: ${DEFAULT-VALUE}).")
+  private int rowLimit = ReportQuery.DEFAULT_ROW_LIMIT;
+
+  @Option(names = "--cursor", paramLabel = "C", description = "The previous page's next_cursor.")
+  private String cursor = "";
+
+  @Option(names = "--height", paramLabel = "H", description = "Read at exactly this height.")
+  private @Nullable Long height;
+
+  @Option(
+      names = "--min-height",
+      paramLabel = "H",
+      description = "Read a state that includes this block.")
+  private long minHeight;
+
+  @Option(
+      names = "--timeout-s",
+      paramLabel = "S",
+      description = "Timeout, which includes building an index (default: ${DEFAULT-VALUE}).")
+  private int timeoutSeconds = 300;
+
+  private long lastProgressNanos;
+
+  @Override
+  public Integer call() throws IOException {
+    ReportQuery query =
+        ReportQuery.of(contract, report, CallOptions.parseAssignments(assignments))
+            .withRowLimit(rowLimit)
+            .withCursor(cursor)
+            .withMinHeight(minHeight)
+            .withTimeout(Duration.ofSeconds(timeoutSeconds));
+    ReportPage page;
+    try (LedgerReader reader = clientOptions.openReader()) {
+      lastProgressNanos = System.nanoTime();
+      page =
+          reader.runReport(height == null ? query : query.withHeight(height), this::printProgress);
+    }
+    JsonNode value = Output.JSON.readTree(page.json());
+    ObjectNode document = Output.JSON.createObjectNode().put("height", page.height());
+    document.set("value", value);
+    String text = "At height %d:%n%s".formatted(page.height(), value.toPrettyString());
+    if (!page.isLast()) {
+      document.put("next_cursor", page.nextCursor());
+      text += "%nFor the next page, add --cursor %s".formatted(page.nextCursor());
+    }
+    output.printResult(document, text);
+    return ExitCodes.SUCCESS;
+  }
+
+  private void printProgress(String text) {
+    if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL_NANOS) {
+      lastProgressNanos = System.nanoTime();
+      output.printProgress(text);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package org.wuhollow.contract.report;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Declares the content of a peer's local indexes for one contract. The methods must be pure. An
+ * entry or transaction for which one throws is left out.
+ */
+public interface Indexer {
+  /** Indexes nothing. */
+  Indexer NONE = new Indexer() {};
+
+  /** The effects of a valid transaction on one key. {@code value} is null unless it was written. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record KeyEffect(
+      String function, String key, byte @Nullable [] value, long deltaSum, byte[] returnValue) {}
+
+  /** Must change with the output of the other methods, so that peers rebuild their indexes. */
+  default int getVersion() {
+    return 1;
+  }
+
+  /** Returns the prefixes of the keys for {@link #addTerms}. None may be a prefix of another. */
+  default List<String> getTermKeyPrefixes() {
+    return List.of();
+  }
+
+  /** Names the terms under which an entry is found. Many entries should share each term. */
+  default void addTerms(String key, byte[] value, Consumer<String> terms) {}
+
+  /** Returns the prefixes of the keys for {@link #addTotals}. */
+  default List<String> getTotalKeyPrefixes() {
+    return List.of();
+  }
+
+  /** Adds amounts to named totals, at the time of the transaction's block. */
+  default void addTotals(KeyEffect effect, ObjLongConsumer<String> totals) {}
+}

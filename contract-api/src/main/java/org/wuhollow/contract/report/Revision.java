@@ -1,0 +1,23 @@
+package org.wuhollow.contract.report;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.StateEntry;
+
+/**
+ * A value that a key has had.
+ *
+ * @param origin null for a value of the initial state
+ */
+public record Revision(StateEntry entry, @Nullable Origin origin) {
+  /** The transaction that wrote a value. {@code transactionId} is hexadecimal. */
+  public record Origin(
+      long height,
+      int index,
+      String transactionId,
+      long blockTimeMs,
+      int organizationId,
+      String identity,
+      String function,
+      Map<String, String> arguments) {}
+}

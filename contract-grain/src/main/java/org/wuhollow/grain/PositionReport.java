@@ -1,0 +1,115 @@
+package org.wuhollow.grain;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.wuhollow.contract.Arguments;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.IntegerValues;
+import org.wuhollow.contract.StateEntry;
+import org.wuhollow.contract.report.ReportSource;
+import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.Weights;
+
+/** A warehouse's stock movements of one day, derived backwards from the current balances. */
+final class PositionReport {
+  private static final int MAX_BALANCE_COUNT = 1_000;
+
+  private record Day(long startMs, long endMs) {}
+
+  private PositionReport() {}
+
+  static void listPositions(Request request, ReportSource source, JsonObject json) {
+    GrainArguments arguments = request.arguments();
+    int warehouseId = GrainReports.getOrganizationIdOrCaller(request, "warehouse");
+    Day day = parseDay(request);
+    String prefix =
+        "balance/"
+            + warehouseId
+            + "/"
+            + (arguments.isPresent("site") ? arguments.getIdentifier("site") + "/" : "");
+    List<StateEntry> balances =
+        request.context().scan(prefix, GrainKeys.buildPrefixEnd(prefix), MAX_BALANCE_COUNT + 1);
+    if (balances.size() > MAX_BALANCE_COUNT) {
+      throw new ContractRejection(
+          "the warehouse has more than " + MAX_BALANCE_COUNT + " balances; give the argument site");
+    }
+    Map<String, BigInteger> dayTotals = source.sumTotals(prefix, day.startMs(), day.endMs());
+    Map<String, BigInteger> laterTotals = source.sumTotals(prefix, day.endMs(), Long.MAX_VALUE);
+    json.putTime("start", day.startMs());
+    json.putTime("end", day.endMs());
+    json.putObjects(
+        "rows",
+        balances,
+        (balance, row) -> {
+          String[] parts = balance.key().split("/", -1);
+          row.putText("warehouse", request.state().getName(warehouseId));
+          row.putText("site", parts[2]);
+          row.putText("commodity", parts[3]);
+          row.putConstant("unit", request.state().getSite(warehouseId, parts[2]).unit());
+          BigInteger closing =
+              BigInteger.valueOf(IntegerValues.decode(balance.value()))
+                  .subtract(sumMovements(laterTotals, balance.key()));
+          putWeight(row, "opening", closing.subtract(sumMovements(dayTotals, balance.key())));
+          for (GrainIndexer.Movement movement : GrainIndexer.Movement.values()) {
+            putWeight(
+                row,
+                GrainState.formatConstant(movement),
+                getTotal(dayTotals, balance.key(), movement));
+          }
+          putWeight(row, "closing", closing);
+        });
+  }
+
+  private static Day parseDay(Request request) {
+    Arguments arguments = request.context().getArguments();
+    String zoneText = arguments.findText("time_zone").orElse("UTC");
+    ZoneId zone;
+    try {
+      zone = ZoneId.of(zoneText);
+    } catch (DateTimeException e) {
+      throw new ContractRejection(
+          "argument time_zone is '"
+              + zoneText
+              + "', but must be a zone such as America/Chicago, or an offset such as -06:00");
+    }
+    String dateText =
+        arguments
+            .findText("date")
+            .orElseGet(
+                () ->
+                    LocalDate.ofInstant(
+                            Instant.ofEpochMilli(request.context().getTimestampMs()), zone)
+                        .toString());
+    try {
+      LocalDate date = LocalDate.parse(dateText);
+      return new Day(
+          date.atStartOfDay(zone).toInstant().toEpochMilli(),
+          date.plusDays(1).atStartOfDay(zone).toInstant().toEpochMilli());
+    } catch (DateTimeException e) {
+      throw new ContractRejection(
+          "argument date is '" + dateText + "', but must be a date such as 2030-11-30");
+    }
+  }
+
+  private static BigInteger sumMovements(Map<String, BigInteger> totals, String balanceKey) {
+    return Arrays.stream(GrainIndexer.Movement.values())
+        .map(movement -> getTotal(totals, balanceKey, movement))
+        .reduce(BigInteger.ZERO, BigInteger::add);
+  }
+
+  private static BigInteger getTotal(
+      Map<String, BigInteger> totals, String balanceKey, GrainIndexer.Movement movement) {
+    return totals.getOrDefault(GrainIndexer.buildTotalName(balanceKey, movement), BigInteger.ZERO);
+  }
+
+  private static void putWeight(JsonObject json, String name, BigInteger weight) {
+    json.putText(name, new BigDecimal(weight, Weights.SCALE).toPlainString());
+  }
+}

@@ -1,0 +1,152 @@
+package org.wuhollow.peer.index;
+
+import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.wuhollow.contract.report.Indexer;
+
+/**
+ * Searches the indexes of one contract, on one thread. Both searches throw {@link
+ * IndexNotReadyException} while their index is built.
+ */
+public final class ContractIndexes {
+  /** A key that has had a term, and may still have it. Also a position in the index. */
+  public record Candidate(String term, ByteString key) {}
+
+  /** Receives the positions of a search. Each method returns false to end it. */
+  public interface Visitor {
+    /** Called before each term but the first, whether or not the filter accepts it. */
+    boolean visitTerm(String term);
+
+    boolean visitCandidate(Candidate candidate);
+  }
+
+  private final IndexEnvironment environment;
+  private final Indexer indexer;
+  private final LazyIndex terms;
+  private final LazyIndex totals;
+
+  public ContractIndexes(IndexEnvironment environment, int contractId, Indexer indexer) {
+    this.environment = environment;
+    this.indexer = indexer;
+    terms =
+        new LazyIndex(
+            environment, new IndexDefinition(IndexDefinition.Kind.TERMS, contractId, indexer));
+    totals =
+        new LazyIndex(
+            environment, new IndexDefinition(IndexDefinition.Kind.TOTALS, contractId, indexer));
+  }
+
+  public boolean hasTerm(String key, byte[] value, String term) {
+    return TermBuffer.listTerms(indexer, key, value).contains(term);
+  }
+
+  /**
+   * Visits, in order from {@code start}, a superset of the keys that have an accepted term at
+   * {@code height}. Returns false if the index starts above that height.
+   */
+  public boolean searchTerms(
+      long height,
+      String termPrefix,
+      Predicate<String> termFilter,
+      Candidate start,
+      Visitor visitor) {
+    Generation generation = terms.acquireGeneration(height);
+    if (height < generation.getMinHeight()) {
+      return false;
+    }
+    Iterator<PostingSource.Term> merged =
+        Iterators.mergeSorted(
+            generation.listSources().stream()
+                .map(source -> source.iterateTerms(start.term()))
+                .toList(),
+            Comparator.comparing(PostingSource.Term::name));
+    PostingSource.Term next = Iterators.getNext(merged, null);
+    for (boolean isFirst = true;
+        next != null && next.name().startsWith(termPrefix);
+        isFirst = false) {
+      String term = next.name();
+      if (!isFirst && !visitor.visitTerm(term)) {
+        break;
+      }
+      List<Iterable<byte[]>> postings = new ArrayList<>();
+      for (; next != null && next.name().equals(term); next = Iterators.getNext(merged, null)) {
+        postings.add(next.postings());
+      }
+      if (termFilter.test(term)
+          && !visitKeys(
+              term,
+              postings,
+              term.equals(start.term()) ? start.key().toByteArray() : new byte[0],
+              visitor)) {
+        break;
+      }
+    }
+    return true;
+  }
+
+  /** Sums the blocks up to exactly {@code height}, which must be the latest that was asked for. */
+  public Map<String, BigInteger> sumTotals(
+      long height, String namePrefix, long startMs, long endMs) {
+    Generation generation = totals.acquireGeneration(height);
+    if (generation.getHeight() != height) {
+      throw totals.createNotReadyException();
+    }
+    if (generation.getMinHeight() > 1 && startMs < generation.getMinTimeMs()) {
+      if (environment.blocks().getFirstHeight() < generation.getMinHeight()) {
+        throw totals.startRebuild();
+      }
+      throw new HistoryUnavailableException(
+          "the peer holds no blocks before " + Instant.ofEpochMilli(generation.getMinTimeMs()));
+    }
+    Map<String, BigInteger> sums = new TreeMap<>();
+    for (PostingSource source : generation.listSources()) {
+      for (Iterator<PostingSource.Term> names = source.iterateTerms(namePrefix);
+          names.hasNext(); ) {
+        PostingSource.Term total = names.next();
+        if (!total.name().startsWith(namePrefix)) {
+          break;
+        }
+        for (byte[] posting : total.postings()) {
+          long timeMs = TotalBuffer.decodeTimeMs(posting);
+          if (timeMs >= startMs && timeMs < endMs) {
+            sums.merge(total.name(), TotalBuffer.decodeSum(posting), BigInteger::add);
+          }
+        }
+      }
+    }
+    return sums;
+  }
+
+  private static boolean visitKeys(
+      String term, List<Iterable<byte[]>> postings, byte[] startKey, Visitor visitor) {
+    Iterator<byte[]> keys =
+        Iterators.mergeSorted(
+            postings.stream()
+                .map(
+                    run ->
+                        Iterators.filter(
+                            run.iterator(), key -> Arrays.compareUnsigned(key, startKey) >= 0))
+                .toList(),
+            Arrays::compareUnsigned);
+    for (byte[] previous = new byte[0]; keys.hasNext(); ) {
+      byte[] key = keys.next();
+      if (!Arrays.equals(key, previous)
+          && !visitor.visitCandidate(new Candidate(term, UnsafeByteOperations.unsafeWrap(key)))) {
+        return false;
+      }
+      previous = key;
+    }
+    return true;
+  }
+}

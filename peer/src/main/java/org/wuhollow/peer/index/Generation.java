@@ -1,0 +1,242 @@
+package org.wuhollow.peer.index;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.wuhollow.core.block.StoredTransaction;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.peer.state.StateRow;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.StoredBlock;
+
+/**
+ * An index from one starting point on: its runs, and a buffer for the latest blocks. One thread at
+ * a time uses it.
+ */
+final class Generation {
+  private static final String MANIFEST_NAME = "manifest";
+  private static final int SCAN_ROW_COUNT = 4_096;
+
+  /** Bounds the blocks that a restart reads again when few transactions have postings. */
+  private static final long MAX_BUFFERED_TRANSACTION_COUNT = 16_000_000;
+
+  /** Below this many runs' worth of postings, stale ones cost too little for a new scan to pay. */
+  private static final int MIN_RUN_COUNT_FOR_RESCAN = 2;
+
+  private final IndexEnvironment environment;
+  private final IndexDefinition definition;
+  private final Path directory;
+  private final List<Run> runs = new ArrayList<>();
+  private IndexBuffer buffer;
+  private long height;
+  private long minHeight;
+  private long minTimeMs;
+  private long scannedPostingCount;
+  private long sealedPostingCount;
+  private long bufferedTransactionCount;
+
+  private Generation(IndexEnvironment environment, IndexDefinition definition, Path directory) {
+    this.environment = environment;
+    this.definition = definition;
+    this.directory = directory;
+    buffer = definition.createBuffer();
+  }
+
+  static Generation create(
+      IndexEnvironment environment,
+      IndexDefinition definition,
+      Path directory,
+      Consumer<String> progress)
+      throws IOException {
+    Files.createDirectories(directory);
+    var generation = new Generation(environment, definition, directory);
+    if (definition.kind() == IndexDefinition.Kind.TERMS) {
+      generation.scanState(progress);
+    } else {
+      generation.startAtFirstBlock();
+    }
+    generation.writeManifest();
+    return generation;
+  }
+
+  /** Throws if a file is missing or damaged, or is of another version of the contract's indexer. */
+  static Generation load(IndexEnvironment environment, IndexDefinition definition, Path directory)
+      throws IOException {
+    ByteReader manifest =
+        new ByteReader(
+            ByteString.copyFrom(ChecksummedFile.mapFile(directory.resolve(MANIFEST_NAME))));
+    if (!Hash.decode(manifest).equals(environment.ledger().getConfiguration().getNetworkId())
+        || manifest.readInt() != definition.indexer().getVersion()) {
+      throw new IOException(directory + " is of another network or indexer version");
+    }
+    var generation = new Generation(environment, definition, directory);
+    generation.height = manifest.readUvarint();
+    generation.minHeight = manifest.readUvarint();
+    generation.minTimeMs = manifest.readUvarint();
+    generation.scannedPostingCount = manifest.readUvarint();
+    generation.sealedPostingCount = manifest.readUvarint();
+    for (int runCount = manifest.readInt(); generation.runs.size() < runCount; ) {
+      generation.runs.add(Run.open(generation.getNextRunPath()));
+    }
+    return generation;
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  /** Returns the last block that is included. */
+  long getHeight() {
+    return height;
+  }
+
+  /** Returns the lowest height that is complete: for terms of the state, for totals of a block. */
+  long getMinHeight() {
+    return minHeight;
+  }
+
+  /** Returns the time from which the totals are complete. */
+  long getMinTimeMs() {
+    return minTimeMs;
+  }
+
+  /** Returns false if the peer has archived the next block. */
+  boolean canAdvance() {
+    return height + 1 >= environment.blocks().getFirstHeight();
+  }
+
+  /** Returns whether a new scan, which drops the stale postings, costs less than keeping them. */
+  boolean needsRescan() {
+    return definition.kind() == IndexDefinition.Kind.TERMS
+        && sealedPostingCount - scannedPostingCount
+            > Math.max(
+                scannedPostingCount,
+                (long) MIN_RUN_COUNT_FOR_RESCAN * environment.runPostingCount());
+  }
+
+  List<PostingSource> listSources() {
+    List<PostingSource> sources = new ArrayList<>(runs);
+    sources.add(buffer);
+    return sources;
+  }
+
+  /** After an exception, the buffer can hold a part of the block and must not be used. */
+  void addNextBlock() throws IOException {
+    environment.checkOpen();
+    StoredBlock block = environment.blocks().readBlock(height + 1);
+    long timeMs = BlockSource.decodeHeader(block).timeMs();
+    ContractDefinition contract =
+        Objects.requireNonNull(
+            environment.ledger().getConfiguration().findContract(definition.contractId()));
+    for (StoredTransaction stored : StoredTransaction.decodeAll(block)) {
+      BundleEntry.Transaction entry = stored.findValidEntry();
+      if (entry != null) {
+        Proposal proposal = Proposal.decode(entry.proposal());
+        if (proposal.contractId() == contract.getId()) {
+          String function =
+              proposal.functionId() < contract.getFunctionsCount()
+                  ? contract.getFunctions(proposal.functionId()).getName()
+                  : "";
+          buffer.addTransaction(
+              function, TransactionResult.decode(contract.getId(), entry.result()), timeMs);
+        }
+      }
+    }
+    height++;
+    bufferedTransactionCount += block.getFlags().size();
+    if (buffer.getPostingCount() >= environment.runPostingCount()
+        || bufferedTransactionCount >= MAX_BUFFERED_TRANSACTION_COUNT) {
+      sealBuffer(buffer);
+      buffer = definition.createBuffer();
+      bufferedTransactionCount = 0;
+      writeManifest();
+    }
+  }
+
+  /**
+   * Holds no snapshot for long. A key that changes during the scan is also in the blocks after its
+   * start, so the postings are complete for every height from the scan's end on.
+   */
+  private void scanState(Consumer<String> progress) throws IOException {
+    height = environment.ledger().getHeight();
+    minHeight = height;
+    var scanned = new TermBuffer(definition.contractId(), definition.indexer());
+    long keyCount = 0;
+    for (ByteString prefix : scanned.getKeyPrefixes()) {
+      // No UTF-8 text has the byte 0xff.
+      ByteString endKey = prefix.concat(ByteString.copyFrom(new byte[] {(byte) 0xff}));
+      for (List<StateRow> rows = scanRows(prefix, endKey);
+          !rows.isEmpty();
+          rows =
+              scanRows(
+                  rows.getLast().stateKey().concat(ByteString.copyFrom(new byte[1])), endKey)) {
+        for (StateRow row : rows) {
+          scanned.addEntry(row.stateKey(), row.entry().value());
+        }
+        keyCount += rows.size();
+        progress.accept("scanned " + keyCount + " keys of the state");
+        if (scanned.getPostingCount() >= environment.runPostingCount()) {
+          sealBuffer(scanned);
+          scanned = new TermBuffer(definition.contractId(), definition.indexer());
+        }
+      }
+    }
+    sealBuffer(scanned);
+    scannedPostingCount = sealedPostingCount;
+  }
+
+  private List<StateRow> scanRows(ByteString startKey, ByteString endKey) {
+    environment.checkOpen();
+    try (LedgerSnapshot snapshot = environment.ledger().acquireSnapshot()) {
+      minHeight = snapshot.getHeight();
+      return snapshot.scan(startKey, endKey, SCAN_ROW_COUNT);
+    }
+  }
+
+  private void startAtFirstBlock() {
+    minHeight = environment.blocks().getFirstHeight();
+    height = minHeight - 1;
+    if (minHeight > 1) {
+      // A block that the peer lacks can have the same time as the first one that it holds.
+      minTimeMs = BlockSource.decodeHeader(environment.blocks().readBlock(minHeight)).timeMs() + 1;
+    }
+  }
+
+  private void sealBuffer(IndexBuffer full) throws IOException {
+    if (full.getPostingCount() > 0) {
+      runs.add(Run.create(getNextRunPath(), full));
+      sealedPostingCount += full.getPostingCount();
+    }
+  }
+
+  private void writeManifest() throws IOException {
+    ByteWriter writer = ChecksummedFile.createWriter();
+    environment.ledger().getConfiguration().getNetworkId().encode(writer);
+    LongStream.of(
+            definition.indexer().getVersion(),
+            height,
+            minHeight,
+            minTimeMs,
+            scannedPostingCount,
+            sealedPostingCount,
+            runs.size())
+        .forEach(writer::writeUvarint);
+    ChecksummedFile.writeFile(directory.resolve(MANIFEST_NAME), writer);
+  }
+
+  private Path getNextRunPath() {
+    return directory.resolve("%08d.run".formatted(runs.size()));
+  }
+}

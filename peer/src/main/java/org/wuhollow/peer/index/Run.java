@@ -1,0 +1,114 @@
+package org.wuhollow.peer.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.ByteWriter;
+
+/**
+ * An immutable, memory-mapped file of postings.
+ *
+ * <pre>
+ * run     := (bytes term, bytes postings)*, u32 offset of each term, u32 term count
+ * posting := int length shared with the previous posting, bytes remainder
+ * </pre>
+ */
+final class Run implements PostingSource {
+  private final ByteBuffer file;
+  private final ByteString bytes;
+  private final int termCount;
+  private final int tableOffset;
+
+  private Run(ByteBuffer file) {
+    this.file = file;
+    bytes = UnsafeByteOperations.unsafeWrap(file.duplicate().position(0));
+    termCount = file.getInt(file.limit() - Integer.BYTES);
+    tableOffset = file.limit() - Integer.BYTES * (termCount + 1);
+  }
+
+  static Run open(Path path) throws IOException {
+    return new Run(ChecksummedFile.mapFile(path));
+  }
+
+  static Run create(Path path, PostingSource source) throws IOException {
+    ByteWriter writer = ChecksummedFile.createWriter();
+    ByteWriter postings = new ByteWriter();
+    List<Integer> offsets = new ArrayList<>();
+    source
+        .iterateTerms("")
+        .forEachRemaining(
+            term -> {
+              postings.clear();
+              byte[] previous = new byte[0];
+              for (byte[] posting : term.postings()) {
+                int sharedLength = Math.max(0, Arrays.mismatch(previous, posting));
+                postings
+                    .writeUvarint(sharedLength)
+                    .writeBytes(Arrays.copyOfRange(posting, sharedLength, posting.length));
+                previous = posting;
+              }
+              offsets.add(writer.size());
+              writer.writeBytes(term.name().getBytes(UTF_8)).writeBytes(postings.toByteArray());
+            });
+    offsets.forEach(offset -> ChecksummedFile.writeInt(writer, offset));
+    ChecksummedFile.writeInt(writer, offsets.size());
+    ChecksummedFile.writeFile(path, writer);
+    return open(path);
+  }
+
+  @Override
+  public Iterator<PostingSource.Term> iterateTerms(String firstName) {
+    int low = 0;
+    for (int high = termCount; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (readTerm(middle).name().compareTo(firstName) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return IntStream.range(low, termCount).mapToObj(this::readTerm).iterator();
+  }
+
+  private PostingSource.Term readTerm(int index) {
+    ByteReader reader =
+        new ByteReader(bytes.substring(file.getInt(tableOffset + Integer.BYTES * index)));
+    return new PostingSource.Term(
+        new String(reader.readBytes().toByteArray(), UTF_8), new Postings(reader.readBytes()));
+  }
+
+  private record Postings(ByteString encoded) implements Iterable<byte[]> {
+    @Override
+    public Iterator<byte[]> iterator() {
+      ByteReader reader = new ByteReader(encoded);
+      return new AbstractIterator<>() {
+        private byte[] previous = new byte[0];
+
+        @Override
+        protected byte @Nullable [] computeNext() {
+          if (reader.getRemaining() == 0) {
+            return endOfData();
+          }
+          int sharedLength = reader.readInt();
+          previous = Arrays.copyOf(previous, sharedLength + reader.readInt());
+          for (int i = sharedLength; i < previous.length; i++) {
+            previous[i] = (byte) reader.readByte();
+          }
+          return previous;
+        }
+      };
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package org.wuhollow.peer.index;
+
+import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.contract.report.ReportSource;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Delta;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
+
+/** Buffers the sums of each total by interval. A posting is the interval's start and the sum. */
+final class TotalBuffer implements IndexBuffer {
+  private static final Logger LOG = LoggerFactory.getLogger(TotalBuffer.class);
+
+  private final Indexer indexer;
+  private final List<ByteString> keyPrefixes;
+  private final NavigableMap<String, NavigableMap<Long, BigInteger>> sumsByName = new TreeMap<>();
+  private int postingCount;
+
+  TotalBuffer(int contractId, Indexer indexer) {
+    this.indexer = indexer;
+    keyPrefixes =
+        indexer.getTotalKeyPrefixes().stream()
+            .map(prefix -> StateKeys.create(contractId, prefix))
+            .toList();
+  }
+
+  static long decodeTimeMs(byte[] posting) {
+    return ByteBuffer.wrap(posting).getLong();
+  }
+
+  static BigInteger decodeSum(byte[] posting) {
+    return new BigInteger(posting, Long.BYTES, posting.length - Long.BYTES);
+  }
+
+  @Override
+  public void addTransaction(String function, TransactionResult result, long blockTimeMs) {
+    for (KeyEntry entry : result.keys()) {
+      if (entry.change() != null && IndexBuffer.hasAnyPrefix(entry.stateKey(), keyPrefixes)) {
+        var effect =
+            new Indexer.KeyEffect(
+                function,
+                StateKeys.getContractKey(entry.stateKey()).toStringUtf8(),
+                entry.change() instanceof Change.Write write ? write.value().toByteArray() : null,
+                entry.change() instanceof Change.Add add
+                    ? add.deltas().stream().mapToLong(Delta::amount).sum()
+                    : 0,
+                result.returnValue().toByteArray());
+        try {
+          indexer.addTotals(effect, (name, amount) -> addAmount(name, blockTimeMs, amount));
+        } catch (RuntimeException e) {
+          LOG.warn(
+              "The totals leave out a change of {} by {}: {}",
+              effect.key(),
+              function,
+              e.toString());
+        }
+      }
+    }
+  }
+
+  @Override
+  public int getPostingCount() {
+    return postingCount;
+  }
+
+  @Override
+  public Iterator<PostingSource.Term> iterateTerms(String firstName) {
+    return Iterators.transform(
+        sumsByName.tailMap(firstName, true).entrySet().iterator(),
+        total ->
+            new PostingSource.Term(
+                total.getKey(),
+                () ->
+                    Iterators.transform(
+                        total.getValue().entrySet().iterator(), TotalBuffer::encodePosting)));
+  }
+
+  private void addAmount(String name, long timeMs, long amount) {
+    NavigableMap<Long, BigInteger> sums = sumsByName.computeIfAbsent(name, _ -> new TreeMap<>());
+    int previousSize = sums.size();
+    sums.merge(
+        timeMs - timeMs % ReportSource.TOTAL_INTERVAL_MS,
+        BigInteger.valueOf(amount),
+        BigInteger::add);
+    postingCount += sums.size() - previousSize;
+  }
+
+  private static byte[] encodePosting(Map.Entry<Long, BigInteger> interval) {
+    byte[] sum = interval.getValue().toByteArray();
+    return ByteBuffer.allocate(Long.BYTES + sum.length).putLong(interval.getKey()).put(sum).array();
+  }
+}

@@ -1,0 +1,106 @@
+package org.wuhollow.peer.report;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.index.HistoryUnavailableException;
+import org.wuhollow.peer.index.IndexNotReadyException;
+import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.storage.StateChunk;
+import org.wuhollow.storage.StateFileReader;
+
+/** Looks keys up in the initial state file, whose values are in no block. Thread-safe. */
+final class InitialValues implements AutoCloseable {
+  private final Path file;
+  private final ByteString expectedHash;
+  private final Executor builder;
+  private final BooleanSupplier isClosed;
+  private @Nullable CompletableFuture<Directory> directory;
+
+  /** The verified hash and the first key of each chunk. */
+  private record Directory(
+      StateFileReader reader, List<Hash> chunkHashes, List<ByteString> firstKeys) {}
+
+  InitialValues(Path file, ByteString expectedHash, Executor builder, BooleanSupplier isClosed) {
+    this.file = file;
+    this.expectedHash = expectedHash;
+    this.builder = builder;
+    this.isClosed = isClosed;
+  }
+
+  ByteString readValue(ByteString stateKey) {
+    Directory loaded = acquireDirectory();
+    int position = Collections.binarySearch(loaded.firstKeys(), stateKey, StateKeys::compare);
+    int chunkIndex = Math.max(0, position >= 0 ? position : -position - 2);
+    ByteString chunk = loaded.reader().readChunk(chunkIndex);
+    if (!StateChunk.computeHash(chunk).equals(loaded.chunkHashes().get(chunkIndex))) {
+      throw new HistoryUnavailableException("chunk " + chunkIndex + " of " + file + " is damaged");
+    }
+    return StateChunk.decodeRecords(chunk).stream()
+        .filter(record -> record.key().equals(stateKey))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new HistoryUnavailableException(
+                    file + " lacks a key that a transaction read from it"))
+        .value();
+  }
+
+  /** Call this after the builder has ended. */
+  @Override
+  public synchronized void close() {
+    if (directory != null && directory.state() == Future.State.SUCCESS) {
+      directory.resultNow().reader().close();
+    }
+  }
+
+  private synchronized Directory acquireDirectory() {
+    if (directory == null) {
+      if (!Files.exists(file)) {
+        throw new HistoryUnavailableException(
+            "the answer needs " + file + ", which the peer lacks");
+      }
+      directory = CompletableFuture.supplyAsync(this::loadDirectory, builder);
+    }
+    if (!directory.isDone()) {
+      throw new IndexNotReadyException("building the index: checking the initial state file");
+    }
+    if (directory.isCompletedExceptionally()) {
+      String cause = directory.exceptionNow().getMessage();
+      directory = null;
+      throw new HistoryUnavailableException("cannot use " + file + ": " + cause);
+    }
+    return directory.resultNow();
+  }
+
+  private Directory loadDirectory() {
+    StateFileReader reader = StateFileReader.open(LocalFileSystem.INSTANCE, file);
+    try {
+      List<Hash> chunkHashes = new ArrayList<>();
+      List<ByteString> firstKeys = new ArrayList<>();
+      for (int i = 0; i < reader.getChunkCount() && !isClosed.getAsBoolean(); i++) {
+        ByteString chunk = reader.readChunk(i);
+        chunkHashes.add(StateChunk.computeHash(chunk));
+        firstKeys.add(new ByteReader(chunk).readBytesCopy());
+      }
+      if (!StateChunk.computeFileHash(chunkHashes).toByteString().equals(expectedHash)) {
+        throw new HistoryUnavailableException("its hash is not the one in the genesis");
+      }
+      return new Directory(reader, chunkHashes, firstKeys);
+    } catch (RuntimeException e) {
+      reader.close();
+      throw e;
+    }
+  }
+}

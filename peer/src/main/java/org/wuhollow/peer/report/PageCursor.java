@@ -1,0 +1,70 @@
+package org.wuhollow.peer.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import java.util.zip.CRC32C;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.protocol.ReportCall;
+
+/**
+ * Where a report continues. It holds nothing that is local to a peer.
+ *
+ * @param timeMs the time of the first page, so that all pages agree on what has expired
+ * @param number a version or an offset, for the reports that use no term
+ */
+record PageCursor(long height, long timeMs, long number, String term, ByteString key) {
+  private static final int FORMAT_VERSION = 1;
+
+  static PageCursor ofFirstPage(long height, long timeMs) {
+    return new PageCursor(height, timeMs, 0, "", ByteString.EMPTY);
+  }
+
+  static PageCursor decode(ByteString bytes, ReportCall call) {
+    try {
+      ByteReader reader = new ByteReader(bytes);
+      reader.readInt("cursor version", FORMAT_VERSION, FORMAT_VERSION);
+      var cursor =
+          new PageCursor(
+              reader.readUvarint(),
+              reader.readUvarint(),
+              reader.readUvarint(),
+              reader.readBytes().toStringUtf8(),
+              reader.readBytes());
+      if (cursor.encode(call).equals(bytes)) {
+        return cursor;
+      }
+    } catch (MalformedDataException e) {
+      // The message below covers this cause too.
+    }
+    throw Status.INVALID_ARGUMENT
+        .withDescription("cursor is damaged, or is of another report or other arguments")
+        .asRuntimeException();
+  }
+
+  PageCursor withNumber(long nextNumber) {
+    return new PageCursor(height, timeMs, nextNumber, "", ByteString.EMPTY);
+  }
+
+  PageCursor withPosition(String nextTerm, ByteString nextKey) {
+    return new PageCursor(height, timeMs, 0, nextTerm, nextKey);
+  }
+
+  ByteString encode(ReportCall call) {
+    ByteWriter writer =
+        new ByteWriter()
+            .writeUvarint(FORMAT_VERSION)
+            .writeUvarint(height)
+            .writeUvarint(timeMs)
+            .writeUvarint(number)
+            .writeBytes(term.getBytes(UTF_8))
+            .writeBytes(key);
+    CRC32C checksum = new CRC32C();
+    checksum.update(writer.asByteBuffer());
+    checksum.update(call.toByteArray());
+    return writer.writeUvarint(checksum.getValue()).toByteString();
+  }
+}

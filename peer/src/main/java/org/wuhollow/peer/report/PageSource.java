@@ -1,0 +1,167 @@
+package org.wuhollow.peer.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.StateEntry;
+import org.wuhollow.contract.report.ReportSource;
+import org.wuhollow.contract.report.Revision;
+import org.wuhollow.contract.spi.StateReader;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.index.ContractIndexes;
+import org.wuhollow.peer.index.IndexNotReadyException;
+
+/** Gives a report's handler one page, and records where the next one starts. */
+final class PageSource implements ReportSource {
+  /** A page that takes longer, or grows larger, ends early. */
+  private static final long MAX_PAGE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long MAX_PAGE_VALUE_BYTES = 2 << 20;
+
+  private final HistoricalState state;
+  private final @Nullable ContractIndexes indexes;
+  private final PageCursor cursor;
+  private final int rowLimit;
+  private final long startNanos = System.nanoTime();
+  private long valueBytes;
+  private @Nullable PageCursor nextCursor;
+
+  /** {@code indexes} is null for an attestation, which any member may ask for. */
+  PageSource(
+      HistoricalState state, @Nullable ContractIndexes indexes, PageCursor cursor, int rowLimit) {
+    this.state = state;
+    this.indexes = indexes;
+    this.cursor = cursor;
+    this.rowLimit = rowLimit;
+  }
+
+  @Nullable PageCursor getNextCursor() {
+    return nextCursor;
+  }
+
+  @Override
+  public List<StateEntry> findEntries(
+      String termPrefix, Predicate<String> termFilter, Predicate<StateEntry> entryFilter) {
+    var collector = new EntryCollector(entryFilter);
+    var start =
+        new ContractIndexes.Candidate(
+            cursor.term().isEmpty() ? termPrefix : cursor.term(), cursor.key());
+    if (requireIndexes().searchTerms(state.getHeight(), termPrefix, termFilter, start, collector)) {
+      return collector.entries;
+    }
+    if (state.isCurrent()) {
+      throw new IndexNotReadyException("building the index: it is ahead of the state");
+    }
+    throw new ContractRejection(
+        "the peer's index starts above height "
+            + state.getHeight()
+            + "; start again without a cursor and a height");
+  }
+
+  @Override
+  public List<Revision> listRevisions(String key) {
+    byte[] keyBytes = key.getBytes(UTF_8);
+    long version = cursor.number();
+    if (version == Versions.ABSENT) {
+      StateReader.Row row = state.get(keyBytes);
+      version = row == null ? Versions.ABSENT : row.version();
+    } else if (Versions.getHeight(version) > state.getHeight()) {
+      throw new ContractRejection("the cursor's version is above its height");
+    }
+    List<Revision> revisions = new ArrayList<>();
+    while (version != Versions.ABSENT) {
+      if (revisions.size() == rowLimit || (!revisions.isEmpty() && isBudgetSpent())) {
+        nextCursor = cursor.withNumber(version);
+        break;
+      }
+      HistoricalState.LinkedRevision linked = state.readRevision(keyBytes, version);
+      revisions.add(linked.revision());
+      valueBytes += linked.revision().entry().value().length;
+      version = HistoricalState.getPreviousVersion(keyBytes, linked);
+    }
+    return revisions;
+  }
+
+  @Override
+  public <T> List<T> selectPage(List<T> rows) {
+    int startIndex = (int) Math.min(cursor.number(), rows.size());
+    int endIndex = Math.min(startIndex + rowLimit, rows.size());
+    nextCursor = endIndex < rows.size() ? cursor.withNumber(endIndex) : null;
+    return rows.subList(startIndex, endIndex);
+  }
+
+  @Override
+  public Map<String, BigInteger> sumTotals(String namePrefix, long startMs, long endMs) {
+    state.requireCurrentHeight();
+    if (startMs % TOTAL_INTERVAL_MS != 0
+        || (endMs != Long.MAX_VALUE && endMs % TOTAL_INTERVAL_MS != 0)) {
+      throw new ContractRejection("a period must start and end at a quarter of an hour in UTC");
+    }
+    return requireIndexes().sumTotals(state.getHeight(), namePrefix, startMs, endMs);
+  }
+
+  private ContractIndexes requireIndexes() {
+    if (indexes == null) {
+      throw new ContractRejection("the report uses an index, so it has no proof");
+    }
+    return indexes;
+  }
+
+  private boolean isBudgetSpent() {
+    return valueBytes > MAX_PAGE_VALUE_BYTES || System.nanoTime() - startNanos > MAX_PAGE_NANOS;
+  }
+
+  /** Keeps the candidates that have their term at the page's height. */
+  private final class EntryCollector implements ContractIndexes.Visitor {
+    private final Predicate<StateEntry> entryFilter;
+    private final List<StateEntry> entries = new ArrayList<>();
+    private boolean hasVisitedCandidate;
+
+    EntryCollector(Predicate<StateEntry> entryFilter) {
+      this.entryFilter = entryFilter;
+    }
+
+    @Override
+    public boolean visitTerm(String term) {
+      return !isBudgetSpent() || endPage(term, ByteString.EMPTY);
+    }
+
+    @Override
+    public boolean visitCandidate(ContractIndexes.Candidate candidate) {
+      // Every page visits one candidate at least, so that the cursor advances.
+      if (hasVisitedCandidate && isBudgetSpent()) {
+        return endPage(candidate.term(), candidate.key());
+      }
+      hasVisitedCandidate = true;
+      StateReader.Row row = state.get(candidate.key().toByteArray());
+      StateEntry entry =
+          row == null
+              ? null
+              : new StateEntry(candidate.key().toStringUtf8(), row.value(), List.of());
+      if (entry == null
+          || !requireIndexes().hasTerm(entry.key(), entry.value(), candidate.term())
+          || !entryFilter.test(entry)) {
+        return true;
+      }
+      if (entries.size() == rowLimit) {
+        return endPage(candidate.term(), candidate.key());
+      }
+      entries.add(entry);
+      valueBytes += entry.value().length;
+      return true;
+    }
+
+    private boolean endPage(String nextTerm, ByteString nextKey) {
+      nextCursor = cursor.withPosition(nextTerm, nextKey);
+      return false;
+    }
+  }
+}

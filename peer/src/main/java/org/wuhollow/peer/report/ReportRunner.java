@@ -1,0 +1,237 @@
+package org.wuhollow.peer.report;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.Contract;
+import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.report.Report;
+import org.wuhollow.contract.report.ReportSource;
+import org.wuhollow.contract.spi.Invocation;
+import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.contract.spi.Simulation;
+import org.wuhollow.contract.spi.StateReader;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.index.ContractIndexes;
+import org.wuhollow.peer.index.IndexEnvironment;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.NamedArgument;
+import org.wuhollow.protocol.ReportCall;
+import org.wuhollow.protocol.ReportRequest;
+import org.wuhollow.protocol.ReportResponse;
+
+/** Resolves a report's names and runs its handler. */
+final class ReportRunner {
+  static final int MAX_ROW_LIMIT = 1_000;
+
+  private static final int MAX_SCAN_ROWS = 10_000;
+
+  /** An attested answer must not depend on who asked for it. */
+  private static final Organization ANONYMOUS = new Organization(0, "", Set.of());
+
+  private final IndexEnvironment environment;
+  private final InitialValues initialValues;
+  private final InstantSource clock;
+  private final Map<String, Contract> contractsByName = new HashMap<>();
+  private final Map<Integer, ContractIndexes> indexesByContractId = new HashMap<>();
+
+  ReportRunner(
+      IndexEnvironment environment,
+      InitialValues initialValues,
+      Iterable<Contract> contracts,
+      InstantSource clock) {
+    this.environment = environment;
+    this.initialValues = initialValues;
+    this.clock = clock;
+    contracts.forEach(contract -> contractsByName.put(contract.getDescriptor().name(), contract));
+  }
+
+  /** For one thread only, which owns the indexes. */
+  ReportResponse runReport(LedgerSnapshot snapshot, int organizationId, ReportRequest request) {
+    if (request.getRowLimit() < 1 || request.getRowLimit() > MAX_ROW_LIMIT) {
+      throw createInvalidRequest(
+          "the row limit is " + request.getRowLimit() + ", but must be from 1 to " + MAX_ROW_LIMIT);
+    }
+    ReportCall call = request.getCall();
+    PageCursor cursor =
+        request.getCursor().isEmpty()
+            ? PageCursor.ofFirstPage(
+                request.hasHeight() ? request.getHeight() : snapshot.getHeight(), clock.millis())
+            : PageCursor.decode(request.getCursor(), call);
+    requireHeight(snapshot, request.getMinHeight());
+    requireHeight(snapshot, cursor.height());
+    ContractDefinition definition = resolveDefinition(snapshot, call);
+    Contract contract = resolveContract(definition);
+    ContractIndexes indexes =
+        indexesByContractId.computeIfAbsent(
+            definition.getId(), id -> new ContractIndexes(environment, id, contract.getIndexer()));
+    var state =
+        new HistoricalState(
+            snapshot, definition, cursor.height(), environment.blocks(), initialValues);
+    var source = new PageSource(state, indexes, cursor, request.getRowLimit());
+    ByteString value =
+        invokeHandler(
+            snapshot,
+            resolveReport(contract, call),
+            call,
+            organizationId,
+            cursor.timeMs(),
+            state,
+            source);
+    PageCursor nextCursor = source.getNextCursor();
+    return ReportResponse.newBuilder()
+        .setHeight(cursor.height())
+        .setValue(value)
+        .setNextCursor(nextCursor == null ? ByteString.EMPTY : nextCursor.encode(call))
+        .build();
+  }
+
+  /** Returns the whole answer, which is the same on every peer. Thread-safe. */
+  ByteString computeAnswer(
+      LedgerSnapshot snapshot, ReportCall call, long height, long blockTimeMs) {
+    ContractDefinition definition = resolveDefinition(snapshot, call);
+    var state =
+        new HistoricalState(snapshot, definition, height, environment.blocks(), initialValues);
+    var source =
+        new PageSource(state, null, PageCursor.ofFirstPage(height, blockTimeMs), MAX_ROW_LIMIT);
+    ByteString value =
+        invokeHandler(
+            snapshot,
+            resolveReport(resolveContract(definition), call),
+            call,
+            ANONYMOUS.id(),
+            blockTimeMs,
+            state,
+            source);
+    if (source.getNextCursor() != null) {
+      throw new ContractRejection("the answer has more than one page, so it has no proof");
+    }
+    return value;
+  }
+
+  static void requireHeight(LedgerSnapshot snapshot, long height) {
+    if (Long.compareUnsigned(height, snapshot.getHeight()) > 0) {
+      throw Status.UNAVAILABLE
+          .withDescription(
+              "the peer is at height "
+                  + snapshot.getHeight()
+                  + ", below "
+                  + Long.toUnsignedString(height))
+          .asRuntimeException();
+    }
+  }
+
+  private static ByteString invokeHandler(
+      LedgerSnapshot snapshot,
+      Report report,
+      ReportCall call,
+      int organizationId,
+      long timeMs,
+      StateReader state,
+      ReportSource source) {
+    var organizations =
+        new OrganizationDirectory(
+            snapshot.getConfiguration().getOrganizations().stream()
+                .map(
+                    member ->
+                        new Organization(
+                            member.getId(), member.getName(), Set.copyOf(member.getRolesList())))
+                .toList());
+    var caller = new Caller(organizations.findById(organizationId).orElse(ANONYMOUS), "", Set.of());
+    var function =
+        new ContractFunction(
+            report.name(),
+            report.parameterNames(),
+            true,
+            context -> report.handler().invoke(context, source));
+    var invocation =
+        new Invocation(
+            caller,
+            orderArguments(report, call),
+            timeMs,
+            new byte[Hash.BYTES],
+            organizations,
+            MAX_SCAN_ROWS);
+    return UnsafeByteOperations.unsafeWrap(
+        Simulation.run(function, invocation, state).returnValue());
+  }
+
+  private static List<@Nullable String> orderArguments(Report report, ReportCall call) {
+    List<@Nullable String> values =
+        new ArrayList<>(Collections.nCopies(report.parameterNames().size(), null));
+    for (NamedArgument argument : call.getArgumentsList()) {
+      int index = report.parameterNames().indexOf(argument.getName());
+      if (index < 0) {
+        throw createInvalidRequest(
+            "%s has no parameter \"%s\"; it has %s"
+                .formatted(report.name(), argument.getName(), report.parameterNames()));
+      }
+      if (values.set(index, argument.getValue()) != null) {
+        throw createInvalidRequest("argument " + argument.getName() + " is given twice");
+      }
+    }
+    return values;
+  }
+
+  private static ContractDefinition resolveDefinition(LedgerSnapshot snapshot, ReportCall call) {
+    ContractDefinition definition = snapshot.getConfiguration().findContract(call.getContract());
+    if (definition == null) {
+      throw createInvalidRequest(
+          "unknown contract \"%s\"; the network has %s"
+              .formatted(
+                  call.getContract(),
+                  snapshot.getConfiguration().getContracts().stream()
+                      .map(ContractDefinition::getName)
+                      .toList()));
+    }
+    return definition;
+  }
+
+  private Contract resolveContract(ContractDefinition definition) {
+    Contract contract = contractsByName.get(definition.getName());
+    if (contract == null || !definition.getCodeHash().isEmpty()) {
+      throw createInvalidRequest("contract " + definition.getName() + " has no reports");
+    }
+    if (contract.getDescriptor().version() != definition.getVersion()) {
+      throw Status.UNAVAILABLE
+          .withDescription(
+              "the peer lacks version "
+                  + definition.getVersion()
+                  + " of contract "
+                  + definition.getName())
+          .asRuntimeException();
+    }
+    return contract;
+  }
+
+  private static Report resolveReport(Contract contract, ReportCall call) {
+    return contract.getReports().stream()
+        .filter(report -> report.name().equals(call.getReport()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                createInvalidRequest(
+                    "contract %s has no report \"%s\"; it has %s"
+                        .formatted(
+                            call.getContract(),
+                            call.getReport(),
+                            contract.getReports().stream().map(Report::name).toList())));
+  }
+
+  private static StatusRuntimeException createInvalidRequest(String message) {
+    return Status.INVALID_ARGUMENT.withDescription(message).asRuntimeException();
+  }
+}
