@@ -20,6 +20,9 @@ final class LoadLoop {
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MAX_TASKS_PER_ARRIVAL = 4;
 
+  /** A sleep costs as much as several calls, so arrivals that are closer are sent together. */
+  private static final long MIN_SLEEP_NANOS = 250_000;
+
   /** Bounded by the open calls plus the blocks that the ledger follower may queue. */
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
@@ -140,7 +143,8 @@ final class LoadLoop {
                   dispatcher.getOpenCount()));
     }
     if (nowNanos < dueNanos && taskCount == 0) {
-      LockSupport.parkNanos(Math.min(dueNanos, nextProgressNanos) - nowNanos);
+      long sleepNanos = Math.min(dueNanos, nextProgressNanos) - nowNanos;
+      LockSupport.parkNanos(Math.max(MIN_SLEEP_NANOS, sleepNanos));
     }
     return nowNanos < dueNanos;
   }

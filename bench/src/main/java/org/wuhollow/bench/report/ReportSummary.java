@@ -117,6 +117,7 @@ public final class ReportSummary {
       int second = json.size();
       putCounts(json.addObject().put("start_s", second), window.arrivals)
           .put("p99_ms", window.arrivals.getPercentileMs(99))
+          .put("admitted_p99_ms", window.arrivals.getAdmittedPercentileMs(99))
           .put("notified_commits", window.notifiedCommitCount);
     }
   }
