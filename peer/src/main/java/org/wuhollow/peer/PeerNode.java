@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.node.NodeContext;
@@ -41,6 +42,7 @@ public final class PeerNode implements AutoCloseable {
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
 
   private volatile boolean isServing;
+  private volatile Supplier<List<Map<String, Object>>> hotKeys = List::of;
 
   private PeerNode(NodeContext context, Ledger ledger) {
     this.context = context;
@@ -118,6 +120,7 @@ public final class PeerNode implements AutoCloseable {
             new BlockSource(ledger::getFirstHeight, ledger::readBlock),
             ServiceLoader.load(Contract.class));
     resources.push(inspection);
+    hotKeys = sessions::describeHotKeys;
     try {
       resources.push(
           context.startServer(List.of(synchronizer.getDeliveryService(), sessions, inspection)));
@@ -137,6 +140,7 @@ public final class PeerNode implements AutoCloseable {
     details.put("known_height", sync.knownHeight());
     details.put("source_node_id", sync.sourceId());
     details.put("subscriber_count", sync.subscriberCount());
+    details.put("hot_keys", hotKeys.get());
     details.put("waiting_for", sync.awaitedOrderers());
     details.put(
         "commit_hash_mismatches",

@@ -78,7 +78,8 @@ public final class BatchingWindow<T> {
     this.maxBatchSize = maxBatchSize;
     this.maxPendingCount = maxPendingCount;
     this.consumer = consumer;
-    this.lastFlushNanos = nanoTime.getAsLong() - intervalNanos;
+    // The first item is flushed at once, even if the interval is raised before it arrives.
+    this.lastFlushNanos = nanoTime.getAsLong() - Duration.ofDays(1).toNanos();
   }
 
   /** Returns false, without adding, if maxPendingCount items wait or the executor is shut down. */

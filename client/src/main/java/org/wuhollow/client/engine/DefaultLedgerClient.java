@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.slf4j.LoggerFactory;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
@@ -28,6 +29,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.TransactionStatus;
+import org.wuhollow.transport.BatchingWindow;
 
 /** Moves calls from application threads to the event loop, and their results back. */
 public final class DefaultLedgerClient implements LedgerClient {
@@ -36,7 +38,11 @@ public final class DefaultLedgerClient implements LedgerClient {
 
   private static final Duration CONFIGURATION_UPDATE_TIMEOUT = Duration.ofSeconds(60);
 
-  private final EventLoop sharedLoop;
+  // Waking the event loop for each call would cost the caller more than the call itself.
+  private static final Duration INBOX_INTERVAL = Duration.ofMillis(2);
+  private static final int MAX_INBOX_BATCH_SIZE = 256;
+
+  private final BatchingWindow<Runnable> inbox;
   private final StoppableEventLoop loop;
   private final Connector connector;
   private final Topology topology;
@@ -54,7 +60,10 @@ public final class DefaultLedgerClient implements LedgerClient {
       NetworkConfiguration configuration,
       String organizationName,
       RandomGenerator random) {
-    this.sharedLoop = sharedLoop;
+    this.inbox =
+        sharedLoop.createWindow(
+            MAX_INBOX_BATCH_SIZE, tasks -> tasks.forEach(DefaultLedgerClient::runLogged));
+    inbox.setInterval(INBOX_INTERVAL);
     this.loop = new StoppableEventLoop(sharedLoop);
     this.connector = connector;
     this.topology = new Topology(loop, connector, configuration, organizationName);
@@ -205,7 +214,7 @@ public final class DefaultLedgerClient implements LedgerClient {
       return;
     }
     long startTimeMs = loop.getTimeMs();
-    sharedLoop.execute(
+    inbox.add(
         () -> {
           if (loop.isStopped()) {
             errorConsumer.accept(createClosedError());
@@ -215,6 +224,14 @@ public final class DefaultLedgerClient implements LedgerClient {
                     loop, openCalls, startTimeMs, timeout, resultConsumer, errorConsumer));
           }
         });
+  }
+
+  private static void runLogged(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(DefaultLedgerClient.class).error("A call failed to start", e);
+    }
   }
 
   private void deliver(Runnable completion) {

@@ -23,6 +23,7 @@ public final class Peer {
   private final NodeHealth health = new NodeHealth();
   private final PeerConnection connection;
   private long lastMessageTimeMs = -1;
+  private long lastSuccessMs = -1;
   private boolean isProbeOpen;
 
   Peer(EventLoop loop, Connector connector, NodeDefinition definition, Listener listener) {
@@ -54,6 +55,15 @@ public final class Peer {
 
   public boolean isSuspended() {
     return health.isSuspended();
+  }
+
+  void recordAnswer() {
+    lastSuccessMs = loop.getTimeMs();
+  }
+
+  /** Returns whether the peer has answered a request successfully since {@code sinceMs}. */
+  boolean isMakingProgress(long sinceMs) {
+    return lastSuccessMs >= sinceMs;
   }
 
   long getLastMessageTimeMs() {

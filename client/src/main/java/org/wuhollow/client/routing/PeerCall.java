@@ -14,7 +14,7 @@ import org.wuhollow.protocol.SessionResponse;
 /**
  * One request to an organization. It goes to the next healthy peer when a peer fails or is slow,
  * and the first valid response wins. Such peers are suspended, so when all are slow, hedging stops
- * and adds no load.
+ * and adds no load. A request that only waits in the queue of a working peer is not copied.
  */
 public final class PeerCall {
   private static final long MIN_HEDGE_DELAY_MS = 250;
@@ -55,7 +55,7 @@ public final class PeerCall {
   private final Set<Peer> askedPeers = new HashSet<>();
   private final List<Peer> awaitedPeers = new ArrayList<>(2);
   private EventLoop.Timer hedgeTimer = EventLoop.Timer.NONE;
-
+  private long lastSendTimeMs;
   private boolean isDone;
 
   private PeerCall(EventLoop loop, Route route, SessionRequest request, Listener listener) {
@@ -87,6 +87,7 @@ public final class PeerCall {
     askedPeers.add(peer);
     awaitedPeers.add(peer);
     long sendTimeMs = loop.getTimeMs();
+    lastSendTimeMs = sendTimeMs;
     peer.getConnection().send(request, response -> onResponse(peer, sendTimeMs, response));
     scheduleHedge();
   }
@@ -102,7 +103,18 @@ public final class PeerCall {
   }
 
   private void onHedgeDelay() {
-    awaitedPeers.getLast().suspend();
+    Peer slowPeer = awaitedPeers.getLast();
+    long nowMs = loop.getTimeMs();
+    if (nowMs - lastSendTimeMs < MAX_HEDGE_DELAY_MS
+        && slowPeer.isMakingProgress(nowMs - MIN_HEDGE_DELAY_MS)) {
+      // A copy would take capacity just when it is short. Only new requests move to another peer.
+      if (route.group().selectHealthyPeer(route.startIndex(), List.of(slowPeer)) != null) {
+        slowPeer.suspend();
+      }
+      hedgeTimer = loop.schedule(MIN_HEDGE_DELAY_MS, this::onHedgeDelay);
+      return;
+    }
+    slowPeer.suspend();
     // A peer that failed earlier, for example while it was behind, can have recovered by now.
     Peer nextPeer = selectNextPeer(awaitedPeers);
     if (nextPeer != null) {
@@ -115,6 +127,9 @@ public final class PeerCall {
 
   private void onResponse(Peer peer, long sendTimeMs, SessionResponse response) {
     awaitedPeers.remove(peer);
+    if (!response.hasFailure()) {
+      peer.recordAnswer();
+    }
     if (isDone) {
       return;
     }

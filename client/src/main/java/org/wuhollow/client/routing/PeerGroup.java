@@ -13,6 +13,8 @@ import org.wuhollow.client.runtime.EventLoop;
  */
 public final class PeerGroup {
   private static final long OUTAGE_PROBE_INTERVAL_MS = 250;
+  // Above any round trip between sites.
+  private static final long SLOW_MARGIN_MS = 150;
 
   private final EventLoop loop;
   private final String name;
@@ -34,6 +36,11 @@ public final class PeerGroup {
 
   public LatencyEstimator getEndorsementLatency() {
     return endorsementLatency;
+  }
+
+  public boolean isMuchSlowerThan(PeerGroup other) {
+    return endorsementLatency.getSmoothedMs()
+        > SLOW_MARGIN_MS + 2 * other.endorsementLatency.getSmoothedMs();
   }
 
   /** Returns the site of the most preferred peer, or "" if there is no peer. */

@@ -3,41 +3,34 @@ package org.wuhollow.client.submission;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.wuhollow.client.routing.Peer;
 import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.protocol.SessionResponse;
 
 /**
- * Bounds the operations in flight. The limit grows while they commit quickly and shrinks when they
- * queue in the network, so excess load is refused here, before it costs a signature.
+ * Bounds the operations in flight by an {@link InFlightLimit}. Excess load waits briefly and is
+ * then refused here, before it costs a signature.
  */
-final class AdmissionController {
+final class AdmissionController implements Peer.Listener {
   static final long MAX_QUEUE_WAIT_MS = 500;
-  private static final int MIN_LIMIT = 32;
-  private static final int INITIAL_LIMIT = 4_096;
-  private static final int MAX_LIMIT = 65_536;
-  private static final long FAST_LATENCY_MS = 700;
-  private static final long TARGET_LATENCY_MS = 1_200;
-  private static final long CONGESTED_LATENCY_MS = 1_500;
-  // A limit that grows while unused would admit seconds of work when overload begins.
-  private static final double MIN_USE_FOR_GROWTH = 0.8;
-  private static final double OVERLOAD_FACTOR = 0.8;
-  private static final double MIN_DECREASE_FACTOR = 0.5;
-  private static final long MIN_DECREASE_INTERVAL_MS = 500;
-  private static final long CONGESTION_MEMORY_MS = 30_000;
 
   private record Waiter(OpenOperation operation, long deadlineMs) {}
 
   private final EventLoop loop;
+  private final InFlightLimit limit;
   private final Consumer<OpenOperation> admitter;
   private final Consumer<OpenOperation> refuser;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
-  private double limit = INITIAL_LIMIT;
   private int inFlightCount;
-  private long lastDecreaseMs = -MIN_DECREASE_INTERVAL_MS;
   private boolean isTimerSet;
 
   AdmissionController(
-      EventLoop loop, Consumer<OpenOperation> admitter, Consumer<OpenOperation> refuser) {
+      EventLoop loop,
+      InFlightLimit limit,
+      Consumer<OpenOperation> admitter,
+      Consumer<OpenOperation> refuser) {
     this.loop = loop;
+    this.limit = limit;
     this.admitter = admitter;
     this.refuser = refuser;
   }
@@ -46,15 +39,19 @@ final class AdmissionController {
     return inFlightCount;
   }
 
-  int getLimit() {
-    return (int) limit;
+  @Override
+  public void onMessage(SessionResponse response) {
+    if (response.hasLoad()) {
+      limit.setReport(response.getLoad());
+    }
   }
 
   void requestAdmission(OpenOperation operation) {
-    if (loop.getTimeMs() - lastDecreaseMs > CONGESTION_MEMORY_MS) {
-      limit = Math.max(limit, INITIAL_LIMIT);
+    long nowMs = loop.getTimeMs();
+    if (inFlightCount == 0) {
+      limit.recordIdle(nowMs);
     }
-    waiters.add(new Waiter(operation, loop.getTimeMs() + MAX_QUEUE_WAIT_MS));
+    waiters.add(new Waiter(operation, nowMs + MAX_QUEUE_WAIT_MS));
     serveWaiters();
   }
 
@@ -66,59 +63,42 @@ final class AdmissionController {
     }
   }
 
-  /**
-   * Adapts the limit to the latency of an operation that was admitted at {@code admissionTimeMs}.
-   */
-  void recordLatency(long admissionTimeMs, long latencyMs) {
-    if (latencyMs > CONGESTED_LATENCY_MS) {
-      // Earlier operations show the effect of a limit that has been lowered already.
-      if (admissionTimeMs >= lastDecreaseMs) {
-        // Little's law: at the same throughput, latency is proportional to the work in flight.
-        decreaseLimit(Math.max(MIN_DECREASE_FACTOR, (double) TARGET_LATENCY_MS / latencyMs));
-      }
-    } else if (latencyMs < TARGET_LATENCY_MS && inFlightCount >= limit * MIN_USE_FOR_GROWTH) {
-      // Per round trip, these steps raise the limit by 100% and by 10%.
-      limit = Math.min(MAX_LIMIT, limit + (latencyMs < FAST_LATENCY_MS ? 1 : 0.1));
-    }
+  void recordVerdict(OpenOperation operation) {
+    limit.recordVerdict(operation.admissionTimeMs, loop.getTimeMs());
   }
 
   void recordOverload() {
-    if (loop.getTimeMs() - lastDecreaseMs >= MIN_DECREASE_INTERVAL_MS) {
-      decreaseLimit(OVERLOAD_FACTOR);
-    }
-  }
-
-  private void decreaseLimit(double factor) {
-    limit = Math.max(MIN_LIMIT, Math.min(limit, inFlightCount) * factor);
-    lastDecreaseMs = loop.getTimeMs();
+    limit.recordOverload(loop.getTimeMs());
   }
 
   private void serveWaiters() {
     for (Waiter waiter = waiters.peek(); waiter != null; waiter = waiters.peek()) {
       OpenOperation operation = waiter.operation();
+      long nowMs = loop.getTimeMs();
       if (operation.isDone) {
         waiters.remove();
-      } else if (inFlightCount < getLimit()) {
+      } else if (inFlightCount < limit.getLimit()) {
         waiters.remove();
         inFlightCount++;
         operation.isAdmitted = true;
-        operation.admissionTimeMs = loop.getTimeMs();
+        operation.admissionTimeMs = nowMs;
         admitter.accept(operation);
-      } else if (loop.getTimeMs() >= waiter.deadlineMs()) {
+      } else if (nowMs >= waiter.deadlineMs()) {
         waiters.remove();
         refuser.accept(operation);
       } else {
-        scheduleExpiry(waiter.deadlineMs());
+        limit.recordSaturation(nowMs);
+        scheduleExpiry(waiter.deadlineMs() - nowMs);
         return;
       }
     }
   }
 
-  private void scheduleExpiry(long deadlineMs) {
+  private void scheduleExpiry(long delayMs) {
     if (!isTimerSet) {
       isTimerSet = true;
       loop.schedule(
-          deadlineMs - loop.getTimeMs(),
+          delayMs,
           () -> {
             isTimerSet = false;
             serveWaiters();

@@ -24,9 +24,6 @@ final class Attempt {
    */
   @Nullable PendingBundle bundle;
 
-  /** Time spent waiting for other organizations, which says nothing about this client's load. */
-  long foreignWaitMs;
-
   boolean isAwaitingCancellationEndorsement;
 
   /** Throws {@link MalformedDataException} if {@code resultBytes} is not a result. */

@@ -123,7 +123,6 @@ final class EndorsementCollector {
           > FREE_BARE_HASH_COUNT + MAX_BARE_HASHES_PER_TRANSACTION * attempts.size()) {
         listener.regroup(attempts.stream().map(attempt -> attempt.operation).toList());
       } else {
-        attempts.forEach(attempt -> attempt.foreignWaitMs = loop.getTimeMs() - startTimeMs);
         listener.submitBundle(
             endorsedSet.encodeBundle(indexes), attempts, configuration.getNumber());
       }
@@ -176,7 +175,7 @@ final class EndorsementCollector {
     }
 
     boolean isWorthWaitingFor() {
-      return group.checkAvailability();
+      return group.checkAvailability() && !group.isMuchSlowerThan(topology.getOwnGroup());
     }
 
     @Override

@@ -50,11 +50,15 @@ public final class OperationCoordinator {
     this.follower = follower;
     this.executionWindow = loop.createWindow(MAX_WINDOW_SIZE, this::startRounds);
     this.cancellationWindow = loop.createWindow(MAX_WINDOW_SIZE, this::startCancellations);
-    this.admission = new AdmissionController(loop, this::addToWindow, this::refuseForOverload);
+    InFlightLimit limit =
+        new InFlightLimit(() -> topology.getConfiguration().getLimits().getBlockTimeoutMs());
+    this.admission =
+        new AdmissionController(loop, limit, this::addToWindow, this::refuseForOverload);
     this.retryScheduler = new RetryScheduler(topology, admission, random, this::addToWindow);
     this.tracker = new StatusTracker(topology, this::handleFinalStatus);
     this.submitter = new BundleSubmitter(topology, tracker, admission, random);
     cancellationWindow.setInterval(Duration.ofMillis(MAX_WINDOW_MS));
+    topology.addOwnPeerListener(admission);
     topology.addOwnPeerListener(tracker);
   }
 
@@ -126,9 +130,8 @@ public final class OperationCoordinator {
 
   private void refuseForOverload(OpenOperation operation) {
     String message =
-        "not applied: the network is not keeping up, and the limit of "
-            + admission.getLimit()
-            + " operations in flight is reached; submit it again later";
+        "not applied: the network is not keeping up, and the client's limit of operations in"
+            + " flight is reached; submit it again later";
     finishOperation(
         operation,
         new Outcome.Refused(ErrorCode.OVERLOADED, message, operation.orderedAttemptCount));
@@ -141,15 +144,7 @@ public final class OperationCoordinator {
       operation.timeoutTimer.cancel();
       return;
     }
-    if (operation.retryCount + operation.keyBusyCount == 0) {
-      // Waiting for a block to be cut is no sign of congestion either.
-      long latencyMs =
-          loop.getTimeMs()
-              - operation.admissionTimeMs
-              - attempt.foreignWaitMs
-              - topology.getConfiguration().getLimits().getBlockTimeoutMs();
-      admission.recordLatency(operation.admissionTimeMs, latencyMs);
-    }
+    admission.recordVerdict(operation);
     int attemptCount = operation.orderedAttemptCount;
     ValidityFlag flag = status.getFlag();
     if (status.getState() == TransactionStatus.State.EXPIRED || flag == ValidityFlag.CANCELLED) {

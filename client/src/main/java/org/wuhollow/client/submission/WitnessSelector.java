@@ -17,9 +17,6 @@ import org.wuhollow.protocol.Policy;
  * instance serves one round, so all its transactions share the same few witnesses.
  */
 final class WitnessSelector {
-  // Above any round trip between sites.
-  private static final long SLOW_MARGIN_MS = 150;
-
   private record Need(int contractId, OrganizationSet required, int avoidedId) {}
 
   private record Candidate(
@@ -104,11 +101,10 @@ final class WitnessSelector {
   private Candidate rateCandidate(int id) {
     PeerGroup ownGroup = topology.getOwnGroup();
     PeerGroup group = topology.getGroup(id);
-    long slowMs = SLOW_MARGIN_MS + 2 * ownGroup.getEndorsementLatency().getSmoothedMs();
     return new Candidate(
         id,
         !group.checkAvailability(),
-        group.getEndorsementLatency().getSmoothedMs() > slowMs,
+        group.isMuchSlowerThan(ownGroup),
         !organizationsInBundle.contains(id),
         !group.getSite().equals(ownGroup.getSite()),
         // Counting upwards from the client's own ID spreads witness work over the organizations.

@@ -46,6 +46,10 @@ public final class StateKeys {
     return stateKey.substring(1);
   }
 
+  public static int getContractId(ByteString stateKey) {
+    return Byte.toUnsignedInt(stateKey.byteAt(0));
+  }
+
   public static int compare(ByteString left, ByteString right) {
     return ByteString.unsignedLexicographicalComparator().compare(left, right);
   }

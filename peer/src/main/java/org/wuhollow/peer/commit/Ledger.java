@@ -186,6 +186,11 @@ public final class Ledger implements LedgerView, AutoCloseable {
   }
 
   @Override
+  public long getBacklogAgeNanos() {
+    return budget.getOldestAgeNanos();
+  }
+
+  @Override
   public boolean isReady() {
     return isCurrent && failure.get() == null && !isClosed.get();
   }

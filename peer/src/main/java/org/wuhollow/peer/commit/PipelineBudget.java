@@ -1,5 +1,7 @@
 package org.wuhollow.peer.commit;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.wuhollow.protocol.Block;
 
 /** Bounds the blocks between submission and publication, and with them every queue in between. */
@@ -11,8 +13,8 @@ final class PipelineBudget {
   private static final int MIN_BLOCK_COUNT = 2;
 
   private final long maxBytes;
+  private final Queue<Long> entryTimesNanos = new ArrayDeque<>();
   private long usedBytes;
-  private int blockCount;
   private boolean isAborted;
 
   PipelineBudget(long maxBytes) {
@@ -27,26 +29,32 @@ final class PipelineBudget {
     return usedBytes;
   }
 
+  synchronized long getOldestAgeNanos() {
+    return entryTimesNanos.isEmpty() ? 0 : System.nanoTime() - entryTimesNanos.element();
+  }
+
   /** Waits until the block fits. Returns false if the pipeline is aborted. */
   synchronized boolean acquire(Block block) throws InterruptedException {
     long chargedBytes = getChargedBytes(block);
-    while (!isAborted && blockCount >= MIN_BLOCK_COUNT && usedBytes + chargedBytes > maxBytes) {
+    while (!isAborted
+        && entryTimesNanos.size() >= MIN_BLOCK_COUNT
+        && usedBytes + chargedBytes > maxBytes) {
       wait();
     }
     usedBytes += chargedBytes;
-    blockCount++;
+    entryTimesNanos.add(System.nanoTime());
     return !isAborted;
   }
 
   synchronized void release(Block block) {
     usedBytes -= getChargedBytes(block);
-    blockCount--;
+    entryTimesNanos.remove();
     notifyAll();
   }
 
   /** Waits until no block is in flight. Returns false if the pipeline is aborted. */
   synchronized boolean awaitEmpty() throws InterruptedException {
-    while (!isAborted && blockCount > 0) {
+    while (!isAborted && !entryTimesNanos.isEmpty()) {
       wait();
     }
     return !isAborted;

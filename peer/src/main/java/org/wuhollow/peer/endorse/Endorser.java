@@ -106,7 +106,12 @@ public final class Endorser {
               + snapshot.getHeight()
               + describeReads(result));
     }
-    claims.claimKeys(id, proposal, result, configuration.getGuardRules(proposal.contractId()));
+    claims.claimKeys(
+        id,
+        proposal,
+        result,
+        configuration.getGuardRules(proposal.contractId()),
+        snapshot.getHeight());
     if (!hasExpectation) {
       outcome.setResult(resultBytes);
     }

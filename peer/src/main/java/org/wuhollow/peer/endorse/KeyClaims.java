@@ -2,10 +2,10 @@ package org.wuhollow.peer.endorse;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,58 +29,36 @@ import org.wuhollow.protocol.Failure;
  */
 public final class KeyClaims {
   private static final int MAX_TRANSACTIONS = 200_000;
+  private static final int MAX_EVICTIONS_PER_CLAIM = 4;
   private static final long MIN_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
   private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** Outlasts the SDK's retry delay, so that every waiting transaction uses its turn. */
-  private static final long TURN_NANOS = Duration.ofMillis(200).toNanos();
-
-  /**
-   * One transaction's claim on one key.
-   *
-   * @param operationHash equal for all attempts of one operation
-   */
-  private record Claim(KeyState key, int operationHash, boolean isDelta, long deadlineNanos) {}
-
-  private record ClaimedTransaction(List<Claim> claims, long startNanos) {}
-
-  private static final class KeyState {
-    final ByteString stateKey;
-    final List<Claim> claims = new ArrayList<>(2);
-
-    /** Until then a refused reader keeps new deltas out, so that those in flight drain. */
-    long readerTurnEndNanos;
-
-    /** Until then readers wait, because deltas were refused for the last reader. */
-    long deltaTurnEndNanos;
-
-    boolean hasRefusedDelta;
-
-    KeyState(ByteString stateKey, long nowNanos) {
-      this.stateKey = stateKey;
-      readerTurnEndNanos = nowNanos;
-      deltaTurnEndNanos = nowNanos;
-    }
-  }
+  private record ClaimedTransaction(List<KeyState.Claim> claims, long startNanos) {}
 
   private final int organizationId;
+  private final ConflictSketch conflicts;
   private final LongSupplier nanoTime;
   private final Map<ByteString, KeyState> keys = new HashMap<>();
   private final LinkedHashMap<Hash, ClaimedTransaction> transactions = new LinkedHashMap<>();
 
-  /** Keys without claims whose turn has not ended, oldest first. */
-  private final ArrayDeque<KeyState> unclaimedKeys = new ArrayDeque<>();
+  /** Keys that were retained when their last claim ended. */
+  private final LinkedHashSet<KeyState> unclaimedKeys = new LinkedHashSet<>();
 
   private long meanCommitNanos = MIN_TIMEOUT_NANOS;
 
-  public KeyClaims(int organizationId, LongSupplier nanoTime) {
+  public KeyClaims(int organizationId, ConflictSketch conflicts, LongSupplier nanoTime) {
+    this.conflicts = conflicts;
     this.organizationId = organizationId;
     this.nanoTime = nanoTime;
   }
 
   /** Claims all arbitrated keys that the transaction changes, or none and throws KEY_BUSY. */
   void claimKeys(
-      Hash transactionId, Proposal proposal, TransactionResult result, GuardRules rules) {
+      Hash transactionId,
+      Proposal proposal,
+      TransactionResult result,
+      GuardRules rules,
+      long snapshotHeight) {
     List<KeyEntry> entries = new ArrayList<>(2);
     for (KeyEntry entry : result.keys()) {
       OrganizationSet guards = rules.deriveGuards(entry.stateKey());
@@ -97,7 +75,8 @@ public final class KeyClaims {
               proposal.functionId(),
               proposal.arguments(),
               proposal.reference()),
-          entries);
+          entries,
+          snapshotHeight);
     }
   }
 
@@ -108,7 +87,10 @@ public final class KeyClaims {
       ClaimedTransaction transaction = transactions.remove(block.transactions().get(i).id());
       if (transaction != null) {
         meanCommitNanos += (nowNanos - transaction.startNanos() - meanCommitNanos) / 16;
-        transaction.claims().forEach(claim -> releaseClaim(claim, nowNanos));
+        for (KeyState.Claim claim : transaction.claims()) {
+          claim.key().recordDecision(block.height(), nowNanos);
+          releaseClaim(claim, nowNanos);
+        }
       }
     }
   }
@@ -118,7 +100,7 @@ public final class KeyClaims {
   }
 
   private synchronized void claimEntries(
-      Hash transactionId, int operationHash, List<KeyEntry> entries) {
+      Hash transactionId, int operationHash, List<KeyEntry> entries, long snapshotHeight) {
     long nowNanos = nanoTime.getAsLong();
     evictExpired(nowNanos);
     if (transactions.containsKey(transactionId)) {
@@ -126,14 +108,18 @@ public final class KeyClaims {
     }
     for (KeyEntry entry : entries) {
       KeyState key = keys.get(entry.stateKey());
-      if (key != null && !admitAccess(key, entry, operationHash, nowNanos)) {
+      if (key != null
+          && !(entry.isRead()
+              ? key.admitRead(operationHash, snapshotHeight, nowNanos)
+              : key.admitDelta(operationHash, nowNanos))) {
+        conflicts.recordBusy(entry.stateKey());
         throw new RequestFailure(
             Failure.Code.KEY_BUSY,
             "another transaction in flight uses key "
                 + StateKeys.getContractKey(entry.stateKey()).toStringUtf8());
       }
     }
-    List<Claim> claims = new ArrayList<>(entries.size());
+    List<KeyState.Claim> claims = new ArrayList<>(entries.size());
     for (KeyEntry entry : entries) {
       if (entry.change() != null) {
         claims.add(addClaim(entry, operationHash, nowNanos));
@@ -142,62 +128,19 @@ public final class KeyClaims {
     transactions.put(transactionId, new ClaimedTransaction(claims, nowNanos));
   }
 
-  private boolean admitAccess(KeyState key, KeyEntry entry, int operationHash, long nowNanos) {
-    boolean hasDelta = false;
-    boolean hasWrite = false;
-    for (Claim claim : key.claims) {
-      if (claim.deadlineNanos() - nowNanos > 0 && claim.operationHash() != operationHash) {
-        hasDelta |= claim.isDelta();
-        hasWrite |= !claim.isDelta();
-      }
-    }
-    if (!entry.isRead()) {
-      boolean isAdmitted = !hasWrite && key.readerTurnEndNanos - nowNanos <= 0;
-      key.hasRefusedDelta |= !isAdmitted;
-      return isAdmitted;
-    }
-    if (hasWrite || key.deltaTurnEndNanos - nowNanos > 0) {
-      return false;
-    }
-    key.readerTurnEndNanos = hasDelta ? nowNanos + 2 * TURN_NANOS : nowNanos;
-    return !hasDelta;
+  private KeyState.Claim addClaim(KeyEntry entry, int operationHash, long nowNanos) {
+    long timeoutNanos = Math.clamp(3 * meanCommitNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
+    return keys.computeIfAbsent(entry.stateKey(), stateKey -> new KeyState(stateKey, nowNanos))
+        .addClaim(operationHash, !entry.isRead(), nowNanos + timeoutNanos);
   }
 
-  private Claim addClaim(KeyEntry entry, int operationHash, long nowNanos) {
-    KeyState key =
-        keys.computeIfAbsent(entry.stateKey(), stateKey -> new KeyState(stateKey, nowNanos));
-    boolean isDelta = !entry.isRead();
-    long deadlineNanos =
-        nowNanos + Math.clamp(3 * meanCommitNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
-    if (!isDelta) {
-      // A retry replaces its abandoned attempt. It keeps the deadline, or two operations that each
-      // lack the other's key would extend their claims forever.
-      for (Claim earlier : key.claims) {
-        if (earlier.operationHash() == operationHash) {
-          deadlineNanos = earlier.deadlineNanos();
-        }
-      }
-      key.claims.clear();
-    }
-    Claim claim = new Claim(key, operationHash, isDelta, deadlineNanos);
-    key.claims.add(claim);
-    return claim;
-  }
-
-  private void releaseClaim(Claim claim, long nowNanos) {
+  private void releaseClaim(KeyState.Claim claim, long nowNanos) {
     KeyState key = claim.key();
-    if (!key.claims.remove(claim)) {
-      return;
-    }
-    if (!claim.isDelta() && key.hasRefusedDelta) {
-      key.hasRefusedDelta = false;
-      key.deltaTurnEndNanos = nowNanos + TURN_NANOS;
-    }
-    if (key.claims.isEmpty()) {
-      if (hasTurn(key, nowNanos)) {
+    if (key.removeClaim(claim, nowNanos) && !key.hasClaims()) {
+      if (key.isRetained(nowNanos)) {
         unclaimedKeys.add(key);
       } else {
-        keys.remove(key.stateKey, key);
+        keys.remove(key.getStateKey(), key);
       }
     }
   }
@@ -212,17 +155,14 @@ public final class KeyClaims {
           .claims()
           .forEach(claim -> releaseClaim(claim, nowNanos));
     }
-    while (!unclaimedKeys.isEmpty()
-        && (!unclaimedKeys.element().claims.isEmpty()
-            || !hasTurn(unclaimedKeys.element(), nowNanos))) {
-      KeyState key = unclaimedKeys.remove();
-      if (key.claims.isEmpty()) {
-        keys.remove(key.stateKey, key);
+    // A key that is still in use goes to the tail, so that it never hides the expired ones.
+    for (int count = Math.min(unclaimedKeys.size(), MAX_EVICTIONS_PER_CLAIM); count > 0; count--) {
+      KeyState key = unclaimedKeys.removeFirst();
+      if (!key.hasClaims() && key.isRetained(nowNanos)) {
+        unclaimedKeys.add(key);
+      } else if (!key.hasClaims()) {
+        keys.remove(key.getStateKey(), key);
       }
     }
-  }
-
-  private static boolean hasTurn(KeyState key, long nowNanos) {
-    return key.readerTurnEndNanos - nowNanos > 0 || key.deltaTurnEndNanos - nowNanos > 0;
   }
 }

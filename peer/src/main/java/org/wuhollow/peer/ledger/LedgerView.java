@@ -38,6 +38,9 @@ public interface LedgerView {
   /** Returns whether the peer has caught up with the network, and so may answer and endorse. */
   boolean isReady();
 
+  /** Returns how long the oldest unpublished block has been in the pipeline, or 0 if none is. */
+  long getBacklogAgeNanos();
+
   /** Registers a listener for all blocks that are published from now on. */
   void addCommitListener(CommitListener listener);
 }

@@ -21,8 +21,11 @@ import org.wuhollow.protocol.SessionResponse;
 final class RequestHandler {
   private static final Logger LOG = LoggerFactory.getLogger(RequestHandler.class);
 
-  /** A request that waited longer is refused: its caller has asked another peer by then. */
-  private static final long MAX_AGE_NANOS = Duration.ofMillis(900).toNanos();
+  /**
+   * A request that waited longer is refused: its caller has asked another peer by then. An earlier
+   * refusal would waste the work of the other endorsers, and would hit a cold JVM below capacity.
+   */
+  private static final long MAX_AGE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final int MAX_UPDATES_PER_RESPONSE = 8;
 

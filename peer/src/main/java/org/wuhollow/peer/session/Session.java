@@ -1,6 +1,7 @@
 package org.wuhollow.peer.session;
 
 import io.grpc.Status;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.transport.StreamWriter;
@@ -9,10 +10,13 @@ import org.wuhollow.transport.StreamWriter;
 final class Session {
   private final int organizationId;
   private final StreamWriter<SessionResponse> writer;
+  private final @Nullable LoadMeter loadMeter;
   private volatile long lastSentHeight;
   private volatile long lastSentConfigurationNumber;
 
-  Session(int organizationId, StreamWriter<SessionResponse> writer) {
+  /** {@code loadMeter} is null for a client of another organization. */
+  Session(int organizationId, StreamWriter<SessionResponse> writer, @Nullable LoadMeter loadMeter) {
+    this.loadMeter = loadMeter;
     this.organizationId = organizationId;
     this.writer = writer;
   }
@@ -34,6 +38,9 @@ final class Session {
   void sendResponse(SessionResponse.Builder response) {
     lastSentHeight = response.getHeight();
     lastSentConfigurationNumber = response.getConfigurationNumber();
+    if (loadMeter != null) {
+      response.setLoad(loadMeter.getReport());
+    }
     if (!writer.offer(response.build())) {
       // Dropping a notification silently would leave its transaction pending forever.
       close(Status.RESOURCE_EXHAUSTED.withDescription("the client does not read its responses"));

@@ -10,9 +10,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.contract.ContractRuntime;
 import org.wuhollow.peer.endorse.Authenticator;
+import org.wuhollow.peer.endorse.ConflictSketch;
 import org.wuhollow.peer.endorse.Endorser;
 import org.wuhollow.peer.endorse.FunctionRunner;
 import org.wuhollow.peer.endorse.KeyClaims;
@@ -36,10 +38,14 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private static final long MAX_QUEUED_RESPONSE_BYTES = 32 << 20;
   private static final long MAX_QUEUED_COST_PER_WORKER = 250_000;
   private static final int MAX_WORKERS = 8;
+  private static final int MAX_REPORTED_HOT_KEYS = 10;
 
   private final LedgerView ledger;
   private final int organizationId;
+  private final ConflictSketch conflicts = new ConflictSketch(System::nanoTime);
   private final KeyClaims claims;
+  private final LoadMeter loadMeter;
+  private final ValidationPriority validationPriority;
   private final StatusWatcher watcher;
   private final RequestHandler handler;
   private final FairQueue queue;
@@ -67,7 +73,9 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
             context.getSigningKey(),
             timer);
     SessionMetrics metrics = new SessionMetrics(context.getMeterRegistry());
-    claims = new KeyClaims(organizationId, System::nanoTime);
+    claims = new KeyClaims(organizationId, conflicts, System::nanoTime);
+    loadMeter = new LoadMeter(organizationId);
+    validationPriority = new ValidationPriority(ledger::getBacklogAgeNanos);
     watcher = new StatusWatcher(ledger, ledger.getHeight());
     handler =
         new RequestHandler(
@@ -110,7 +118,8 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     Session session =
         new Session(
             callerOrganizationId,
-            StreamWriter.forServer(responses, MAX_QUEUED_RESPONSE_BYTES, () -> {}));
+            StreamWriter.forServer(responses, MAX_QUEUED_RESPONSE_BYTES, () -> {}),
+            callerOrganizationId == organizationId ? loadMeter : null);
     Set<Session> sessions =
         sessionsByOrganization.computeIfAbsent(
             callerOrganizationId, _ -> ConcurrentHashMap.newKeySet());
@@ -143,6 +152,19 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
         }
       }
     };
+  }
+
+  /** Returns the keys that conflict most, in the form of the peer's status. */
+  public List<Map<String, Object>> describeHotKeys() {
+    return conflicts.listTopKeys(MAX_REPORTED_HOT_KEYS).stream()
+        .map(
+            key ->
+                Map.<String, Object>of(
+                    "contract_id", StateKeys.getContractId(key.stateKey()),
+                    "key", StateKeys.getContractKey(key.stateKey()).toStringUtf8(),
+                    "busy_count", key.busyCount(),
+                    "invalid_count", key.invalidCount()))
+        .toList();
   }
 
   /** Returns once no worker uses the ledger. */
@@ -200,7 +222,9 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private void runWorker() {
     try {
       for (PendingRequest request = queue.take(); request != null; request = queue.take()) {
+        long startNanos = System.nanoTime();
         handler.handleRequest(request);
+        validationPriority.yieldToValidation(System.nanoTime() - startNanos);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -210,11 +234,14 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private void handleCommit(CommittedBlock block) {
     // Claims go first: a request that waits for this height must not meet them.
     claims.releaseClaims(block);
+    conflicts.recordBlock(block);
+    Set<Session> ownSessions = sessionsByOrganization.getOrDefault(organizationId, Set.of());
+    loadMeter.recordBlock(block, ownSessions.size(), System.nanoTime());
     Map<Session, StatusResponse.Builder> notifications = watcher.collectNotifications(block);
     gate.advanceHeight(block.height());
     notifications.forEach(
         (session, statuses) -> session.sendResponse(createNotification(block).setStatus(statuses)));
-    for (Session session : sessionsByOrganization.getOrDefault(organizationId, Set.of())) {
+    for (Session session : ownSessions) {
       if (session.isOutdated(block.height(), block.configuration())) {
         session.sendResponse(createNotification(block));
       }

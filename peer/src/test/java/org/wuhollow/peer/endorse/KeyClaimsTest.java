@@ -33,7 +33,9 @@ class KeyClaimsTest {
       new KeyEntry(KEY, 1, new Change.Write(ByteString.EMPTY, null));
 
   private long nowNanos;
-  private final KeyClaims claims = new KeyClaims(1, () -> nowNanos);
+  private long snapshotHeight = 1;
+  private final ConflictSketch conflicts = new ConflictSketch(() -> nowNanos);
+  private final KeyClaims claims = new KeyClaims(1, conflicts, () -> nowNanos);
 
   @Test
   void refusesSecondUpdateUntilFirstHasVerdict() {
@@ -70,6 +72,64 @@ class KeyClaimsTest {
   }
 
   @Test
+  void servesWaitingReadersInOrderBeforeDeltasResume() {
+    tryClaim(1, "deltaA", DELTA);
+    assertThat(tryClaim(2, "firstCount", UPDATE)).isFalse();
+    assertThat(tryClaim(3, "secondCount", UPDATE)).isFalse();
+    assertThat(tryClaim(4, "deltaB", DELTA)).isFalse();
+    commitTransaction(1);
+    assertThat(tryClaim(5, "secondCount", UPDATE)).isFalse();
+    assertThat(tryClaim(6, "firstCount", UPDATE)).isTrue();
+    commitTransaction(6);
+    assertThat(tryClaim(7, "deltaB", DELTA)).isFalse();
+    assertThat(tryClaim(8, "secondCount", UPDATE)).isTrue();
+    commitTransaction(8);
+    assertThat(tryClaim(9, "deltaB", DELTA)).isTrue();
+  }
+
+  @Test
+  void admitsDeltasAmongEndlessReaders() {
+    tryClaim(1, "deltaA", DELTA);
+    tryClaim(2, "count0", UPDATE);
+    commitTransaction(1);
+    int readerCount = 0;
+    while (!tryClaim(3, "deltaB", DELTA) && readerCount < 100) {
+      assertThat(tryClaim(100 + readerCount, "count" + readerCount, UPDATE)).isTrue();
+      assertThat(tryClaim(4, "count" + (readerCount + 1), UPDATE)).isFalse();
+      advanceTime(300);
+      commitTransaction(100 + readerCount++);
+    }
+    assertThat(readerCount).isBetween(2, 10);
+  }
+
+  @Test
+  void refusesReadFromSnapshotThatPrecedesLastDelta() {
+    tryClaim(1, "delta", DELTA);
+    commitTransaction(1);
+    snapshotHeight = 0;
+    assertThat(tryClaim(2, "count", UPDATE)).isFalse();
+    snapshotHeight = 1;
+    assertThat(tryClaim(3, "count", UPDATE)).isTrue();
+  }
+
+  @Test
+  void reportsMostRefusedKeyAmongManyAndForgetsIt() {
+    tryClaim(1, "first", UPDATE);
+    for (int index = 0; index < 10_000; index++) {
+      conflicts.recordBusy(StateKeys.create(1, "receipt/" + index));
+      if (index % 10 == 0) {
+        tryClaim(2, "second", UPDATE);
+      }
+    }
+    assertThat(conflicts.listTopKeys(1_000))
+        .hasSize(ConflictSketch.CAPACITY)
+        .first()
+        .isEqualTo(new ConflictSketch.KeyConflicts(KEY, 1_000, 0));
+    advanceTime(Duration.ofMinutes(10).toMillis());
+    assertThat(conflicts.listTopKeys(1_000)).isEmpty();
+  }
+
+  @Test
   void forgetsAbandonedClaimsAndTurns() {
     tryClaim(1, "delta", DELTA);
     tryClaim(2, "count", UPDATE);
@@ -96,7 +156,8 @@ class KeyClaimsTest {
           createProposal(operation),
           new TransactionResult(
               1, 0, OrganizationSet.EMPTY, List.of(entry), List.of(), List.of(), ByteString.EMPTY),
-          RULES);
+          RULES,
+          snapshotHeight);
       return true;
     } catch (RequestFailure e) {
       assertThat(e.getFailure().getCode()).isEqualTo(Failure.Code.KEY_BUSY);

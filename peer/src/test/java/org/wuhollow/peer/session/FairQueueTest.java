@@ -26,7 +26,7 @@ class FairQueueTest {
 
   private static PendingRequest createRequest(int organizationId) {
     return new PendingRequest(
-        new Session(organizationId, null),
+        new Session(organizationId, null, null),
         SessionRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()).build(),
         0);
   }

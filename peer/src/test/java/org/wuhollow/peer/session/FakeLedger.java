@@ -83,6 +83,11 @@ final class FakeLedger implements LedgerView, LedgerSnapshot {
   }
 
   @Override
+  public long getBacklogAgeNanos() {
+    return 0;
+  }
+
+  @Override
   public boolean isReady() {
     return isReady;
   }

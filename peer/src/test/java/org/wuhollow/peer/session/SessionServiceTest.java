@@ -236,7 +236,13 @@ class SessionServiceTest {
         .extracting(TransactionStatus::getState)
         .containsOnly(TransactionStatus.State.PENDING);
     ledger.commitBlock(
-        new CommittedTransaction(decided, 7, ValidityFlag.READ_CONFLICT, 0, null, null));
+        new CommittedTransaction(
+            decided,
+            7,
+            ValidityFlag.READ_CONFLICT,
+            0,
+            new Proposal(1, "clerk", 1, 0, List.of(), ByteString.EMPTY, 0, 1),
+            null));
     assertThat(responses.take().getStatus().getStatusesList())
         .extracting(
             TransactionStatus::getTransactionId,

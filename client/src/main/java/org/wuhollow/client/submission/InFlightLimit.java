@@ -1,0 +1,103 @@
+package org.wuhollow.client.submission;
+
+import java.util.function.LongSupplier;
+import org.wuhollow.protocol.LoadReport;
+
+/**
+ * Computes how many operations a client may have in flight.
+ *
+ * <p>While verdicts are timely, the limit only stops bursts. Once they are late, it is the verdict
+ * rate times a target latency (Little's law). The target is lowest for the organization that
+ * commits the most, so that one yields first and the shares converge to max-min fairness. A stall
+ * produces no verdicts, and so does not lower the limit.
+ */
+final class InFlightLimit {
+  private static final int BURST_ALLOWANCE = 4_096;
+  private static final int MAX_LIMIT = 65_536;
+  // Divided among the organization's clients, or a thousand of them would fill the network.
+  private static final int MIN_ORGANIZATION_LIMIT = 256;
+  private static final int MIN_CLIENT_LIMIT = 8;
+  // At 2.5 times the capacity, latency peaks at about 2.5 times this value.
+  private static final long CONGESTED_LATENCY_MS = 750;
+  private static final double MIN_TARGET_LATENCY_MS = 1_100;
+  private static final double MAX_TARGET_LATENCY_MS = 2_000;
+  private static final double TARGET_MS_PER_SHARE_PERCENT = 25;
+  // Lifting the limit while operations still exceed it would admit the whole queue at once.
+  private static final long CONGESTION_MEMORY_MS = 2_000;
+  private static final long RATE_TIME_CONSTANT_MS = 1_000;
+  // A longer gap between verdicts is a stall or idleness, and says nothing about capacity.
+  private static final long MAX_VERDICT_GAP_MS = 400;
+
+  private final LongSupplier blockTimeoutMs;
+  private LoadReport report = LoadReport.getDefaultInstance();
+  private double verdictsPerMs;
+  private long lastVerdictMs;
+  private long latestDecidedAdmissionMs;
+  private long lastSaturationMs = -CONGESTION_MEMORY_MS;
+  private boolean isCongested;
+
+  /** Waiting for a block to be cut is no sign of congestion, so all times allow for the timeout. */
+  InFlightLimit(LongSupplier blockTimeoutMs) {
+    this.blockTimeoutMs = blockTimeoutMs;
+  }
+
+  int getLimit() {
+    long cutMs = blockTimeoutMs.getAsLong();
+    double limit;
+    if (isCongested && !report.getIsWarmingUp()) {
+      int sessionCount = Math.max(1, report.getSessionCount());
+      int minLimit = Math.max(MIN_CLIENT_LIMIT, MIN_ORGANIZATION_LIMIT / sessionCount);
+      limit = Math.max(minLimit, verdictsPerMs * (getTargetLatencyMs() + cutMs));
+    } else {
+      limit = BURST_ALLOWANCE + verdictsPerMs * (MAX_TARGET_LATENCY_MS + cutMs);
+    }
+    return (int) Math.min(MAX_LIMIT, limit);
+  }
+
+  void setReport(LoadReport newReport) {
+    report = newReport;
+  }
+
+  /** Records the verdict of an operation that was admitted at {@code admissionTimeMs}. */
+  void recordVerdict(long admissionTimeMs, long nowMs) {
+    long cutMs = blockTimeoutMs.getAsLong();
+    double timeConstantMs = RATE_TIME_CONSTANT_MS + 2.0 * cutMs;
+    if (nowMs > lastVerdictMs) {
+      long gapMs = Math.min(nowMs - lastVerdictMs, MAX_VERDICT_GAP_MS + cutMs);
+      verdictsPerMs *= Math.exp(-gapMs / timeConstantMs);
+      lastVerdictMs = nowMs;
+    }
+    verdictsPerMs += 1 / timeConstantMs;
+    // An overtaken operation waited for a key or a slow member, not in the queue that all share.
+    if (admissionTimeMs >= latestDecidedAdmissionMs) {
+      latestDecidedAdmissionMs = admissionTimeMs;
+      isCongested =
+          nowMs - admissionTimeMs > CONGESTED_LATENCY_MS + cutMs
+              || (isCongested && nowMs - lastSaturationMs < CONGESTION_MEMORY_MS);
+    }
+  }
+
+  /** Records that an operation had to wait for the limit. */
+  void recordSaturation(long nowMs) {
+    lastSaturationMs = nowMs;
+  }
+
+  /** Records a node's explicit report of overload. */
+  void recordOverload(long nowMs) {
+    isCongested = true;
+    lastSaturationMs = nowMs;
+  }
+
+  /** Forgets old congestion. Expects that no operation is in flight. */
+  void recordIdle(long nowMs) {
+    isCongested &= nowMs - Math.max(lastVerdictMs, lastSaturationMs) < CONGESTION_MEMORY_MS;
+  }
+
+  private double getTargetLatencyMs() {
+    return Math.min(
+        MAX_TARGET_LATENCY_MS,
+        MIN_TARGET_LATENCY_MS
+            + TARGET_MS_PER_SHARE_PERCENT
+                * Integer.toUnsignedLong(report.getShareDeficitPercent()));
+  }
+}

@@ -1,0 +1,59 @@
+package org.wuhollow.peer.session;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.wuhollow.peer.ledger.CommittedBlock;
+import org.wuhollow.peer.ledger.CommittedTransaction;
+import org.wuhollow.protocol.LoadReport;
+
+/** Measures the organizations' shares of recent blocks, for the admission control of clients. */
+final class LoadMeter {
+  /** The JIT compiler has compiled the transaction path after about this many transactions. */
+  static final long WARM_UP_TRANSACTION_COUNT = 50_000;
+
+  private static final double TIME_CONSTANT_NANOS = 1.5e9;
+
+  private static final class DecayingCount {
+    double value;
+  }
+
+  private final int organizationId;
+  private final Map<Integer, DecayingCount> countsByOrganization = new HashMap<>();
+  private long transactionCount;
+  private long lastBlockNanos;
+  private volatile LoadReport report = LoadReport.newBuilder().setIsWarmingUp(true).build();
+
+  LoadMeter(int organizationId) {
+    this.organizationId = organizationId;
+  }
+
+  /** Thread-safe. */
+  LoadReport getReport() {
+    return report;
+  }
+
+  /** Called by the committing thread only. */
+  void recordBlock(CommittedBlock block, int sessionCount, long nowNanos) {
+    double decay = Math.exp(-Math.max(0, nowNanos - lastBlockNanos) / TIME_CONSTANT_NANOS);
+    lastBlockNanos = nowNanos;
+    countsByOrganization.values().forEach(count -> count.value *= decay);
+    for (CommittedTransaction transaction : block.transactions()) {
+      getCount(transaction.proposal().organizationId()).value++;
+    }
+    transactionCount += block.transactions().size();
+    double maxCount = 1;
+    for (DecayingCount count : countsByOrganization.values()) {
+      maxCount = Math.max(maxCount, count.value);
+    }
+    report =
+        LoadReport.newBuilder()
+            .setShareDeficitPercent((int) (100 * (1 - getCount(organizationId).value / maxCount)))
+            .setSessionCount(sessionCount)
+            .setIsWarmingUp(transactionCount < WARM_UP_TRANSACTION_COUNT)
+            .build();
+  }
+
+  private DecayingCount getCount(int id) {
+    return countsByOrganization.computeIfAbsent(id, _ -> new DecayingCount());
+  }
+}
