@@ -83,15 +83,20 @@ public final class KeyClaims {
   /** Releases the claims of the block's transactions. */
   public synchronized void releaseClaims(CommittedBlock block) {
     long nowNanos = nanoTime.getAsLong();
+    long maxAgeNanos = 0;
     for (int i = 0; i < block.transactions().size() && !transactions.isEmpty(); i++) {
       ClaimedTransaction transaction = transactions.remove(block.transactions().get(i).id());
       if (transaction != null) {
-        meanCommitNanos += (nowNanos - transaction.startNanos() - meanCommitNanos) / 16;
+        maxAgeNanos = Math.max(maxAgeNanos, nowNanos - transaction.startNanos());
         for (KeyState.Claim claim : transaction.claims()) {
           claim.key().recordDecision(block.height(), nowNanos);
           releaseClaim(claim, nowNanos);
         }
       }
+    }
+    // A block's last transactions did not wait for the cut, so they would understate the latency.
+    if (maxAgeNanos > 0) {
+      meanCommitNanos += (maxAgeNanos - meanCommitNanos) / 4;
     }
   }
 
