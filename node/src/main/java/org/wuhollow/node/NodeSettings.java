@@ -16,6 +16,7 @@ public record NodeSettings(
     String monitoringHost,
     int monitoringPort,
     long memoryBudgetMib,
+    StateStoreKind stateStore,
     int logSegmentKib) {
   public static final long MIN_MEMORY_BUDGET_MIB = 256;
 

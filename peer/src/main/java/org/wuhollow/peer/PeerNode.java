@@ -26,7 +26,6 @@ import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.peer.report.InspectionService;
 import org.wuhollow.peer.session.SessionService;
-import org.wuhollow.peer.state.RocksStateStoreFactory;
 import org.wuhollow.peer.sync.GrpcDeliveryClient;
 import org.wuhollow.peer.sync.Synchronizer;
 import org.wuhollow.protocol.NodeDefinition;
@@ -52,7 +51,6 @@ public final class PeerNode implements AutoCloseable {
 
   /** Recovers the ledger and starts to serve. The peer becomes ready once it has caught up. */
   public static PeerNode start(NodeContext context) throws IOException {
-    RocksStateStoreFactory.loadNativeLibrary(context.getDirectory().path().resolve("native"));
     LedgerEnvironment environment = createEnvironment(context);
     PeerNode node = new PeerNode(context, Ledger.open(environment));
     try {
@@ -172,7 +170,7 @@ public final class PeerNode implements AutoCloseable {
     return context.getDataDirectory().resolve("state");
   }
 
-  private static LedgerEnvironment createEnvironment(NodeContext context) {
+  private static LedgerEnvironment createEnvironment(NodeContext context) throws IOException {
     Runtime runtime = Runtime.getRuntime();
 
     return new LedgerEnvironment(
@@ -180,8 +178,12 @@ public final class PeerNode implements AutoCloseable {
         context.getDataDirectory(),
         context.getDirectory().getInitialStateFile(),
         context.getGenesisConfiguration(),
-        new RocksStateStoreFactory(
-            getStateDirectory(context), context.getSettings().getOffHeapBudgetBytes()),
+        StateStores.createFactory(
+            context.getSettings().stateStore(),
+            context.getFileSystem(),
+            getStateDirectory(context),
+            context.getDirectory().path().resolve("native"),
+            context.getSettings().getOffHeapBudgetBytes()),
         LedgerSettings.forMachine(
             runtime.availableProcessors(),
             runtime.maxMemory(),

@@ -1,6 +1,9 @@
 package org.wuhollow.storage;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -34,4 +37,18 @@ public interface FileSystem {
   void deleteRecursively(Path directory) throws IOException;
 
   void syncDirectory(Path directory) throws IOException;
+
+  /**
+   * Returns the content of an immutable file below 2 GiB, valid until {@code arena} is closed. The
+   * default is a copy; a wrapper of the local file system should delegate, to get a mapping.
+   */
+  default MemorySegment mapForRandomReads(Path file, Arena arena) throws IOException {
+    try (FileHandle handle = openForReading(file)) {
+      byte[] content = handle.readBytes(0, Math.toIntExact(handle.getSize()));
+      return arena.allocateFrom(ValueLayout.JAVA_BYTE, content);
+    }
+  }
+
+  /** Advises that a synced file will not be read soon, so that other files can use its memory. */
+  default void evictFromCache(Path file) {}
 }

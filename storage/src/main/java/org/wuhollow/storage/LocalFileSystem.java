@@ -5,6 +5,9 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -78,5 +81,19 @@ public final class LocalFileSystem implements FileSystem {
     try (LocalFileHandle handle = new LocalFileHandle(directory, Set.of(READ))) {
       handle.syncWithMetadata();
     }
+  }
+
+  @Override
+  public MemorySegment mapForRandomReads(Path file, Arena arena) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+      PageCacheAdvice.adviseRandomReads(mapping);
+      return mapping;
+    }
+  }
+
+  @Override
+  public void evictFromCache(Path file) {
+    PageCacheAdvice.evictFile(file);
   }
 }

@@ -98,6 +98,11 @@ public final class SegmentedLog implements AutoCloseable {
     return activeSegment.getSyncedNextIndex();
   }
 
+  /** Returns the first index of the segment that appends go to. */
+  public long getActiveSegmentFirstIndex() {
+    return activeSegment.getFirstIndex();
+  }
+
   /** Returns the first index of each segment in ascending order; the last one is not sealed. */
   public List<Long> listSegmentFirstIndexes() {
     segmentsLock.readLock().lock();
@@ -212,6 +217,11 @@ public final class SegmentedLog implements AutoCloseable {
       throw new IllegalArgumentException("archiveDirectory is the log's directory: " + directory);
     }
     removePrefix(retainedIndex, archiveDirectory);
+  }
+
+  /** Drops the segment that starts at {@code segmentFirstIndex} from the page cache. */
+  public void evictSegmentFromCache(long segmentFirstIndex) {
+    fileSystem.evictFromCache(SegmentFormat.getLogPath(directory, segmentFirstIndex));
   }
 
   /** Closes the files without syncing. */

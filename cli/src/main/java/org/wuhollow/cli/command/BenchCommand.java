@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description = "Sends a workload through the SDK as open-loop load, and reports the result.",
-    subcommands = {BenchMergeCommand.class, BenchPlotCommand.class})
+    subcommands = {BenchMergeCommand.class, BenchPlotCommand.class, BenchValidateCommand.class})
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class BenchCommand implements Callable<Integer> {
   private static final long SHUTDOWN_TIMEOUT_S = 20;

@@ -33,4 +33,8 @@ public record LedgerEnvironment(
   public Path getStatusIndexDirectory() {
     return dataDirectory.resolve("status-index");
   }
+
+  public Path getDuplicateIndexDirectory() {
+    return dataDirectory.resolve("duplicate-index");
+  }
 }

@@ -50,12 +50,16 @@ record LedgerStorage(
       var decisions = new StoredDecisions(blockLog, head.configuration().getNetworkId());
       var statusIndex = new StatusIndex(environment, blockLog, decisions, onFatalError);
       opened.push(statusIndex);
+      var duplicateIndex =
+          new DuplicateIndex(
+              environment.fileSystem(), environment.getDuplicateIndexDirectory(), head.height());
+      opened.push(duplicateIndex);
       var storage =
           new LedgerStorage(
               blockLog,
               new CachingStateStore(store, environment.settings().cacheSlotCount()),
               configurations,
-              new DuplicateIndex(head.height()),
+              duplicateIndex,
               statusIndex,
               head);
       storage.loadRecentDecisions(decisions);
@@ -76,6 +80,7 @@ record LedgerStorage(
   void close(boolean shouldCloseStateStore) throws IOException {
     try (blockLog;
         configurations;
+        duplicateIndex;
         statusIndex) {
       if (shouldCloseStateStore) {
         stateStore.close();

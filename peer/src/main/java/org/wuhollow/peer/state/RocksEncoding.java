@@ -1,14 +1,10 @@
 package org.wuhollow.peer.state;
 
-import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
-import org.wuhollow.core.codec.MalformedDataException;
-import org.wuhollow.core.config.OrganizationSet;
 
 /** The bytes that the state store gives to RocksDB. */
 final class RocksEncoding {
@@ -23,25 +19,13 @@ final class RocksEncoding {
   private RocksEncoding() {}
 
   static byte[] encodeEntry(StateEntry entry) {
-    ByteWriter writer = new ByteWriter(entry.value().size() + 32);
-    writeEntryPrefix(entry, writer);
-    return writer.writeRaw(entry.value()).toByteArray();
+    ByteWriter writer = new ByteWriter(entry.getMaxEncodedBytes());
+    entry.encode(writer);
+    return writer.toByteArray();
   }
 
   static @Nullable StateEntry decodeEntry(byte @Nullable [] bytes) {
-    return bytes == null ? null : decodePresentEntry(bytes);
-  }
-
-  static StateEntry decodePresentEntry(byte[] bytes) {
-    try {
-      ByteReader reader = new ByteReader(bytes);
-      long version = reader.readUvarint();
-      OrganizationSet guards = OrganizationSet.decode(reader);
-      ByteString value = reader.readRaw(reader.getRemaining());
-      return new StateEntry(version, guards, value);
-    } catch (MalformedDataException e) {
-      throw new StateDamagedException("the state store holds a malformed entry", e);
-    }
+    return bytes == null ? null : StateEntry.decode(bytes);
   }
 
   /**
@@ -52,17 +36,12 @@ final class RocksEncoding {
     ByteWriter batch = new ByteWriter(ESTIMATED_CHANGE_BYTES * (changes.size() + 2));
     ByteBuffer header = ByteBuffer.allocate(BATCH_HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     batch.writeRaw(header.putLong(0).putInt(changes.size() + 1).array());
-    ByteWriter prefix = new ByteWriter();
     for (StateChange change : changes) {
       StateEntry entry = change.entry();
       batch.writeByte(entry == null ? DELETE_RECORD : PUT_RECORD);
       batch.writeBytes(change.key().getBytes());
       if (entry != null) {
-        prefix.clear();
-        writeEntryPrefix(entry, prefix);
-        batch.writeUvarint((long) prefix.size() + entry.value().size());
-        writeEntryPrefix(entry, batch);
-        batch.writeRaw(entry.value());
+        batch.writeBytes(encodeEntry(entry));
       }
     }
     return batch
@@ -70,9 +49,5 @@ final class RocksEncoding {
         .writeBytes(SAVEPOINT_KEY)
         .writeBytes(savepoint)
         .toByteArray();
-  }
-
-  private static void writeEntryPrefix(StateEntry entry, ByteWriter writer) {
-    entry.storedGuards().encode(writer.writeUvarint(entry.version()));
   }
 }

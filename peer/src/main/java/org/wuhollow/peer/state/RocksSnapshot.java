@@ -72,7 +72,7 @@ final class RocksSnapshot implements StateSnapshot {
         rows.add(
             new StateRow(
                 UnsafeByteOperations.unsafeWrap(iterator.key()),
-                RocksEncoding.decodePresentEntry(iterator.value())));
+                StateEntry.decode(iterator.value())));
       }
       iterator.status();
     }

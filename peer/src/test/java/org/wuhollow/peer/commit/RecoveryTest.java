@@ -134,8 +134,7 @@ class RecoveryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"state/*", "state/*.sst", "state/MANIFEST*", "state/CURRENT", "configurations/*"})
+  @ValueSource(strings = {"state/*", "state/*.table", "state/manifest", "configurations/*"})
   void damagedOrMissingDerivedFilesAreRebuiltFromTheLog(String pattern) throws Exception {
     try (TestLedger expected = TestLedger.openInMemory(chain);
         TestLedger actual = TestLedger.openOnDisk(chain, directory)) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.validate.BlockVerdict;
 import org.wuhollow.audit.validate.SequentialValidator;
+import org.wuhollow.node.StateStoreKind;
 import org.wuhollow.peer.fixture.RandomBlockGenerator;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
@@ -18,7 +19,7 @@ import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
 
 /**
- * Compares the pipeline, at two depths and on two stores, with the audit's sequential validator.
+ * Compares the pipeline, at two depths and on three stores, with the audit's sequential validator.
  */
 class PipelineEquivalenceTest {
   @ParameterizedTest
@@ -35,10 +36,14 @@ class PipelineEquivalenceTest {
         EnumSet.complementOf(
             EnumSet.of(ValidityFlag.UNRECOGNIZED, ValidityFlag.VALIDITY_FLAG_UNSPECIFIED));
     try (TestLedger stepwise = TestLedger.openInMemory(chain);
-        TestLedger pipelined = TestLedger.openOnDisk(chain, directory)) {
+        TestLedger pipelined =
+            TestLedger.openOnDisk(chain, directory.resolve("runs"), StateStoreKind.SORTED_RUNS);
+        TestLedger onRocksDb =
+            TestLedger.openOnDisk(chain, directory.resolve("rocksdb"), StateStoreKind.ROCKSDB)) {
       new RandomBlockGenerator(chain, seed).appendBlocks(250, stepwise);
 
       pipelined.catchUp();
+      onRocksDb.catchUp();
 
       for (long height = 1; height <= chain.getHeight(); height++) {
         BlockVerdict expected = sequential.validateBlock(chain.getBlock(height));
@@ -49,6 +54,7 @@ class PipelineEquivalenceTest {
         assertThat(actual.getFlagSubjectsList()).isEqualTo(expected.flagSubjects());
         assertThat(actual.getCommitHash()).isEqualTo(expected.commitHash());
         assertThat(stepwise.get().readBlock(height)).isEqualTo(actual);
+        assertThat(onRocksDb.get().readBlock(height)).isEqualTo(actual);
         missingFlags.removeAll(pipelined.getFlags(height));
       }
     }

@@ -1,0 +1,62 @@
+package org.wuhollow.peer.state.runs;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the prefix-compressed records of one block whose checksum has been verified. */
+final class BlockCursor extends Cursor {
+  private int position = TableFormat.BLOCK_HEADER_BYTES;
+
+  BlockCursor(byte[] block) {
+    valueBuffer = block;
+  }
+
+  @Override
+  boolean advance() {
+    if (position == valueBuffer.length) {
+      return false;
+    }
+    int sharedLength = readLength();
+    int suffixLength = readLength();
+    valueLength = readLength();
+    setKey(sharedLength, valueBuffer, position, suffixLength);
+    valueOffset = position + suffixLength;
+    position = valueOffset + valueLength;
+    return true;
+  }
+
+  /** Searches a new cursor's block without rebuilding its keys. Returns as {@link Table#find}. */
+  byte @Nullable [] findValue(byte[] target) {
+    int matchedLength = 0;
+    while (position < valueBuffer.length) {
+      int sharedLength = readLength();
+      int suffixLength = readLength();
+      int length = readLength();
+      int suffixEnd = position + suffixLength;
+      if (sharedLength < matchedLength) {
+        return null;
+      }
+      // A record that shares more with its predecessor differs from the target where that one did.
+      if (sharedLength == matchedLength) {
+        int equalLength =
+            Arrays.mismatch(valueBuffer, position, suffixEnd, target, matchedLength, target.length);
+        if (equalLength < 0) {
+          return Arrays.copyOfRange(valueBuffer, suffixEnd, suffixEnd + length);
+        }
+        matchedLength += equalLength;
+      }
+      position = suffixEnd + length;
+    }
+    return null;
+  }
+
+  private int readLength() {
+    int group = valueBuffer[position++];
+    int length = group & 0x7f;
+    for (int shift = 7; group < 0; shift += 7) {
+      group = valueBuffer[position++];
+      length |= (group & 0x7f) << shift;
+    }
+    return length;
+  }
+}

@@ -1,0 +1,95 @@
+package org.wuhollow.peer.validate;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.storage.FileHandle;
+import org.wuhollow.storage.FileSystem;
+
+/**
+ * An append-only list of decisions, of which only the last page is in memory. The file is scratch
+ * space: it is never synced, and never read after a restart.
+ */
+final class DecisionFile {
+  /** The ID, the position as a version, the subject, the flag and a checksum. */
+  private static final int ENTRY_BYTES = 32 + Long.BYTES + Integer.BYTES + 1 + Integer.BYTES;
+
+  private static final int CHECKED_BYTES = ENTRY_BYTES - Integer.BYTES;
+  private static final int PAGE_ENTRIES = 1024;
+
+  private final FileSystem fileSystem;
+  private final Path path;
+  private @Nullable FileHandle file;
+  private ByteBuffer lastPage = ByteBuffer.allocate(16 * ENTRY_BYTES);
+  private int writtenCount;
+
+  DecisionFile(FileSystem fileSystem, Path path) {
+    this.fileSystem = fileSystem;
+    this.path = path;
+  }
+
+  void append(Decision decision) throws IOException {
+    if (!lastPage.hasRemaining()) {
+      extendOrWritePage();
+    }
+    int start = lastPage.position();
+    Hash id = decision.transactionId();
+    lastPage.putLong(id.word0()).putLong(id.word1()).putLong(id.word2()).putLong(id.word3());
+    lastPage.putLong(Versions.of(decision.height(), decision.index()));
+    lastPage.putInt(decision.subject()).put((byte) decision.flag().getNumber());
+    lastPage.putInt(computeChecksum(lastPage, start, writtenCount + start / ENTRY_BYTES));
+  }
+
+  Decision read(int entryNumber) throws IOException {
+    ByteBuffer entry =
+        entryNumber >= writtenCount
+            ? lastPage.slice((entryNumber - writtenCount) * ENTRY_BYTES, ENTRY_BYTES)
+            : ByteBuffer.wrap(
+                requireNonNull(file).readBytes((long) entryNumber * ENTRY_BYTES, ENTRY_BYTES));
+    if (entry.getInt(CHECKED_BYTES) != computeChecksum(entry, 0, entryNumber)) {
+      throw new IOException("entry " + entryNumber + " of " + path + " is damaged");
+    }
+    Hash id = new Hash(entry.getLong(), entry.getLong(), entry.getLong(), entry.getLong());
+    long version = entry.getLong();
+    int subject = entry.getInt();
+    return new Decision(
+        id,
+        Versions.getHeight(version),
+        Versions.getTransactionIndex(version),
+        requireNonNull(ValidityFlag.forNumber(entry.get())),
+        subject);
+  }
+
+  void delete() throws IOException {
+    if (file != null) {
+      file.close();
+      fileSystem.deleteIfExists(path);
+    }
+  }
+
+  private void extendOrWritePage() throws IOException {
+    if (lastPage.capacity() < PAGE_ENTRIES * ENTRY_BYTES) {
+      lastPage = ByteBuffer.allocate(4 * lastPage.capacity()).put(lastPage.flip());
+      return;
+    }
+    if (file == null) {
+      file = fileSystem.openForWriting(path);
+    }
+    file.write((long) writtenCount * ENTRY_BYTES, ByteBuffer.wrap(lastPage.array()));
+    writtenCount += PAGE_ENTRIES;
+    lastPage.clear();
+  }
+
+  private static int computeChecksum(ByteBuffer buffer, int start, int entryNumber) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(buffer.array(), buffer.arrayOffset() + start, CHECKED_BYTES);
+    return (int) checksum.getValue() ^ entryNumber;
+  }
+}

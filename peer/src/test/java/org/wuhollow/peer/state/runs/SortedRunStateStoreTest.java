@@ -1,0 +1,116 @@
+package org.wuhollow.peer.state.runs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.peer.fixture.Conditions;
+import org.wuhollow.peer.state.StateChange;
+import org.wuhollow.peer.state.StateDamagedException;
+import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.StateKey;
+import org.wuhollow.peer.state.StateModel;
+import org.wuhollow.peer.state.StateSnapshot;
+import org.wuhollow.peer.state.StateStore;
+import org.wuhollow.peer.state.StateStoreFactory;
+import org.wuhollow.storage.FileHandle;
+import org.wuhollow.testsupport.InMemoryFileSystem;
+
+class SortedRunStateStoreTest {
+  private static final Path DIRECTORY = Path.of("/state");
+
+  private final InMemoryFileSystem fileSystem = new InMemoryFileSystem();
+  private final StateStoreFactory factory =
+      new SortedRunStateStoreFactory(fileSystem, DIRECTORY, 128 << 10, 0);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void powerLossAtAnyOperationLeavesTheStateOfItsSavepoint(long seed) throws IOException {
+    Random random = new Random(seed);
+    List<StateModel> modelBySavepoint = new ArrayList<>(List.of(new StateModel(random)));
+    modelBySavepoint.getFirst().drawChanges(800);
+    factory.create(modelBySavepoint.getFirst()::writeRows, encodeSavepoint(0)).close();
+    int previousSavepoint = 0;
+    for (int crash = 0; crash < 40; crash++) {
+      try (StateStore store = factory.open().orElseThrow()) {
+        int savepoint = ByteBuffer.wrap(store.getSavepoint()).getInt();
+        assertThat(savepoint).isGreaterThanOrEqualTo(previousSavepoint);
+        previousSavepoint = savepoint;
+        modelBySavepoint.subList(savepoint + 1, modelBySavepoint.size()).clear();
+        try (StateSnapshot snapshot = store.createSnapshot()) {
+          modelBySavepoint.getLast().assertAllRows(snapshot);
+        }
+        fileSystem.failAfterOperations(random.nextInt(600));
+        assertThatThrownBy(() -> applyUntilFailure(store, modelBySavepoint))
+            .isInstanceOf(UncheckedIOException.class);
+      } catch (UncheckedIOException e) {
+        assertThat(e).isNotInstanceOf(StateDamagedException.class);
+      }
+      fileSystem.crash(random);
+    }
+    assertThat(previousSavepoint).isGreaterThan(40);
+  }
+
+  @Test
+  void compactionReclaimsDeletedKeys() throws Exception {
+    var entry = new StateEntry(1, OrganizationSet.EMPTY, ByteString.copyFrom(new byte[4]));
+    try (StateStore store = factory.create(_ -> {}, encodeSavepoint(0))) {
+      for (int i = 0; i < 5_000; i++) {
+        store.apply(List.of(new StateChange(createKey(i), entry)), encodeSavepoint(0));
+      }
+      store.startFlush();
+      store.apply(
+          IntStream.range(0, 5_000).mapToObj(i -> new StateChange(createKey(i), null)).toList(),
+          encodeSavepoint(0));
+      store.startFlush();
+    }
+    try (StateStore _ = factory.open().orElseThrow()) {
+      Conditions.waitUntil("an empty base", () -> fileSystem.getUsedBytes() < 200);
+    }
+  }
+
+  @Test
+  void missingOrTruncatedFileMakesTheStoreAbsent() throws IOException {
+    StateModel model = new StateModel(new Random(1));
+    model.drawChanges(100);
+    for (String name : List.of("manifest", "1.table")) {
+      factory.create(model::writeRows, encodeSavepoint(0)).close();
+      try (FileHandle file = fileSystem.openForWriting(DIRECTORY.resolve(name))) {
+        file.truncate(file.getSize() - 1);
+      }
+      assertThat(factory.open()).isEmpty();
+      fileSystem.deleteIfExists(DIRECTORY.resolve(name));
+      assertThat(factory.open()).isEmpty();
+    }
+  }
+
+  private static void applyUntilFailure(StateStore store, List<StateModel> modelBySavepoint)
+      throws IOException {
+    for (int i = 0; i < 10_000; i++) {
+      StateModel model = modelBySavepoint.getLast().copy();
+      List<StateChange> changes = model.drawChanges(15);
+      modelBySavepoint.add(model);
+      store.apply(changes, encodeSavepoint(modelBySavepoint.size() - 1));
+    }
+  }
+
+  private static StateKey createKey(int number) {
+    return new StateKey(ByteString.copyFromUtf8("key" + number));
+  }
+
+  private static byte[] encodeSavepoint(int number) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
+  }
+}
