@@ -25,20 +25,20 @@ import org.wuhollow.protocol.SignedConfigurationUpdate;
  * A network of 6 organizations with 2 peers each, and 4 orderers. Peer p of organization o has the
  * ID 10 * o + p, and orderer n the ID 100 + n. Odd organizations and orderers are at site "east".
  */
-final class TestConfigurations {
+public final class TestConfigurations {
   static final int ORGANIZATION_COUNT = 6;
   static final int CONTRACT_ID = 1;
 
-  static final NetworkConfiguration GENESIS = createGenesis();
+  public static final NetworkConfiguration GENESIS = createGenesis();
 
   private TestConfigurations() {}
 
-  static SigningKey createKey(int number) {
+  public static SigningKey createKey(int number) {
     return SigningKey.fromSeed(new Hash(number, 0, 0, 0).toByteArray());
   }
 
   /** Returns an update of {@code current} that every organization, old or new, approves. */
-  static SignedConfigurationUpdate signUpdate(
+  public static SignedConfigurationUpdate signUpdate(
       NetworkConfiguration current, Consumer<Configuration.Builder> change) {
     Configuration.Builder next =
         current.getMessage().toBuilder().setNumber(current.getNumber() + 1);

@@ -1,0 +1,112 @@
+package org.wuhollow.client.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.TestConfigurations;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.protocol.NodeSignature;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.Statement;
+
+/** The network has 6 organizations, so a proof needs 3. */
+class ProofVerifierTest {
+  private static final NetworkConfiguration GENESIS = TestConfigurations.GENESIS;
+  private static final SignedConfigurationUpdate PEER_REMOVAL =
+      TestConfigurations.signUpdate(GENESIS, next -> next.removePeers(0));
+  private static final NetworkConfiguration UPDATED = GENESIS.applyUpdate(PEER_REMOVAL);
+
+  @Test
+  void acceptsMoreThanAThirdOfTheOrganizations() {
+    VerifiedProof proof = verify(createProof(UPDATED, SignatureDomain.ATTESTATION, 12, 21, 61));
+    assertThat(proof.signers()).hasSize(3);
+    assertThat(proof.configurationNumber()).isEqualTo(1);
+    assertThat(proof.claim()).isEqualTo(new VerifiedProof.ReportAnswer("", "", Map.of(), "{}"));
+  }
+
+  @Test
+  void refusesInsufficientSigners() {
+    assertRefused(createProof(UPDATED, SignatureDomain.ATTESTATION, 12, 21), "needs 3");
+    assertRefused(createProof(UPDATED, SignatureDomain.ATTESTATION, 12, 21, 22), "two signatures");
+    assertRefused(
+        createProof(UPDATED, SignatureDomain.ATTESTATION, 11, 21, 31), "node 11 is not a peer");
+    assertRefused(
+        createProof(UPDATED, SignatureDomain.ATTESTATION, 101, 102, 103), "node 101 is not a peer");
+    assertRefused(createProof(UPDATED, SignatureDomain.ENDORSEMENT_ROOT, 12, 21, 31), "is wrong");
+    assertRefused(
+        createProof(GENESIS, SignatureDomain.ATTESTATION, 12, 21, 31), "not of configuration 1");
+  }
+
+  @Test
+  void refusesEveryChangedByteAndTruncation() {
+    byte[] bytes = createProof(UPDATED, SignatureDomain.ATTESTATION, 12, 21, 31);
+    for (int offset = 0; offset < bytes.length; offset++) {
+      byte[] changed = bytes.clone();
+      changed[offset] ^= 1;
+      assertRefused(changed, "");
+      assertRefused(Arrays.copyOf(bytes, offset), "");
+    }
+  }
+
+  @Test
+  void refusesChangedContentWithRightChecksum() {
+    byte[] bytes = createProof(UPDATED, SignatureDomain.ATTESTATION, 12, 21, 31);
+    int checksumOffset = bytes.length - Integer.BYTES;
+    for (int offset = 0; offset < checksumOffset; offset += 7) {
+      byte[] changed = bytes.clone();
+      changed[offset] ^= 1;
+      CRC32C checksum = new CRC32C();
+      checksum.update(changed, 0, checksumOffset);
+      ByteBuffer.wrap(changed).putInt(checksumOffset, (int) checksum.getValue());
+      assertRefused(changed, "");
+    }
+  }
+
+  private static byte[] createProof(
+      NetworkConfiguration namedConfiguration, SignatureDomain domain, int... nodeIds) {
+    ByteString statement =
+        Statement.newBuilder()
+            .setConfigurationHash(namedConfiguration.getHash().toByteString())
+            .setBlockHash(GENESIS.getHash().toByteString())
+            .setReport(Statement.ReportAnswer.newBuilder().setValue(ByteString.copyFromUtf8("{}")))
+            .build()
+            .toByteString();
+    List<NodeSignature> signatures =
+        Arrays.stream(nodeIds)
+            .mapToObj(
+                id ->
+                    NodeSignature.newBuilder()
+                        .setNodeId(id)
+                        .setSignature(
+                            TestConfigurations.createKey(id)
+                                .sign(domain, GENESIS.getNetworkId(), statement))
+                        .build())
+            .toList();
+    return new ProofFile(
+            GENESIS.getGenesis().toByteString(),
+            List.of(PEER_REMOVAL.toByteString()),
+            statement,
+            signatures)
+        .encode();
+  }
+
+  private static VerifiedProof verify(byte[] bytes) {
+    return ProofVerifier.verifyProof(bytes, GENESIS.getNetworkId());
+  }
+
+  private static void assertRefused(byte[] bytes, String expectedCause) {
+    assertThatThrownBy(() -> verify(bytes))
+        .isInstanceOf(LedgerException.class)
+        .hasMessageContaining("the proof is invalid")
+        .hasMessageContaining(expectedCause);
+  }
+}

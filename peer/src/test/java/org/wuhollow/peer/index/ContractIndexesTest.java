@@ -1,0 +1,251 @@
+package org.wuhollow.peer.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.fixture.TestTransaction;
+
+/** Compares the indexes with a model, across runs, rescans, restarts and damaged files. */
+class ContractIndexesTest {
+  private static final int TERM_COUNT = 4;
+
+  private static final Indexer INDEXER =
+      new Indexer() {
+        @Override
+        public List<String> getTermKeyPrefixes() {
+          return List.of("open/item");
+        }
+
+        @Override
+        public void addTerms(String key, byte[] value, Consumer<String> terms) {
+          long number = ByteBuffer.wrap(value).getLong();
+          if (number == TERM_COUNT) {
+            throw new IllegalArgumentException("the value is malformed");
+          }
+          terms.accept("term/" + number);
+        }
+
+        @Override
+        public List<String> getTotalKeyPrefixes() {
+          return List.of("open/sum");
+        }
+
+        @Override
+        public void addTotals(Indexer.KeyEffect effect, ObjLongConsumer<String> totals) {
+          totals.accept(effect.key(), effect.deltaSum());
+        }
+      };
+
+  @TempDir private Path directory;
+  private final TestChain chain = new TestChain();
+  private final Map<String, Integer> expectedValues = new TreeMap<>();
+  private final Map<String, BigInteger> expectedSums = new TreeMap<>();
+  private final Queue<Runnable> builds = new ArrayDeque<>();
+  private final Random random = new Random(1);
+  private TestLedger ledger;
+  private ContractIndexes indexes;
+  private long firstHeight = 1;
+  private long saltNumber;
+
+  @BeforeEach
+  void openLedger() throws Exception {
+    ledger = TestLedger.openInMemory(chain);
+    TestTransaction opening = createTransaction();
+    IntStream.range(0, 30).forEach(i -> opening.addWrite("open/sum" + i, 0));
+    ledger.commit(opening);
+    IntStream.range(0, 30).forEach(i -> expectedSums.put("open/sum" + i, BigInteger.ZERO));
+    reopenIndexes();
+  }
+
+  @AfterEach
+  void closeLedger() throws IOException {
+    ledger.close();
+  }
+
+  @Test
+  void matchesModelAcrossRescansRestartsAndDamage() throws Exception {
+    for (int round = 0; round < 120; round++) {
+      commitRandomBlock();
+      if (random.nextInt(8) == 0) {
+        if (random.nextBoolean()) {
+          damageRandomFile();
+        }
+        reopenIndexes();
+      }
+      if (random.nextInt(3) > 0) {
+        assertThat(runUntilReady(() -> searchTerms(chain.getHeight())))
+            .isEqualTo(listExpectedPostings());
+        assertThat(runUntilReady(() -> sumTotals())).isEqualTo(expectedSums);
+      }
+    }
+  }
+
+  @Test
+  void doesNoWorkUntilFirstUse() throws Exception {
+    commitRandomBlock();
+    assertThat(builds).isEmpty();
+    assertThat(directory).isEmptyDirectory();
+    assertThatThrownBy(() -> searchTerms(chain.getHeight()))
+        .isInstanceOf(IndexNotReadyException.class);
+    assertThat(builds).hasSize(1);
+  }
+
+  @Test
+  void refusesHeightBelowItsScan() throws Exception {
+    commitRandomBlock();
+    assertThat(
+            runUntilReady(
+                () ->
+                    indexes.searchTerms(
+                        1,
+                        "term/",
+                        _ -> true,
+                        new ContractIndexes.Candidate("term/", ByteString.EMPTY),
+                        new Collector())))
+        .isFalse();
+  }
+
+  @Test
+  void rescansWhenBlocksAreArchivedAndRefusesIncompleteTotals() throws Exception {
+    runUntilReady(() -> searchTerms(chain.getHeight()));
+    commitRandomBlock();
+    commitRandomBlock();
+    firstHeight = chain.getHeight();
+    assertThat(runUntilReady(() -> searchTerms(chain.getHeight())))
+        .isEqualTo(listExpectedPostings());
+    assertThatThrownBy(() -> runUntilReady(() -> sumTotals()))
+        .isInstanceOf(HistoryUnavailableException.class);
+    firstHeight = 1;
+    assertThat(runUntilReady(() -> sumTotals())).isEqualTo(expectedSums);
+  }
+
+  private void reopenIndexes() {
+    builds.clear();
+    var blocks = new BlockSource(() -> firstHeight, ledger.get()::readBlock);
+    indexes =
+        new ContractIndexes(
+            new IndexEnvironment(ledger.get(), blocks, directory, 8, builds::add, () -> false),
+            TestChain.CONTRACT_ID,
+            INDEXER);
+  }
+
+  private void commitRandomBlock() throws Exception {
+    List<TestTransaction> transactions = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      String key = "open/item" + random.nextInt(40);
+      String sumKey = "open/sum" + random.nextInt(30);
+      int value = random.nextInt(TERM_COUNT + 1);
+      TestTransaction transaction =
+          createTransaction().addWrite(key, value).addDelta(sumKey, value);
+      if (random.nextInt(4) == 0) {
+        transaction.addRead("open/absent", 1);
+      } else {
+        expectedValues.put(key, value);
+        expectedSums.merge(sumKey, BigInteger.valueOf(value), BigInteger::add);
+      }
+      transactions.add(transaction);
+    }
+    ledger.commit(transactions.toArray(TestTransaction[]::new));
+  }
+
+  private void damageRandomFile() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      List<Path> files = paths.filter(Files::isRegularFile).sorted().toList();
+      if (!files.isEmpty()) {
+        Path file = files.get(random.nextInt(files.size()));
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[random.nextInt(bytes.length)] ^= 1;
+        Files.write(file, bytes);
+      }
+    }
+  }
+
+  private TestTransaction createTransaction() {
+    return new TestTransaction(++saltNumber, chain.getHeight() + 5);
+  }
+
+  private List<String> listExpectedPostings() {
+    return expectedValues.entrySet().stream()
+        .filter(entry -> entry.getValue() < TERM_COUNT)
+        .map(entry -> "term/" + entry.getValue() + " " + entry.getKey())
+        .sorted()
+        .toList();
+  }
+
+  private List<String> searchTerms(long height) {
+    var collector = new Collector();
+    assertThat(
+            indexes.searchTerms(
+                height,
+                "term/",
+                _ -> true,
+                new ContractIndexes.Candidate("term/", ByteString.EMPTY),
+                collector))
+        .isTrue();
+    return collector.postings;
+  }
+
+  private Map<String, BigInteger> sumTotals() {
+    return indexes.sumTotals(chain.getHeight(), "open/", 0, Long.MAX_VALUE);
+  }
+
+  private <T> T runUntilReady(Supplier<T> search) {
+    for (int attempt = 0; attempt < 10; attempt++) {
+      for (Runnable build = builds.poll(); build != null; build = builds.poll()) {
+        build.run();
+      }
+      try {
+        return search.get();
+      } catch (IndexNotReadyException e) {
+        assertThat(e).hasMessageContaining("building the index");
+      }
+    }
+    throw new AssertionError("the index never became ready");
+  }
+
+  private final class Collector implements ContractIndexes.Visitor {
+    private final List<String> postings = new ArrayList<>();
+
+    @Override
+    public boolean visitTerm(String term) {
+      return true;
+    }
+
+    @Override
+    public boolean visitCandidate(ContractIndexes.Candidate candidate) {
+      String key = candidate.key().toStringUtf8();
+      if (indexes.hasTerm(
+          key,
+          ByteBuffer.allocate(Long.BYTES).putLong(expectedValues.get(key)).array(),
+          candidate.term())) {
+        postings.add(candidate.term() + " " + key);
+      }
+      return true;
+    }
+  }
+}
