@@ -140,6 +140,7 @@ public final class PeerCall {
     } else {
       cancel();
       peer.getHealth().recordSuccess();
+      route.group().recordLoad(peer, response.getUtilizationPercent());
       route.latency().recordSample(loop.getTimeMs() - sendTimeMs);
       listener.onSuccess(peer, response);
     }

@@ -16,18 +16,23 @@ public final class PeerGroup {
   // Above any round trip between sites.
   private static final long SLOW_MARGIN_MS = 150;
 
+  private static final long PIN_DURATION_MS = 10_000;
+
   private final EventLoop loop;
   private final String name;
   private final List<Peer> peers;
   private final Consumer<Peer> prober;
   private final LatencyEstimator endorsementLatency = new LatencyEstimator();
+  private final LoadSpreader spreader;
   private long outageProbeTimeMs;
+  private long pinnedUntilMs;
 
   PeerGroup(EventLoop loop, String name, List<Peer> peers, Consumer<Peer> prober) {
     this.loop = loop;
     this.name = name;
     this.peers = peers;
     this.prober = prober;
+    this.spreader = new LoadSpreader(peers.size());
   }
 
   public String getName() {
@@ -41,6 +46,22 @@ public final class PeerGroup {
   public boolean isMuchSlowerThan(PeerGroup other) {
     return endorsementLatency.getSmoothedMs()
         > SLOW_MARGIN_MS + 2 * other.endorsementLatency.getSmoothedMs();
+  }
+
+  /** Returns the route of an endorsement. One that {@code needsClaims} starts at the first peer. */
+  public PeerCall.Route createEndorsementRoute(boolean needsClaims, boolean allowsFailover) {
+    boolean isPinned = needsClaims || loop.getTimeMs() < pinnedUntilMs;
+    return new PeerCall.Route(
+        this, endorsementLatency, isPinned ? 0 : spreader.selectIndex(), allowsFailover);
+  }
+
+  /** Sends all endorsements to the first peer for a while. */
+  public void pinFirstPeer() {
+    pinnedUntilMs = loop.getTimeMs() + PIN_DURATION_MS;
+  }
+
+  void recordLoad(Peer peer, int loadPercent) {
+    spreader.recordLoad(peers.indexOf(peer), loadPercent);
   }
 
   /** Returns the site of the most preferred peer, or "" if there is no peer. */

@@ -33,6 +33,7 @@ final class EndorsementCollector {
   // Bare hashes stay in the ledger, at 33 bytes each. Past this, executing again is cheaper.
   private static final int FREE_BARE_HASH_COUNT = 16;
   private static final int MAX_BARE_HASHES_PER_TRANSACTION = 4;
+  private static final int MAX_ENDORSER_LAG_BLOCKS = 64;
 
   private final EventLoop loop;
   private final Topology topology;
@@ -65,6 +66,11 @@ final class EndorsementCollector {
       required = required.union(endorsedSet.getAttempt(index).result.requiredOrganizations());
     }
     this.requiredInBundle = required;
+  }
+
+  /** Returns by how many blocks an endorser may be behind the client. */
+  static int getMaxEndorserLag(NetworkConfiguration configuration) {
+    return Math.min(MAX_ENDORSER_LAG_BLOCKS, configuration.getLimits().getExpiryWindowBlocks() / 4);
   }
 
   /** Asks for the results that the client's own peer computed at {@code executionHeight}. */
@@ -139,21 +145,33 @@ final class EndorsementCollector {
   /** The request to one organization. */
   private final class OrganizationRequest implements PeerCall.Listener {
     private final int organizationId;
-    private final long minHeight;
+    private final long executionHeight;
     private final PeerGroup group;
     private final BitSet indexes = new BitSet();
     private @Nullable PeerCall call;
     private @Nullable Endorsement endorsement;
 
-    OrganizationRequest(int organizationId, long minHeight) {
+    OrganizationRequest(int organizationId, long executionHeight) {
       this.organizationId = organizationId;
-      this.minHeight = minHeight;
+      this.executionHeight = executionHeight;
       this.group = topology.getGroup(organizationId);
     }
 
     void send() {
       EndorseRequest.Builder request = EndorseRequest.newBuilder();
+      // Waiting for executionHeight would add the lag of the slowest endorser to every bundle.
+      long minHeight = Math.max(0, executionHeight - getMaxEndorserLag(configuration));
+      boolean needsClaims = false;
       for (Attempt attempt : endorsedSet.getAttempts(indexes)) {
+        boolean hasConflicted = attempt.operation.hasConflicted;
+        minHeight =
+            Math.max(
+                minHeight,
+                hasConflicted ? executionHeight : attempt.getReadHeight(executionHeight));
+        needsClaims =
+            needsClaims
+                || attempt.hasArbitratedKey(
+                    configuration, organizationId, entry -> hasConflicted || !entry.isRead());
         request.addProposals(
             attempt.proposal.message().toBuilder()
                 .setExpectedLeafHash(attempt.leafHash.toByteString()));
@@ -161,7 +179,7 @@ final class EndorsementCollector {
       call =
           PeerCall.start(
               loop,
-              new PeerCall.Route(group, group.getEndorsementLatency(), 0, true),
+              group.createEndorsementRoute(needsClaims, true),
               SessionRequest.newBuilder().setMinHeight(minHeight).setEndorse(request).build(),
               this);
     }
@@ -259,7 +277,7 @@ final class EndorsementCollector {
         peer.suspend();
         return RetryCause.fromPeerFailure(failure, organizationId, group);
       }
-      if (failure.getCode() == Failure.Code.RESULT_MISMATCH && height == minHeight) {
+      if (failure.getCode() == Failure.Code.RESULT_MISMATCH && height == executionHeight) {
         // Equal states gave different results, so ask another of its peers next time.
         peer.suspend();
       }

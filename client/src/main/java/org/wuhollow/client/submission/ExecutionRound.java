@@ -50,7 +50,10 @@ final class ExecutionRound implements PeerCall.Listener {
     this.operations = operations;
     this.configuration = topology.getConfiguration();
     this.group = topology.getOwnGroup();
-    this.expiryHeight = topology.getHeight() + configuration.getLimits().getExpiryWindowBlocks();
+    this.expiryHeight =
+        topology.getHeight()
+            + configuration.getLimits().getExpiryWindowBlocks()
+            - EndorsementCollector.getMaxEndorserLag(configuration);
   }
 
   void start() {
@@ -73,7 +76,7 @@ final class ExecutionRound implements PeerCall.Listener {
     call =
         PeerCall.start(
             topology.getLoop(),
-            new PeerCall.Route(group, group.getEndorsementLatency(), 0, false),
+            group.createEndorsementRoute(false, false),
             topology.createRequest().setEndorse(request).build(),
             this);
   }
@@ -125,6 +128,14 @@ final class ExecutionRound implements PeerCall.Listener {
       if (outcome.hasFailure()) {
         handleFailure(operations.get(index), outcome.getFailure(), response.getHeight(), peer);
       }
+    }
+    // Keys are unknown before execution, so the keys of recent results predict them.
+    if (attempts.stream()
+        .anyMatch(
+            attempt ->
+                attempt.hasArbitratedKey(
+                    configuration, topology.getOrganizationId(), entry -> true))) {
+      group.pinFirstPeer();
     }
     if (endorsement != null) {
       EndorsedSet endorsedSet = new EndorsedSet(attempts, endorsement);

@@ -27,6 +27,7 @@ final class OpenOperation {
   int keyBusyCount;
   long startTimeMs;
   long admissionTimeMs;
+  boolean hasConflicted;
   boolean isAdmitted;
   boolean isTimedOut;
   boolean isDone;

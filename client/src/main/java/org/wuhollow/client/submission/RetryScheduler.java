@@ -43,6 +43,8 @@ final class RetryScheduler {
   /** Schedules a retry and returns null, or returns the outcome with which the operation ends. */
   @Nullable Outcome scheduleRetry(OpenOperation operation, RetryCause cause) {
     operation.lastCause = cause;
+    operation.hasConflicted |=
+        cause.kind() == RetryCause.Kind.KEY_BUSY || cause.kind() == RetryCause.Kind.CONFLICT;
     // Waiting for a key takes no budget: only the timeout bounds it.
     int retryCount =
         cause.kind() == RetryCause.Kind.KEY_BUSY

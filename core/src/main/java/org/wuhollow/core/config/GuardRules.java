@@ -21,8 +21,7 @@ public final class GuardRules {
 
   /** Returns the derived guards of a state key, or null if it matches no rule and is unwritable. */
   public @Nullable OrganizationSet deriveGuards(ByteString stateKey) {
-    List<Integer> segments =
-        segmentsByKeyType.get(stateKey.substring(1, findSegmentEnd(stateKey, 1)));
+    List<Integer> segments = findSegments(stateKey);
     if (segments == null) {
       return null;
     }
@@ -34,6 +33,20 @@ public final class GuardRules {
       }
     }
     return OrganizationSet.of(ids);
+  }
+
+  /**
+   * Returns the guard that the key's rule names first, whose endorser tracks claims on it, or 0.
+   */
+  public int findArbiter(ByteString stateKey) {
+    List<Integer> segments = findSegments(stateKey);
+    return segments == null || segments.isEmpty()
+        ? 0
+        : parseOrganizationId(stateKey, segments.getFirst());
+  }
+
+  private @Nullable List<Integer> findSegments(ByteString stateKey) {
+    return segmentsByKeyType.get(stateKey.substring(1, findSegmentEnd(stateKey, 1)));
   }
 
   /** Returns 0 if the segment is missing or is no canonical organization ID. */

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.wuhollow.core.config.GuardRules;
-import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
@@ -24,7 +23,7 @@ import org.wuhollow.protocol.Failure;
  * Advisory claims on keys by endorsed transactions that have no verdict yet. They refuse early what
  * would conflict, and give an exact read its turn among deltas. Validity never depends on them.
  *
- * <p>Every change of a key passes all of its derived guards, so the one with the lowest ID
+ * <p>Every change of a key passes all of its derived guards, so the one that its rule names first
  * arbitrates alone. Thread-safe.
  */
 public final class KeyClaims {
@@ -61,8 +60,7 @@ public final class KeyClaims {
       long snapshotHeight) {
     List<KeyEntry> entries = new ArrayList<>(2);
     for (KeyEntry entry : result.keys()) {
-      OrganizationSet guards = rules.deriveGuards(entry.stateKey());
-      if (guards != null && !guards.isEmpty() && guards.get(0) == organizationId) {
+      if (rules.findArbiter(entry.stateKey()) == organizationId) {
         entries.add(entry);
       }
     }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.MerkleTree;
 import org.wuhollow.core.crypto.SignatureDomain;
@@ -15,8 +16,8 @@ import org.wuhollow.transport.BatchingWindow;
 
 /** Signs one Merkle root over the subset digests of all requests of a short window. Thread-safe. */
 public final class RootSigner {
-  /** Every peer verifies every root, so this bounds the verifications that one endorser causes. */
-  private static final Duration WINDOW = Duration.ofMillis(10);
+  private static final long MIN_WINDOW_MS = 5;
+  private static final long MAX_WINDOW_MS = 150;
 
   private static final int MAX_DIGESTS_PER_ROOT = 256;
   private static final int MAX_PENDING_DIGESTS = 16_384;
@@ -34,7 +35,11 @@ public final class RootSigner {
     this.key = key;
     window =
         new BatchingWindow<>(
-            executor, WINDOW, MAX_DIGESTS_PER_ROOT, MAX_PENDING_DIGESTS, this::signRoot);
+            executor,
+            Duration.ofMillis(MIN_WINDOW_MS),
+            MAX_DIGESTS_PER_ROOT,
+            MAX_PENDING_DIGESTS,
+            this::signRoot);
   }
 
   /** Calls {@code callback} on the executor. Throws OVERLOADED if too many digests wait. */
@@ -42,6 +47,16 @@ public final class RootSigner {
     if (!window.add(new PendingDigest(subsetDigest, callback))) {
       throw new RequestFailure(Failure.Code.OVERLOADED, "the peer's signing queue is full");
     }
+  }
+
+  /**
+   * Every peer verifies every root, so the window grows with the network: one endorser per
+   * organization then causes about 1,000 verifications a second in all.
+   */
+  public void adaptWindow(NetworkConfiguration configuration) {
+    window.setInterval(
+        Duration.ofMillis(
+            Math.clamp(configuration.getOrganizations().size(), MIN_WINDOW_MS, MAX_WINDOW_MS)));
   }
 
   public int getPendingCount() {

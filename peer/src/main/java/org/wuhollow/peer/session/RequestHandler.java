@@ -35,6 +35,8 @@ final class RequestHandler {
   private final QueryEvaluator evaluator;
   private final StatusWatcher watcher;
   private final SessionMetrics metrics;
+  private final UtilizationMeter utilizationMeter =
+      new UtilizationMeter(Runtime.getRuntime().availableProcessors(), System.nanoTime());
 
   RequestHandler(
       LedgerView ledger,
@@ -70,6 +72,7 @@ final class RequestHandler {
           request, Failure.Code.UNAVAILABLE, "the peer failed to process the request: " + e);
     }
     metrics.recordRequest(request, startNanos);
+    utilizationMeter.recordWork(startNanos, System.nanoTime());
   }
 
   void sendFailure(PendingRequest request, Failure.Code code, String message) {
@@ -141,6 +144,7 @@ final class RequestHandler {
     if (decisions.leafHashes().isEmpty()) {
       sendResponse(request, response.setEndorse(endorsement), configuration);
     } else {
+      signer.adaptWindow(configuration);
       signer.signDigest(
           Endorsement.computeSubsetDigest(decisions.leafHashes()),
           signature ->
@@ -151,7 +155,7 @@ final class RequestHandler {
     }
   }
 
-  private static void sendResponse(
+  private void sendResponse(
       PendingRequest request,
       SessionResponse.Builder response,
       NetworkConfiguration configuration) {
@@ -160,6 +164,7 @@ final class RequestHandler {
         .sendResponse(
             response
                 .setRequestId(request.message().getRequestId())
-                .setConfigurationNumber(configuration.getNumber()));
+                .setConfigurationNumber(configuration.getNumber())
+                .setUtilizationPercent(utilizationMeter.getUtilizationPercent()));
   }
 }

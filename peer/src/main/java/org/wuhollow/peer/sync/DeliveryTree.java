@@ -16,9 +16,10 @@ import org.wuhollow.protocol.NodeDefinition;
  * Assigns every peer the node that it normally receives blocks from. All peers compute the same
  * tree from the configuration, and no node's child count grows with the network.
  *
- * <p>Within a site, the lowest-numbered peer of each organization is its relay. Relays form a heap
- * under the site's orderers, and an organization's other peers form a heap under its relay. Only a
- * site without orderers is fed across sites, through one link.
+ * <p>Within a site, the highest-numbered peer of each organization is its relay, since clients send
+ * their work to the lowest-numbered. Relays form a heap under the site's orderers, and an
+ * organization's other peers form a heap under its relay. Only a site without orderers is fed
+ * across sites, through one link.
  */
 final class DeliveryTree {
   /** Local children per orderer. Sending blocks competes with ordering for an orderer's CPU. */
@@ -46,8 +47,9 @@ final class DeliveryTree {
         (site, peersByOrganization) -> {
           List<NodeDefinition> relays = new ArrayList<>();
           for (List<NodeDefinition> members : peersByOrganization.values()) {
-            relays.add(members.getFirst());
-            attachHeap(members.subList(0, 1), PEER_FAN_OUT, members.subList(1, members.size()));
+            relays.add(members.getLast());
+            attachHeap(
+                List.of(members.getLast()), PEER_FAN_OUT, members.subList(0, members.size() - 1));
           }
           List<NodeDefinition> localOrderers =
               this.orderers.stream().filter(orderer -> orderer.getSite().equals(site)).toList();

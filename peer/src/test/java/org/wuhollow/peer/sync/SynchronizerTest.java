@@ -22,7 +22,7 @@ import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.HeadResponse;
 
-/** Runs peer 1, whose parent is orderer 11, against scripted nodes. */
+/** Runs peer 6, whose parent is orderer 11, against scripted nodes. */
 class SynchronizerTest {
   private static final int PARENT_ID = 11;
 
@@ -36,7 +36,7 @@ class SynchronizerTest {
     ledger = TestLedger.openInMemory(chain);
     synchronizer =
         new Synchronizer(
-            1,
+            6,
             ledger.get(),
             network,
             1 << 20,

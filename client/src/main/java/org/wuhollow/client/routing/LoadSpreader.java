@@ -1,0 +1,48 @@
+package org.wuhollow.client.routing;
+
+import java.util.Arrays;
+
+/**
+ * Chooses which of an organization's peers gets a request that any of them could serve. Each peer
+ * keeps a share of the requests that reach it and passes the rest to the next. The share falls only
+ * while the peer reports load, because every endorsing peer adds verifications at all peers.
+ */
+final class LoadSpreader {
+  private static final int TARGET_LOAD_PERCENT = 15;
+  private static final double STEP = 0.01;
+
+  /** The first peer also gets the requests that only it should serve. */
+  private static final double MIN_FIRST_SHARE = 0.1;
+
+  private final double[] shares;
+  private final double[] credits;
+
+  LoadSpreader(int peerCount) {
+    // The last peer relays blocks to the others, which is its part of the work if there are many.
+    int usedCount = Math.max(1, peerCount > 3 ? peerCount - 1 : peerCount);
+    shares = new double[usedCount];
+    credits = new double[usedCount];
+    Arrays.fill(shares, 1);
+  }
+
+  int selectIndex() {
+    for (int index = 0; index < shares.length - 1; index++) {
+      credits[index] += shares[index];
+      if (credits[index] >= 1) {
+        credits[index]--;
+        return index;
+      }
+    }
+    return shares.length - 1;
+  }
+
+  void recordLoad(int index, int loadPercent) {
+    if (index >= 0 && index < shares.length) {
+      double minShare =
+          index == 0 && shares.length > 2 ? MIN_FIRST_SHARE : 1.0 / (shares.length - index);
+      shares[index] =
+          Math.clamp(
+              shares[index] + (loadPercent > TARGET_LOAD_PERCENT ? -STEP : STEP), minShare, 1);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package org.wuhollow.client.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class LoadSpreaderTest {
+  private final LoadSpreader spreader = new LoadSpreader(4);
+
+  @Test
+  void usesMorePeersOnlyWhileTheyReportLoad() {
+    assertThat(countSelections(0, 0)).containsExactly(1000, 0, 0, 0);
+    int[] firstBusy = countSelections(90, 0);
+    assertThat(firstBusy[1]).isGreaterThan(850);
+    assertThat(firstBusy[2]).isZero();
+    int[] allBusy = countSelections(90, 90);
+    assertThat(allBusy[2]).isBetween(400, 500);
+    assertThat(allBusy[3]).isZero();
+    assertThat(countSelections(0, 0)).containsExactly(1000, 0, 0, 0);
+  }
+
+  private int[] countSelections(int firstLoadPercent, int secondLoadPercent) {
+    for (int i = 0; i < 200; i++) {
+      spreader.recordLoad(0, firstLoadPercent);
+      spreader.recordLoad(1, secondLoadPercent);
+    }
+    int[] counts = new int[4];
+    for (int i = 0; i < 1000; i++) {
+      counts[spreader.selectIndex()]++;
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,33 @@
+package org.wuhollow.peer.session;
+
+import java.time.Duration;
+
+/** Measures the share of the peer's cores that client requests take. Thread-safe. */
+final class UtilizationMeter {
+  private static final long INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final int coreCount;
+  private long intervalStartNanos;
+  private long busyNanos;
+  private volatile int utilizationPercent;
+
+  UtilizationMeter(int coreCount, long nowNanos) {
+    this.coreCount = coreCount;
+    intervalStartNanos = nowNanos;
+  }
+
+  /** Elapsed time includes waiting for a core, so a peer that is busy with blocks reports more. */
+  synchronized void recordWork(long startNanos, long endNanos) {
+    busyNanos += endNanos - startNanos;
+    long elapsedNanos = endNanos - intervalStartNanos;
+    if (elapsedNanos >= INTERVAL_NANOS) {
+      utilizationPercent = (int) Math.min(100, 100 * busyNanos / elapsedNanos / coreCount);
+      intervalStartNanos = endNanos;
+      busyNanos = 0;
+    }
+  }
+
+  int getUtilizationPercent() {
+    return utilizationPercent;
+  }
+}
