@@ -53,7 +53,7 @@ final class Committer {
     logMetrics = new StageMetrics(meters, "log");
     applyMetrics = new StageMetrics(meters, "apply");
     notifyMetrics = new StageMetrics(meters, "notify");
-    StageMetrics.registerQueue(meters, "commit", pendingBlocks);
+    StageMetrics.registerQueue(meters, "commit", pendingBlocks::size);
     for (ValidityFlag flag : ValidityFlag.values()) {
       if (flag != ValidityFlag.UNRECOGNIZED && flag != ValidityFlag.VALIDITY_FLAG_UNSPECIFIED) {
         counterByFlagNumber.put(

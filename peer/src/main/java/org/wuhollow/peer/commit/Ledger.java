@@ -74,6 +74,7 @@ public final class Ledger implements LedgerView, AutoCloseable {
             meters,
             committer::submitBlock,
             this::stopWithError);
+    committer.addListener(block -> pipeline.finishBlock(block.height()));
     commitThread.start();
     Gauge.builder("wuhollow.height", () -> published.getHead().height()).register(meters);
     Gauge.builder("wuhollow.pipeline.bytes", budget::getUsedBytes).register(meters);
@@ -153,7 +154,7 @@ public final class Ledger implements LedgerView, AutoCloseable {
     if (!budget.acquire(block.block())) {
       throw describeStop();
     }
-    pipeline.submitBlock(block, getHeight());
+    pipeline.submitBlock(block);
   }
 
   /** Waits until every submitted block is published. */

@@ -11,19 +11,17 @@ package org.wuhollow.peer.commit;
 public record LedgerSettings(
     int validationThreadCount,
     long maxPipelineBytes,
-    int cacheSlotCount,
     long segmentBytes,
     long stateFlushIntervalBytes,
     int maxIndexFileEntries,
     int maxIndexFileBlocks) {
   private static final long MIB = 1 << 20;
 
-  /** Decoded blocks take several times their encoded size, and a cache slot about 300 bytes. */
+  /** Returns the sizes that suit a process with these resources. */
   public static LedgerSettings forMachine(int processorCount, long heapBytes, long segmentBytes) {
     return new LedgerSettings(
         Math.clamp(processorCount, 2, 16),
         Math.clamp(heapBytes / 128, MIB, Math.max(4, processorCount) * MIB),
-        Math.clamp(heapBytes / 16_384, 1 << 12, 1 << 16),
         segmentBytes,
         3 * segmentBytes,
         (int) Math.min(segmentBytes / 64, Math.clamp(heapBytes / 2_048, 1 << 16, 1 << 20)),

@@ -11,7 +11,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.peer.state.CachingStateStore;
 import org.wuhollow.peer.state.StateDamagedException;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateStore;
@@ -55,13 +54,7 @@ record LedgerStorage(
               environment.fileSystem(), environment.getDuplicateIndexDirectory(), head.height());
       opened.push(duplicateIndex);
       var storage =
-          new LedgerStorage(
-              blockLog,
-              new CachingStateStore(store, environment.settings().cacheSlotCount()),
-              configurations,
-              duplicateIndex,
-              statusIndex,
-              head);
+          new LedgerStorage(blockLog, store, configurations, duplicateIndex, statusIndex, head);
       storage.loadRecentDecisions(decisions);
       return storage;
     } catch (IOException | RuntimeException e) {

@@ -3,8 +3,8 @@ package org.wuhollow.peer.concurrent;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import java.util.Collection;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Reports the time that one stage of the block pipeline works. */
 public final class StageMetrics {
@@ -15,8 +15,9 @@ public final class StageMetrics {
   }
 
   /** Reports the number of blocks that wait for a stage. */
-  public static void registerQueue(MeterRegistry meters, String stage, Collection<?> queue) {
-    Gauge.builder("wuhollow.stage.queue.blocks", queue::size).tag("stage", stage).register(meters);
+  public static void registerQueue(
+      MeterRegistry meters, String stage, Supplier<Number> blockCount) {
+    Gauge.builder("wuhollow.stage.queue.blocks", blockCount).tag("stage", stage).register(meters);
   }
 
   /** Returns the current {@link System#nanoTime}, from which the next stage can be measured. */

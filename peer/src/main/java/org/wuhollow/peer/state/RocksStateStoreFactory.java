@@ -49,7 +49,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory {
     try {
       RocksStateStore store = RocksStateStore.open(directory, memoryBytes);
       store.startWarming(directory, memoryBytes);
-      return Optional.of(store);
+      return Optional.of(addCache(store));
     } catch (UncheckedIOException e) {
       // RocksDB reports a missing file as corruption or as an I/O error, depending on the file.
       if (!(e instanceof StateDamagedException)
@@ -75,7 +75,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory {
       FILE_SYSTEM.openForWriting(markerFile).close();
       FILE_SYSTEM.syncDirectory(directory);
       store.startWarming(directory, memoryBytes);
-      return store;
+      return addCache(store);
     } catch (IOException | RuntimeException e) {
       try (store) {
         throw e;
@@ -87,5 +87,11 @@ public final class RocksStateStoreFactory implements StateStoreFactory {
   public void discard() throws IOException {
     FILE_SYSTEM.deleteIfExists(markerFile);
     FILE_SYSTEM.syncDirectory(directory);
+  }
+
+  /** A slot takes about 300 bytes of heap. */
+  private static StateStore addCache(StateStore store) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    return new CachingStateStore(store, Math.clamp(heapBytes / 16_384, 1 << 12, 1 << 16));
   }
 }

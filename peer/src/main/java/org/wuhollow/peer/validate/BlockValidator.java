@@ -28,7 +28,6 @@ final class BlockValidator {
   private final byte[] flags;
   private final StoredBlock.Builder storedBlock = StoredBlock.newBuilder();
   private final List<CommittedTransaction> transactions;
-  private final List<StateChange> changes;
   private final ByteWriter encodedChanges;
   private int nextIndex;
 
@@ -44,7 +43,6 @@ final class BlockValidator {
     validator = new StatefulValidator(overlay, snapshot);
     flags = new byte[transactionCount];
     transactions = new ArrayList<>(transactionCount);
-    changes = new ArrayList<>(3 * transactionCount);
     encodedChanges =
         new ByteWriter(ESTIMATED_CHANGE_BYTES_PER_TRANSACTION * (transactionCount + 1));
   }
@@ -76,11 +74,7 @@ final class BlockValidator {
         .setFlags(UnsafeByteOperations.unsafeWrap(flags))
         .setCommitHash(commitHash.toByteString());
     return new ValidatedBlock(
-        block,
-        storedBlock.build(),
-        commitHash,
-        transactions,
-        overlay.finishBlock(block.height(), changes));
+        block, storedBlock.build(), commitHash, transactions, overlay.finishBlock(block.height()));
   }
 
   private Verdict validateCandidate(Candidate candidate, int index) {
@@ -97,7 +91,6 @@ final class BlockValidator {
     }
     if (verdict.flag() == ValidityFlag.VALID) {
       for (StateChange change : validator.getChanges()) {
-        changes.add(change);
         encodeChange(index, change);
       }
     }

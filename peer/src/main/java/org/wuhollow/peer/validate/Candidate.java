@@ -8,7 +8,6 @@ import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateKey;
-import org.wuhollow.peer.state.StateSnapshot;
 
 /**
  * A transaction that passed stage 1, with every key that stage 2 will look up. Key indexes are
@@ -24,6 +23,7 @@ final class Candidate implements StatelessOutcome {
   private final int missingGuardIndex;
   private final List<StateKey> keys;
   private @Nullable StateEntry[] prefetchedEntries = NO_ENTRIES;
+  private int prefetchOffset;
 
   /**
    * Creates a candidate, which is a cancellation if {@code result} is null.
@@ -59,12 +59,18 @@ final class Candidate implements StatelessOutcome {
     return keys.get(keyIndex);
   }
 
-  void prefetchEntries(StateSnapshot snapshot) {
-    prefetchedEntries = snapshot.getAll(keys);
+  List<StateKey> getKeys() {
+    return keys;
+  }
+
+  /** The entry of key index 0 is at {@code offset} in {@code entries}. */
+  void setPrefetchedEntries(@Nullable StateEntry[] entries, int offset) {
+    prefetchedEntries = entries;
+    prefetchOffset = offset;
   }
 
   @Nullable StateEntry getPrefetchedEntry(int keyIndex) {
-    return prefetchedEntries[keyIndex];
+    return prefetchedEntries[prefetchOffset + keyIndex];
   }
 
   private static List<StateKey> listKeys(Proposal proposal, TransactionResult result) {

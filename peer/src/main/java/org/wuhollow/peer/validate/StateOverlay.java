@@ -26,10 +26,20 @@ import org.wuhollow.peer.state.StateSnapshot;
  * it first, and then any snapshot at or above the floor, therefore gives the current state.
  */
 final class StateOverlay {
-  private record BlockChanges(long height, List<StateChange> changes) {}
+  private static final class Version {
+    final StateChange change;
+    boolean isSuperseded;
 
-  private final Map<StateKey, StateChange> changeByKey = new HashMap<>();
-  private final Deque<BlockChanges> blocks = new ArrayDeque<>();
+    Version(StateChange change) {
+      this.change = change;
+    }
+  }
+
+  private record BlockVersions(long height, List<Version> versions) {}
+
+  private final Map<StateKey, Version> versionByKey = new HashMap<>();
+  private final Deque<BlockVersions> blocks = new ArrayDeque<>();
+  private List<Version> currentVersions = new ArrayList<>();
 
   /** The same changes in key order. Kept only while blocks have range reads. */
   private @Nullable NavigableMap<StateKey, StateChange> sortedChanges;
@@ -37,26 +47,32 @@ final class StateOverlay {
   private boolean wasScanned;
 
   @Nullable StateEntry get(StateKey key, @Nullable StateEntry prefetchedEntry) {
-    StateChange change = changeByKey.get(key);
-    return change == null ? prefetchedEntry : change.entry();
+    Version version = versionByKey.get(key);
+    return version == null ? prefetchedEntry : version.change.entry();
   }
 
   void put(StateChange change) {
-    changeByKey.put(change.key(), change);
+    Version version = new Version(change);
+    currentVersions.add(version);
+    Version previous = versionByKey.put(change.key(), version);
+    if (previous != null) {
+      previous.isSuperseded = true;
+    }
     if (sortedChanges != null) {
       sortedChanges.put(change.key(), change);
     }
   }
 
-  /** Ends a block, and returns those of its {@code changes} that it did not overwrite itself. */
-  List<StateChange> finishBlock(long height, List<StateChange> changes) {
-    List<StateChange> lastChanges = new ArrayList<>(changes.size());
-    for (StateChange change : changes) {
-      if (isLatest(change)) {
-        lastChanges.add(change);
+  /** Ends a block, and returns those of its changes that it did not overwrite itself. */
+  List<StateChange> finishBlock(long height) {
+    List<StateChange> lastChanges = new ArrayList<>(currentVersions.size());
+    for (Version version : currentVersions) {
+      if (!version.isSuperseded) {
+        lastChanges.add(version.change);
       }
     }
-    blocks.addLast(new BlockChanges(height, lastChanges));
+    blocks.addLast(new BlockVersions(height, currentVersions));
+    currentVersions = new ArrayList<>(currentVersions.size());
     if (!wasScanned) {
       sortedChanges = null;
     }
@@ -66,11 +82,11 @@ final class StateOverlay {
 
   void raiseFloor(long floorHeight) {
     while (!blocks.isEmpty() && blocks.getFirst().height() <= floorHeight) {
-      for (StateChange change : blocks.removeFirst().changes()) {
-        if (isLatest(change)) {
-          changeByKey.remove(change.key());
+      for (Version version : blocks.removeFirst().versions()) {
+        if (!version.isSuperseded) {
+          versionByKey.remove(version.change.key());
           if (sortedChanges != null) {
-            sortedChanges.remove(change.key());
+            sortedChanges.remove(version.change.key());
           }
         }
       }
@@ -122,14 +138,12 @@ final class StateOverlay {
   private NavigableMap<StateKey, StateChange> getSortedChanges() {
     wasScanned = true;
     if (sortedChanges == null) {
-      sortedChanges = new TreeMap<>(changeByKey);
+      sortedChanges = new TreeMap<>();
+      for (Version version : versionByKey.values()) {
+        sortedChanges.put(version.change.key(), version.change);
+      }
     }
     return sortedChanges;
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Two deletes of one key are equal but distinct changes.
-  private boolean isLatest(StateChange change) {
-    return changeByKey.get(change.key()) == change;
   }
 
   private static ByteString createSuccessor(ByteString key) {

@@ -3,7 +3,9 @@ package org.wuhollow.peer.validate;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
@@ -12,11 +14,14 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.EndorsementVerifier;
 import org.wuhollow.peer.concurrent.StageMetrics;
 import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.StateKey;
 import org.wuhollow.peer.state.StateSnapshot;
 
 /**
@@ -27,6 +32,15 @@ import org.wuhollow.peer.state.StateSnapshot;
 public final class ValidationPipeline implements AutoCloseable {
   /** Large enough to amortize a hand-off, and small enough to spread one block over the cores. */
   private static final int SLICE_TRANSACTIONS = 128;
+
+  /**
+   * A backlog waits encoded. Decoded, it is ten times as large, leaves the processor's caches, and
+   * is copied by every garbage collection.
+   */
+  private static final int STARTED_TRANSACTIONS_PER_THREAD = 1500;
+
+  /** One for each of stage 1, stage 2 and the commit. */
+  private static final int MIN_STARTED_BLOCKS = 3;
 
   /** {@code floorHeight} is at most the height of any snapshot that the slices read. */
   private record PendingBlock(
@@ -46,6 +60,14 @@ public final class ValidationPipeline implements AutoCloseable {
   private final StageMetrics statelessMetrics;
   private final StageMetrics prefetchMetrics;
   private final StageMetrics statefulMetrics;
+  private final int maxStartedTransactions;
+  private final Deque<VerifiedBlock> waitingBlocks = new ArrayDeque<>();
+
+  /** One element per block that has entered stage 1 and is not committed. */
+  private final Deque<Integer> startedTransactionCounts = new ArrayDeque<>();
+
+  private int startedTransactionCount;
+  private long committedHeight;
   private Hash commitHash;
 
   /**
@@ -63,13 +85,14 @@ public final class ValidationPipeline implements AutoCloseable {
       Consumer<ValidatedBlock> onValidated,
       Consumer<Throwable> onFatalError) {
     this.commitHash = commitHash;
+    maxStartedTransactions = threadCount * STARTED_TRANSACTIONS_PER_THREAD;
     this.snapshots = snapshots;
     this.duplicateIndex = duplicateIndex;
     this.onValidated = onValidated;
     statelessMetrics = new StageMetrics(meters, "stateless");
     prefetchMetrics = new StageMetrics(meters, "prefetch");
     statefulMetrics = new StageMetrics(meters, "stateful");
-    StageMetrics.registerQueue(meters, "validate", pendingBlocks);
+    StageMetrics.registerQueue(meters, "validate", this::countUnvalidatedBlocks);
     FunctionCounter.builder(
             "wuhollow.endorsement.verifications",
             endorsementVerifier,
@@ -80,8 +103,32 @@ public final class ValidationPipeline implements AutoCloseable {
     sequentialThread.start();
   }
 
-  /** {@code committedHeight} is a height that the snapshots have reached; it never decreases. */
-  public void submitBlock(VerifiedBlock block, long committedHeight) {
+  public synchronized void submitBlock(VerifiedBlock block) {
+    waitingBlocks.add(block);
+    startWaitingBlocks();
+  }
+
+  /** Called once for each submitted block, in order, when the snapshots have reached it. */
+  public synchronized void finishBlock(long height) {
+    committedHeight = height;
+    startedTransactionCount -= startedTransactionCounts.remove();
+    startWaitingBlocks();
+  }
+
+  private synchronized int countUnvalidatedBlocks() {
+    return waitingBlocks.size() + pendingBlocks.size();
+  }
+
+  private void startWaitingBlocks() {
+    while (!waitingBlocks.isEmpty()
+        && !pool.isShutdown()
+        && (startedTransactionCounts.size() < MIN_STARTED_BLOCKS
+            || startedTransactionCount < maxStartedTransactions)) {
+      startBlock(waitingBlocks.remove());
+    }
+  }
+
+  private void startBlock(VerifiedBlock block) {
     var validator =
         new StatelessValidator(block.configuration(), block.height(), endorsementVerifier);
     List<Future<List<StatelessOutcome>>> slices = new ArrayList<>();
@@ -99,6 +146,8 @@ public final class ValidationPipeline implements AutoCloseable {
         sliceTransactionCount = 0;
       }
     }
+    startedTransactionCounts.add(transactionCount);
+    startedTransactionCount += transactionCount;
     pendingBlocks.add(new PendingBlock(block, committedHeight, transactionCount, slices));
   }
 
@@ -106,7 +155,9 @@ public final class ValidationPipeline implements AutoCloseable {
   @Override
   public void close() {
     Threads.stopLoop(sequentialThread);
-    pool.shutdownNow();
+    synchronized (this) {
+      pool.shutdownNow();
+    }
     pool.close();
   }
 
@@ -116,15 +167,29 @@ public final class ValidationPipeline implements AutoCloseable {
     List<StatelessOutcome> outcomes = new ArrayList<>(2 * SLICE_TRANSACTIONS);
     bundles.forEach(bundle -> outcomes.addAll(validator.validateBundle(bundle)));
     startNanos = statelessMetrics.recordSince(startNanos);
-    try (StateSnapshot snapshot = snapshots.get()) {
-      for (StatelessOutcome outcome : outcomes) {
-        if (outcome instanceof Candidate candidate) {
-          candidate.prefetchEntries(snapshot);
-        }
-      }
-    }
+    prefetchEntries(outcomes);
     prefetchMetrics.recordSince(startNanos);
     return outcomes;
+  }
+
+  /** Reads a whole slice's keys in one call, so that the store can overlap their cache misses. */
+  private void prefetchEntries(List<StatelessOutcome> outcomes) {
+    List<Candidate> candidates = new ArrayList<>(outcomes.size());
+    List<StateKey> keys = new ArrayList<>(4 * outcomes.size());
+    for (StatelessOutcome outcome : outcomes) {
+      if (outcome instanceof Candidate candidate) {
+        candidates.add(candidate);
+        keys.addAll(candidate.getKeys());
+      }
+    }
+    try (StateSnapshot snapshot = snapshots.get()) {
+      @Nullable StateEntry[] entries = snapshot.getAll(keys);
+      int offset = 0;
+      for (Candidate candidate : candidates) {
+        candidate.setPrefetchedEntries(entries, offset);
+        offset += candidate.getKeys().size();
+      }
+    }
   }
 
   private void validateBlocks() throws InterruptedException {

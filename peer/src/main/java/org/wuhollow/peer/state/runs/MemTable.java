@@ -16,12 +16,13 @@ import org.wuhollow.peer.state.StateEntry;
  * not trace. One thread writes. A reader passes the size that the table had at its snapshot, and
  * ignores the versions at or above that offset.
  */
-final class MemTable {
+final class MemTable implements SortedKeys.KeyOrder {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final int KEY_HEADER_BYTES = Integer.BYTES;
   private static final int VERSION_HEADER_BYTES = 2 * Integer.BYTES;
   private static final int NO_VERSION = -1;
+  private static final int TYPICAL_KEY_BYTES = 40;
   private static final int BYTES_PER_KEY = 64;
 
   /**
@@ -38,7 +39,7 @@ final class MemTable {
   private final AtomicIntegerArray slots;
 
   private final int slotMask;
-  private final SortedKeys sortedKeys = new SortedKeys(this::compareKeys);
+  private final SortedKeys sortedKeys = new SortedKeys(this);
   private int sizeBytes;
   private int keyCount;
 
@@ -104,6 +105,11 @@ final class MemTable {
     return Arrays.copyOfRange(arena, valueOffset, valueOffset + readInt(offset + Integer.BYTES));
   }
 
+  /** Loads the first slot for {@code hash}, only to bring its cache line in. */
+  int touchSlot(long hash) {
+    return slots.getPlain((int) (hash >>> Integer.SIZE) & slotMask);
+  }
+
   /** Orders the first {@code visibleKeyCount} keys ahead of the scan or flush that needs them. */
   void sortKeys(int visibleKeyCount) {
     sortedKeys.extendTo(visibleKeyCount);
@@ -146,7 +152,19 @@ final class MemTable {
     return offset;
   }
 
-  private int compareKeys(int leftNumber, int rightNumber) {
+  @Override
+  public void prefetchKeys(int[] keyNumbers, int startIndex) {
+    int endIndex = Math.min(keyNumbers.length, startIndex + SortedKeys.PREFETCH_KEYS);
+    int loadedSum = 0;
+    for (int i = startIndex; i < endIndex; i++) {
+      int offset = keyOffsets[keyNumbers[i]];
+      loadedSum += arena[offset] + arena[Math.min(offset + TYPICAL_KEY_BYTES, arena.length - 1)];
+    }
+    Prefetch.keepLoads(loadedSum);
+  }
+
+  @Override
+  public int compareKeys(int leftNumber, int rightNumber) {
     int offset = keyOffsets[rightNumber];
     return compareKey(leftNumber, arena, offset + KEY_HEADER_BYTES, readInt(offset));
   }
@@ -179,6 +197,9 @@ final class MemTable {
     @Override
     boolean advance() {
       while (nextIndex < keyNumbers.length) {
+        if (nextIndex % SortedKeys.PREFETCH_KEYS == 0) {
+          prefetchKeys(keyNumbers, nextIndex);
+        }
         int keyNumber = keyNumbers[nextIndex++];
         int offset = findVersion(keyNumber, visibleBytes);
         if (offset != NO_VERSION) {

@@ -8,9 +8,17 @@ import java.util.List;
  * merge sort in progress: immutable sequences, each more than twice as long as the next.
  */
 final class SortedKeys {
-  @FunctionalInterface
+  /** A pass over a sequence prefetches this many keys at a time. */
+  static final int PREFETCH_KEYS = 64;
+
+  /** The keys of a shorter merge are in the cache from the merges before it. */
+  private static final int MAX_CACHED_KEYS = 2048;
+
   interface KeyOrder {
     int compareKeys(int leftNumber, int rightNumber);
+
+    /** Prefetches up to {@link #PREFETCH_KEYS} keys of a sequence. */
+    void prefetchKeys(int[] keyNumbers, int startIndex);
   }
 
   private final KeyOrder order;
@@ -46,6 +54,10 @@ final class SortedKeys {
     int leftIndex = 0;
     int rightIndex = 0;
     for (int i = 0; i < merged.length; i++) {
+      if (i % PREFETCH_KEYS == 0 && merged.length > MAX_CACHED_KEYS) {
+        order.prefetchKeys(left, leftIndex);
+        order.prefetchKeys(right, rightIndex);
+      }
       boolean isLeftNext =
           rightIndex == right.length
               || (leftIndex < left.length

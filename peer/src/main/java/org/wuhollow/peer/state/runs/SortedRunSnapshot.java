@@ -42,11 +42,18 @@ final class SortedRunSnapshot implements StateSnapshot {
 
   @Override
   public @Nullable StateEntry[] getAll(List<StateKey> keys) {
-    @Nullable StateEntry[] entries = new StateEntry[keys.size()];
-    for (int i = 0; i < entries.length; i++) {
-      entries[i] = get(keys.get(i));
+    try {
+      var lookup = new BatchLookup(keys, hasher);
+      for (MemTableView memTable : memTables) {
+        lookup.searchMemTable(memTable);
+      }
+      for (Run run : runs) {
+        lookup.searchRun(run);
+      }
+      return lookup.getEntries();
+    } catch (InternalError e) {
+      throw describeMappingError(e);
     }
-    return entries;
   }
 
   @Override

@@ -50,7 +50,7 @@ final class SortedRunStateStore implements StateStore {
       startFlush();
       memTable = new MemTable(Math.max(memTableBytes, maxBytes), changes.size());
     }
-    changes.forEach(this::putChange);
+    putChanges(changes);
     savepoint = newSavepoint.clone();
     hasUnflushedSavepoint = true;
     if (memTable.getKeyCount() - sortedKeyCount >= KEYS_PER_SORT) {
@@ -86,12 +86,27 @@ final class SortedRunStateStore implements StateStore {
     backgroundWriter.throwIfFailed();
   }
 
-  private void putChange(StateChange change) {
-    byte[] key = change.key().getBytes();
+  private void putChanges(List<StateChange> changes) {
+    long[] hashes = new long[changes.size()];
+    for (int i = 0; i < hashes.length; i++) {
+      byte[] key = changes.get(i).key().getBytes();
+      hashes[i] = catalog.getHasher().computeHash(key, key.length);
+    }
+    int loadedSum = 0;
+    for (long hash : hashes) {
+      loadedSum += memTable.touchSlot(hash);
+    }
+    Prefetch.keepLoads(loadedSum);
+    for (int i = 0; i < hashes.length; i++) {
+      putChange(changes.get(i), hashes[i]);
+    }
+  }
+
+  private void putChange(StateChange change, long hash) {
     valueWriter.clear();
     if (change.entry() != null) {
       change.entry().encode(valueWriter);
     }
-    memTable.put(key, catalog.getHasher().computeHash(key, key.length), valueWriter.asByteBuffer());
+    memTable.put(change.key().getBytes(), hash, valueWriter.asByteBuffer());
   }
 }

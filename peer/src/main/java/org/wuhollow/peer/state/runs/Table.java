@@ -22,6 +22,8 @@ import org.wuhollow.storage.FileSystem;
  * not even "absent", rests on unchecked bytes. Thread-safe while a reference is held.
  */
 final class Table {
+  static final int NO_OFFSET = -1;
+
   /** Linux reads ahead at most about this much per request. */
   private static final int PRELOAD_STEP_BYTES = 128 << 10;
 
@@ -114,6 +116,33 @@ final class Table {
         }
       }
     }
+  }
+
+  int getBucketOffset(long hash) {
+    return metadata.getLineOffset(TableFormat.getBucket(hash, metadata.bucketCount()));
+  }
+
+  /**
+   * Returns an offset that {@link #find} would read after the bucket at {@code bucketOffset}, or
+   * {@link #NO_OFFSET} if that bucket proves the key absent.
+   */
+  int findNextOffset(int bucketOffset, long hash, byte[] lineBuffer) {
+    readVerified(bucketOffset, lineBuffer);
+    for (int position = Integer.BYTES; position < LINE_BYTES; position += Integer.BYTES) {
+      int entry = (int) INT.get(lineBuffer, position);
+      if (entry == 0) {
+        return NO_OFFSET;
+      }
+      if (((entry ^ (int) hash) & ~OFFSET_MASK) == 0) {
+        return (entry & OFFSET_MASK) * BLOCK_ALIGNMENT;
+      }
+    }
+    return bucketOffset + LINE_BYTES;
+  }
+
+  /** Loads one unverified byte, only to bring its cache line in. */
+  int touch(long offset) {
+    return content.get(ValueLayout.JAVA_BYTE, Math.min(offset, content.byteSize() - 1));
   }
 
   /** Returns the offset of the last block that starts at or before {@code key}, or of the first. */

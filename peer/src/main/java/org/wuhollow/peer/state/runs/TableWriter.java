@@ -22,7 +22,7 @@ final class TableWriter implements Closeable {
   }
 
   /** A point read copies and verifies a whole block; each block repeats one full key. */
-  private static final int BLOCK_BYTES = 384;
+  static final int BLOCK_BYTES = 384;
 
   private static final int WRITE_BYTES = 1 << 20;
   private static final int MAX_RECORD_OVERHEAD_BYTES = 15 + BLOCK_HEADER_BYTES + LINE_BYTES;
