@@ -17,7 +17,10 @@ public record NodeSettings(
     int monitoringPort,
     long memoryBudgetMib,
     StateStoreKind stateStore,
-    int logSegmentKib) {
+    int logSegmentKib,
+    int retainedSegments,
+    int archiveAfterSegments,
+    CatchUpMode catchUpMode) {
   public static final long MIN_MEMORY_BUDGET_MIB = 256;
 
   private static final long MIN_OFF_HEAP_BYTES = 64L << 20;
@@ -27,6 +30,8 @@ public record NodeSettings(
     checkRange("listen_port", listenPort, 1, 65535);
     checkRange("monitoring_port", monitoringPort, 1, 65535);
     checkRange("log_segment_kib", logSegmentKib, 4, 1 << 20);
+    checkRange("retained_segments", retainedSegments, 1, Integer.MAX_VALUE);
+    checkRange("archive_after_segments", archiveAfterSegments, 0, Integer.MAX_VALUE);
     if (memoryBudgetMib != 0) {
       checkRange("memory_budget_mib", memoryBudgetMib, MIN_MEMORY_BUDGET_MIB, Integer.MAX_VALUE);
     }

@@ -22,6 +22,17 @@ memory_budget_mib: 0
 # slowly. After a change, the next start rebuilds the state.
 state_store: sorted_runs
 
-# Size of a segment of the block log, in KiB. A peer flushes its state every 3 segments, and an
-# orderer retains at least 16. Small values serve tests of recovery and pruning.
+# Size of a segment of the block log, in KiB. A peer flushes its state every 3 segments. Small
+# values serve tests of recovery and pruning.
 log_segment_kib: 65536
+
+# Orderers: segments that are kept although enough peers have committed their blocks.
+retained_segments: 16
+
+# Peers: sealed segments that stay in data/blocks. Older ones move to data/archive, which can be a
+# mount point or a link to a cheaper disk, and are still served from there. 0 archives nothing.
+archive_after_segments: 0
+
+# Peers: how to catch up. auto takes whichever of replay and snapshot is predicted to be faster.
+# With replay, the peer validates every block itself, unless its log has lost the first blocks.
+catch_up_mode: auto

@@ -111,6 +111,7 @@ public final class OrdererNode implements AutoCloseable {
         context.getGenesisConfiguration(),
         OrdererSettings.DEFAULT
             .withBlockCacheBytes(cacheBytes)
+            .withRetainedSegmentCount(context.getSettings().retainedSegments())
             .withSegmentBytes(context.getSettings().getLogSegmentBytes()),
         ServiceLoader.load(ConsensusFactory.class).stream()
             .map(ServiceLoader.Provider::get)

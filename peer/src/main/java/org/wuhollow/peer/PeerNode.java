@@ -1,8 +1,10 @@
 package org.wuhollow.peer;
 
+import io.grpc.BindableService;
 import io.micrometer.core.instrument.Gauge;
 import java.io.File;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -12,20 +14,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.contract.Contract;
+import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeStatus;
 import org.wuhollow.peer.commit.ChainHead;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.commit.LedgerSettings;
+import org.wuhollow.peer.commit.MeterScope;
+import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.peer.recovery.Recovery;
 import org.wuhollow.peer.report.InspectionService;
 import org.wuhollow.peer.session.SessionService;
+import org.wuhollow.peer.snapshot.RecoveryService;
 import org.wuhollow.peer.sync.GrpcDeliveryClient;
 import org.wuhollow.peer.sync.Synchronizer;
 import org.wuhollow.protocol.NodeDefinition;
@@ -35,27 +45,49 @@ public final class PeerNode implements AutoCloseable {
   private static final long MIB = 1 << 20;
 
   private final NodeContext context;
-  private final Ledger ledger;
+  private final LedgerEnvironment environment;
+  private final Recovery recovery;
+  private final UnaryOperator<BindableService> serviceDecorator;
+  private final Thread recoveryThread;
 
-  /** Closed in reverse order of creation. */
+  /** Closed in reverse order of creation, and created again after a snapshot is installed. */
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
 
+  private volatile Ledger ledger;
+  private volatile LongSupplier knownHeight = () -> 0;
   private volatile boolean isServing;
   private volatile Supplier<List<Map<String, Object>>> hotKeys = List::of;
 
-  private PeerNode(NodeContext context, Ledger ledger) {
+  private PeerNode(NodeContext context, UnaryOperator<BindableService> serviceDecorator)
+      throws IOException, InterruptedException {
     this.context = context;
-    this.ledger = ledger;
-    resources.push(ledger);
+    this.serviceDecorator = serviceDecorator;
+    environment = createEnvironment(context);
+    recovery = new Recovery(context, environment);
+    recoveryThread =
+        Threads.createLoop("recovery", this::maintainLedger, context::reportFatalError);
+    registerSizeGauges(environment);
+    ledger = openLedger(0, null);
   }
 
   /** Recovers the ledger and starts to serve. The peer becomes ready once it has caught up. */
   public static PeerNode start(NodeContext context) throws IOException {
-    LedgerEnvironment environment = createEnvironment(context);
-    PeerNode node = new PeerNode(context, Ledger.open(environment));
+    return start(context, UnaryOperator.identity());
+  }
+
+  /** {@code serviceDecorator} wraps each gRPC service, which lets a test make the peer lie. */
+  public static PeerNode start(NodeContext context, UnaryOperator<BindableService> serviceDecorator)
+      throws IOException {
+    PeerNode node;
     try {
-      node.registerSizeGauges(environment);
+      node = new PeerNode(context, serviceDecorator);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while recovering the ledger");
+    }
+    try {
       node.startServices();
+      node.recoveryThread.start();
       return node;
     } catch (RuntimeException e) {
       node.close();
@@ -63,18 +95,60 @@ public final class PeerNode implements AutoCloseable {
     }
   }
 
+  /**
+   * Fetches a snapshot for a stopped peer, which installs it at its next start, and returns its
+   * height. {@code adminKey} stands in for a peer of the peer's own organization.
+   */
+  public static long fetchSnapshot(NodeContext context, SigningKey adminKey)
+      throws IOException, InterruptedException {
+    return new Recovery(context, createEnvironment(context)).stageSnapshotAsAdmin(adminKey);
+  }
+
+  /** Returns the current ledger. Installing a snapshot replaces it. */
   public LedgerView getLedger() {
     return ledger;
   }
 
   @Override
   public synchronized void close() {
+    Threads.stopLoop(recoveryThread);
+    closeResources();
+  }
+
+  private void closeResources() {
     for (AutoCloseable resource = resources.poll(); resource != null; resource = resources.poll()) {
       try {
         resource.close();
       } catch (Exception e) {
         LoggerFactory.getLogger(PeerNode.class).warn("Cannot close {}", resource, e);
       }
+    }
+  }
+
+  /** The status shows {@code height} and {@code commitHash} until the services start. */
+  private Ledger openLedger(long height, @Nullable String commitHash)
+      throws IOException, InterruptedException {
+    context.setStatusSupplier(
+        () -> new NodeStatus(false, height, commitHash, false, recovery.getProgress().describe()));
+    resources.push(new MeterScope(context.getMeterRegistry()));
+    Ledger opened = recovery.openLedger();
+    resources.push(opened);
+    return opened;
+  }
+
+  private void maintainLedger() throws InterruptedException {
+    while (true) {
+      recovery.maintainLedger(ledger, knownHeight);
+      closeResources();
+      isServing = false;
+      try {
+        ledger = openLedger(ledger.getHeight(), ledger.getHead().commitHash().toHex());
+      } catch (InterruptedIOException e) {
+        return;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e.getMessage(), e);
+      }
+      startServices();
     }
   }
 
@@ -90,6 +164,7 @@ public final class PeerNode implements AutoCloseable {
             context::setConfiguration,
             context::reportFatalError);
     resources.push(synchronizer);
+    knownHeight = () -> synchronizer.getStatus().knownHeight();
     startServerIfMember(synchronizer);
     ledger.addCommitListener(_ -> startServerIfMember(synchronizer));
     context.setStatusSupplier(() -> createStatus(synchronizer.getStatus()));
@@ -119,9 +194,18 @@ public final class PeerNode implements AutoCloseable {
             ServiceLoader.load(Contract.class));
     resources.push(inspection);
     hotKeys = sessions::describeHotKeys;
+    var recoveryService =
+        new RecoveryService(
+            environment,
+            ledger,
+            context.getSigningKey(),
+            self.getOrganizationId(),
+            () -> sumFileBytes(getStateDirectory(context)));
+    resources.push(recoveryService);
+    List<BindableService> services =
+        List.of(synchronizer.getDeliveryService(), sessions, inspection, recoveryService);
     try {
-      resources.push(
-          context.startServer(List.of(synchronizer.getDeliveryService(), sessions, inspection)));
+      resources.push(context.startServer(services.stream().map(serviceDecorator).toList()));
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
@@ -131,7 +215,7 @@ public final class PeerNode implements AutoCloseable {
   private NodeStatus createStatus(Synchronizer.SyncStatus sync) {
     boolean isReady = isServing && ledger.isReady();
     ChainHead head = ledger.getHead();
-    Map<String, Object> details = new LinkedHashMap<>();
+    Map<String, Object> details = new LinkedHashMap<>(recovery.getProgress().describe());
     details.put("configuration_number", head.configuration().getNumber());
     details.put("first_height", ledger.getFirstHeight());
     details.put("received_height", sync.receivedHeight());
@@ -153,6 +237,7 @@ public final class PeerNode implements AutoCloseable {
             "wuhollow.ledger.bytes",
             () ->
                 sumFileBytes(environment.getBlockDirectory())
+                    + sumFileBytes(environment.getArchiveDirectory())
                     + sumFileBytes(environment.getStatusIndexDirectory()))
         .description("Size of the block log and the status index")
         .register(context.getMeterRegistry());

@@ -5,6 +5,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,25 +22,98 @@ final class SealedSegments {
   private final FileSystem fileSystem;
   private final Path directory;
 
-  SealedSegments(FileSystem fileSystem, Path directory) {
+  /** Equals {@code directory} if the log has no archive. */
+  private final Path archiveDirectory;
+
+  SealedSegments(FileSystem fileSystem, Path directory, Path archiveDirectory) {
     this.fileSystem = fileSystem;
     this.directory = directory;
+    this.archiveDirectory = archiveDirectory;
+  }
+
+  static void writeOffsets(
+      FileSystem fileSystem, Path directory, long firstIndex, RecordOffsets offsets)
+      throws IOException {
+    try (FileHandle offsetFile =
+        fileSystem.openForWriting(SegmentFormat.getOffsetsPath(directory, firstIndex))) {
+      offsetFile.write(0, SegmentFormat.encodeFileHeader(SegmentFormat.OFFSETS_MAGIC));
+      offsetFile.write(
+          SegmentFormat.getEntryPosition(0), offsets.encodeEntries(0, offsets.getCount()));
+    }
+  }
+
+  NavigableSet<Long> listFirstIndexes() throws IOException {
+    List<String> names = new ArrayList<>(fileSystem.listNames(directory));
+    if (!archiveDirectory.equals(directory) && fileSystem.exists(archiveDirectory)) {
+      names.addAll(fileSystem.listNames(archiveDirectory));
+    }
+    return names.stream()
+        .filter(SegmentFormat::isLogName)
+        .map(SegmentFormat::parseFirstIndex)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Returns the directory that holds the segment, or that should. */
+  Path locate(long firstIndex) {
+    boolean isArchived =
+        !archiveDirectory.equals(directory)
+            && !fileSystem.exists(SegmentFormat.getLogPath(directory, firstIndex))
+            && fileSystem.exists(SegmentFormat.getLogPath(archiveDirectory, firstIndex));
+    return isArchived ? archiveDirectory : directory;
   }
 
   byte[] read(long firstIndex, long index) throws IOException {
-    Path logPath = SegmentFormat.getLogPath(directory, firstIndex);
+    try {
+      return read(directory, firstIndex, index);
+    } catch (NoSuchFileException notHere) {
+      // A segment appears in the archive before it disappears here.
+      try {
+        return read(archiveDirectory, firstIndex, index);
+      } catch (NoSuchFileException notArchived) {
+        throw new DamagedLogException(SegmentFormat.getLogPath(directory, firstIndex), index);
+      }
+    }
+  }
+
+  boolean moveToArchive(long firstIndex) throws IOException {
+    if (archiveDirectory.equals(directory)
+        || !fileSystem.exists(SegmentFormat.getLogPath(directory, firstIndex))) {
+      return false;
+    }
+    fileSystem.createDirectories(archiveDirectory);
+    copy(firstIndex, archiveDirectory);
+    delete(firstIndex);
+    return true;
+  }
+
+  long trim(long firstIndex, long endIndex) throws IOException {
+    Path location = locate(firstIndex);
+    if (readOffset(location, firstIndex, endIndex - 1) > 0) {
+      return endIndex;
+    }
+    try (FileHandle log =
+        fileSystem.openForWriting(SegmentFormat.getLogPath(location, firstIndex))) {
+      RecordOffsets offsets = SegmentFormat.scanRecords(log, firstIndex);
+      fileSystem.deleteIfExists(SegmentFormat.getOffsetsPath(location, firstIndex));
+      log.truncate(offsets.getEndOffset());
+      log.sync();
+      writeOffsets(fileSystem, location, firstIndex, offsets);
+      return Math.min(endIndex, firstIndex + offsets.getCount());
+    }
+  }
+
+  private byte[] read(Path location, long firstIndex, long index) throws IOException {
+    Path logPath = SegmentFormat.getLogPath(location, firstIndex);
     try (FileHandle log = fileSystem.openForReading(logPath)) {
-      byte[] payload =
-          SegmentFormat.readRecord(log, log.getSize(), readOffset(firstIndex, index), index);
+      long offset = readOffset(location, firstIndex, index);
+      byte[] payload = SegmentFormat.readRecord(log, log.getSize(), offset, index);
       if (payload == null) {
-        payload = rebuildOffsetsAndRead(log, firstIndex, index);
+        payload = rebuildOffsetsAndRead(location, log, firstIndex, index);
       }
       if (payload == null) {
         throw new DamagedLogException(logPath, index);
       }
       return payload;
-    } catch (NoSuchFileException e) {
-      throw new DamagedLogException(logPath, index);
     }
   }
 
@@ -69,9 +147,9 @@ final class SealedSegments {
   }
 
   /** Returns -1 if the offset file has no entry for the index. */
-  private long readOffset(long firstIndex, long index) throws IOException {
+  private long readOffset(Path location, long firstIndex, long index) throws IOException {
     try (FileHandle offsetFile =
-        fileSystem.openForReading(SegmentFormat.getOffsetsPath(directory, firstIndex))) {
+        fileSystem.openForReading(SegmentFormat.getOffsetsPath(location, firstIndex))) {
       long position = SegmentFormat.getEntryPosition(index - firstIndex);
       return ByteBuffer.wrap(offsetFile.readBytes(position, Long.BYTES)).getLong();
     } catch (NoSuchFileException | EOFException e) {
@@ -80,17 +158,12 @@ final class SealedSegments {
   }
 
   private synchronized byte @Nullable [] rebuildOffsetsAndRead(
-      FileHandle log, long firstIndex, long index) throws IOException {
+      Path location, FileHandle log, long firstIndex, long index) throws IOException {
     RecordOffsets offsets = SegmentFormat.scanRecords(log, firstIndex);
     if (index - firstIndex >= offsets.getCount()) {
       return null;
     }
-    try (FileHandle offsetFile =
-        fileSystem.openForWriting(SegmentFormat.getOffsetsPath(directory, firstIndex))) {
-      offsetFile.write(0, SegmentFormat.encodeFileHeader(SegmentFormat.OFFSETS_MAGIC));
-      offsetFile.write(
-          SegmentFormat.getEntryPosition(0), offsets.encodeEntries(0, offsets.getCount()));
-    }
+    writeOffsets(fileSystem, location, firstIndex, offsets);
     long offset = offsets.getOffset((int) (index - firstIndex));
     return SegmentFormat.readRecord(log, offsets.getEndOffset(), offset, index);
   }

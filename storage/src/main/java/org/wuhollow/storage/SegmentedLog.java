@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -43,19 +42,15 @@ public final class SegmentedLog implements AutoCloseable {
   private volatile @Nullable IOException failure;
   private volatile boolean closed;
 
-  private SegmentedLog(FileSystem fileSystem, Path directory, LogOptions options)
+  private SegmentedLog(
+      FileSystem fileSystem, Path directory, Path archiveDirectory, LogOptions options)
       throws IOException {
     this.fileSystem = fileSystem;
     this.directory = directory;
     this.segmentBytes = options.segmentBytes();
-    this.sealedSegments = new SealedSegments(fileSystem, directory);
+    this.sealedSegments = new SealedSegments(fileSystem, directory, archiveDirectory);
     fileSystem.createDirectories(directory);
-    firstIndexes = new TreeSet<>();
-    for (String name : fileSystem.listNames(directory)) {
-      if (SegmentFormat.isLogName(name)) {
-        firstIndexes.add(SegmentFormat.parseFirstIndex(name));
-      }
-    }
+    firstIndexes = sealedSegments.listFirstIndexes();
     if (firstIndexes.isEmpty()) {
       firstIndexes.add(options.initialIndex());
     }
@@ -76,8 +71,16 @@ public final class SegmentedLog implements AutoCloseable {
    *     LogOptions#truncateDamagedTail} is set. Earlier segments are checked when read.
    */
   public static SegmentedLog open(FileSystem fileSystem, Path directory, LogOptions options) {
+    return openWithArchive(fileSystem, directory, directory, options);
+  }
+
+  /**
+   * Like {@link #open}, for a log whose sealed segments can also be in {@code archiveDirectory}.
+   */
+  public static SegmentedLog openWithArchive(
+      FileSystem fileSystem, Path directory, Path archiveDirectory, LogOptions options) {
     try {
-      return new SegmentedLog(fileSystem, directory, options);
+      return new SegmentedLog(fileSystem, directory, archiveDirectory, options);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot open the log in " + directory + ": " + e, e);
     }
@@ -222,6 +225,74 @@ public final class SegmentedLog implements AutoCloseable {
   /** Drops the segment that starts at {@code segmentFirstIndex} from the page cache. */
   public void evictSegmentFromCache(long segmentFirstIndex) {
     fileSystem.evictFromCache(SegmentFormat.getLogPath(directory, segmentFirstIndex));
+  }
+
+  /** Moves a sealed segment to the archive, where it stays readable. False if it is not here. */
+  public boolean moveToArchive(long segment) throws IOException {
+    return sealedSegments.moveToArchive(requireSealed(segment));
+  }
+
+  /** Starts a new segment if {@code index} is in the last one. */
+  public void sealThrough(long index) {
+    changeSegments(
+        () -> {
+          checkIndex(index, getNextIndex() - 1);
+          if (index >= activeSegment.getFirstIndex()) {
+            startNextSegment();
+          }
+        });
+  }
+
+  /** Continues at the higher {@code nextIndex}. The skipped records read as damaged. */
+  public void skipTo(long nextIndex) {
+    changeSegments(
+        () -> {
+          activeSegment.sync();
+          activeSegment.close();
+          if (activeSegment.getFirstIndex() == getNextIndex()) {
+            sealedSegments.delete(firstIndexes.removeLast());
+          }
+          createSegment(nextIndex);
+          firstIndex = firstIndexes.first();
+        });
+  }
+
+  /** Starts a segment that replaces a sealed one or fills a gap. Only one may be open at a time. */
+  public SegmentWriter writeSealedSegment(long segment) throws IOException {
+    return new SegmentWriter(
+        fileSystem,
+        sealedSegments.locate(requireSealed(segment)),
+        segment,
+        () ->
+            changeSegments(
+                () -> {
+                  firstIndexes.add(segment);
+                  firstIndex = firstIndexes.first();
+                }));
+  }
+
+  /**
+   * Returns the index after the last record of a sealed segment. If that is below {@code endIndex},
+   * a gap follows, and the segment is cut after its intact records.
+   */
+  public long trimSealedSegment(long segment, long endIndex) throws IOException {
+    return sealedSegments.trim(requireSealed(segment), endIndex);
+  }
+
+  public boolean hasSegmentFile(long segment) {
+    return fileSystem.exists(SegmentFormat.getLogPath(sealedSegments.locate(segment), segment));
+  }
+
+  /** Returns the exception for a record that the caller knows to be missing. */
+  public DamagedLogException describeDamage(long index) {
+    return new DamagedLogException(directory, index);
+  }
+
+  private long requireSealed(long segment) {
+    if (segment >= activeSegment.getFirstIndex()) {
+      throw new IllegalArgumentException("segment " + segment + " is not sealed in " + directory);
+    }
+    return segment;
   }
 
   /** Closes the files without syncing. */

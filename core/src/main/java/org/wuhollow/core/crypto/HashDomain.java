@@ -15,7 +15,8 @@ public enum HashDomain {
   COMMIT(0x0a),
   STATE_CHUNK(0x0b),
   STATE_FILE(0x0c),
-  CONSENSUS(0x0d);
+  CONSENSUS(0x0d),
+  BLOCK_SUMMARY(0x10);
 
   final byte code;
 

@@ -19,6 +19,11 @@ public record OrdererSettings(
         laneWindowBytes, blockCacheBytes, newSegmentBytes, retainedSegmentCount);
   }
 
+  public OrdererSettings withRetainedSegmentCount(int newRetainedSegmentCount) {
+    return new OrdererSettings(
+        laneWindowBytes, blockCacheBytes, segmentBytes, newRetainedSegmentCount);
+  }
+
   public OrdererSettings withBlockCacheBytes(long newBlockCacheBytes) {
     return new OrdererSettings(
         laneWindowBytes, newBlockCacheBytes, segmentBytes, retainedSegmentCount);

@@ -5,38 +5,187 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
+import java.util.function.LongConsumer;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.storage.AtomicFile;
+import org.wuhollow.storage.DamagedFileException;
+import org.wuhollow.storage.DamagedLogException;
 import org.wuhollow.storage.LogOptions;
+import org.wuhollow.storage.SegmentWriter;
 import org.wuhollow.storage.SegmentedLog;
 
-/** The blocks with their flags: the ledger itself, and the write-ahead log of everything else. */
-final class BlockLog implements AutoCloseable {
+/**
+ * The blocks with their flags: the ledger itself, and the write-ahead log of everything else. It
+ * holds every block from {@link #getFirstHeight} on. After a snapshot, older segments can remain
+ * below a gap, until the backfill reaches them. One thread appends, one other thread changes sealed
+ * segments, and any thread reads.
+ */
+public final class BlockLog implements AutoCloseable {
+  /** The heights of a segment, both inclusive. */
+  public record HeightRange(long firstHeight, long lastHeight) {}
+
   /** Subscribers that lag read these segments. The state has better use for the others' memory. */
   private static final int CACHED_SEGMENT_COUNT = 4;
 
-  private final SegmentedLog log;
   private final ExecutorService evictionExecutor = Threads.createPool("block-log-evict", 1);
 
-  BlockLog(LedgerEnvironment environment) {
-    LogOptions options =
-        LogOptions.startingAt(1).withSegmentBytes(environment.settings().segmentBytes());
+  private final SegmentedLog log;
+  private final long segmentBytes;
+
+  /** Holds the first height while a backfill is unfinished. */
+  private final AtomicFile backfillFile;
+
+  /** The segments up to this one are known to be archived. */
+  private long archivedSegmentHeight;
+
+  private volatile long firstHeight;
+  private volatile boolean isBackfillPending;
+  private volatile LongConsumer damageListener = _ -> {};
+
+  public BlockLog(LedgerEnvironment environment) {
+    segmentBytes = environment.settings().segmentBytes();
+    LogOptions options = LogOptions.startingAt(1).withSegmentBytes(segmentBytes);
     // A network's only peer may hold the only copy of a block, and so never drops a damaged one.
     boolean canRefetchBlocks = environment.genesisConfiguration().getPeers().size() > 1;
     log =
-        SegmentedLog.open(
+        SegmentedLog.openWithArchive(
             environment.fileSystem(),
             environment.getBlockDirectory(),
+            environment.getArchiveDirectory(),
             canRefetchBlocks ? options.withDamagedTailTruncation() : options);
+    backfillFile =
+        new AtomicFile(environment.fileSystem(), environment.dataDirectory().resolve("backfill"));
+    firstHeight = Math.clamp(readBackfillHeight(), log.getFirstIndex(), log.getNextIndex());
   }
 
-  long getFirstHeight() {
-    return log.getFirstIndex();
+  public long getFirstHeight() {
+    return firstHeight;
   }
 
-  long getLastHeight() {
+  public long getLastHeight() {
     return log.getNextIndex() - 1;
+  }
+
+  public long getSegmentBytes() {
+    return segmentBytes;
+  }
+
+  public boolean isBackfillPending() {
+    return isBackfillPending;
+  }
+
+  /** {@code listener} gets the height of each block that a read finds damaged. */
+  public void setDamageListener(LongConsumer listener) {
+    damageListener = listener;
+  }
+
+  /** Throws {@link DamagedLogException} if the block is damaged or below the first height. */
+  public StoredBlock readBlock(long height) {
+    try {
+      if (height < firstHeight) {
+        throw log.describeDamage(height);
+      }
+      CodedInputStream input = UnsafeByteOperations.unsafeWrap(log.read(height)).newCodedInput();
+      input.enableAliasing(true);
+      return StoredBlock.parseFrom(input);
+    } catch (DamagedLogException e) {
+      if (height >= firstHeight) {
+        damageListener.accept(height);
+      }
+      throw e;
+    } catch (IOException e) {
+      throw new UncheckedIOException("stored block " + height + " is malformed", e);
+    }
+  }
+
+  /** Estimates the bytes of the blocks above {@code height}, those below the first height too. */
+  public long estimateBytesAbove(long height) {
+    List<Long> segments = log.listSegmentFirstIndexes();
+    long startHeight = Math.max(height + 1, firstHeight);
+    long heldBytes = segments.stream().filter(first -> first > startHeight).count() * segmentBytes;
+    double heldFraction =
+        (double) Math.max(1, getLastHeight() - startHeight + 1)
+            / Math.max(1, getLastHeight() - height);
+    return (long) (heldBytes / heldFraction);
+  }
+
+  /** Seals the segment that holds {@code height}, if it is the last one, and returns its range. */
+  public HeightRange sealSegmentOf(long height) {
+    log.sealThrough(height);
+    var segments = new TreeSet<>(log.listSegmentFirstIndexes());
+    return new HeightRange(
+        Objects.requireNonNull(segments.floor(height)),
+        Objects.requireNonNull(segments.higher(height)) - 1);
+  }
+
+  /** Starts a segment that replaces a sealed one, or that ends just below the first height. */
+  public SegmentWriter writeSegment(long segmentHeight) throws IOException {
+    return log.writeSealedSegment(segmentHeight);
+  }
+
+  /** Returns whether this segment or an earlier one has its file. */
+  public boolean hasSegmentFileThrough(long segmentHeight) {
+    return log.listSegmentFirstIndexes().stream()
+        .anyMatch(first -> first <= segmentHeight && log.hasSegmentFile(first));
+  }
+
+  /** Returns the intact blocks of the nearest segment below the first height. They can be none. */
+  public Optional<HeightRange> findDetachedSegment() throws IOException {
+    Long segment = new TreeSet<>(log.listSegmentFirstIndexes()).lower(firstHeight);
+    return segment == null
+        ? Optional.empty()
+        : Optional.of(new HeightRange(segment, log.trimSealedSegment(segment, firstHeight) - 1));
+  }
+
+  /** Records that the sealed segments hold every block from {@code height} on. */
+  public void lowerFirstHeight(long height) {
+    if (height > 1) {
+      backfillFile.write(new ByteWriter().writeUvarint(height).toByteArray());
+    } else {
+      backfillFile.delete();
+    }
+    archivedSegmentHeight = 0;
+    isBackfillPending = height > 1;
+    firstHeight = height;
+  }
+
+  /** Stops serving the blocks below {@code height}, whose archived segments were taken offline. */
+  public void raiseFirstHeight(long height) {
+    firstHeight = Math.max(firstHeight, height);
+  }
+
+  /**
+   * Archives the oldest segment that is not archived, unless it is one of the {@code
+   * retainedSegmentCount} latest sealed ones. Returns whether it did.
+   */
+  public boolean archiveOldestSegment(int retainedSegmentCount) throws IOException {
+    List<Long> segments = log.listSegmentFirstIndexes();
+    int endIndex = segments.size() - 1 - retainedSegmentCount;
+    for (int i = 0; i < endIndex; i++) {
+      long segment = segments.get(i);
+      if (segment > archivedSegmentHeight) {
+        boolean isMoved = log.moveToArchive(segment);
+        archivedSegmentHeight = segment;
+        if (isMoved) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Continues at {@code nextHeight}, above a gap. */
+  void skipTo(long nextHeight) {
+    // The file goes first: it is clamped to the log's end, so a crash between the two is harmless.
+    lowerFirstHeight(nextHeight);
+    log.skipTo(nextHeight);
   }
 
   void appendBlock(long height, StoredBlock block) {
@@ -54,16 +203,6 @@ final class BlockLog implements AutoCloseable {
     log.sync();
   }
 
-  StoredBlock readBlock(long height) {
-    try {
-      CodedInputStream input = UnsafeByteOperations.unsafeWrap(log.read(height)).newCodedInput();
-      input.enableAliasing(true);
-      return StoredBlock.parseFrom(input);
-    } catch (IOException e) {
-      throw new UncheckedIOException("stored block " + height + " is malformed", e);
-    }
-  }
-
   @Override
   public void close() {
     evictionExecutor.close();
@@ -74,6 +213,19 @@ final class BlockLog implements AutoCloseable {
     List<Long> firstHeights = log.listSegmentFirstIndexes();
     if (firstHeights.size() > CACHED_SEGMENT_COUNT) {
       log.evictSegmentFromCache(firstHeights.get(firstHeights.size() - CACHED_SEGMENT_COUNT - 1));
+    }
+  }
+
+  private long readBackfillHeight() {
+    try {
+      Optional<byte[]> payload = backfillFile.read();
+      isBackfillPending = payload.isPresent();
+      long height = payload.map(bytes -> new ByteReader(bytes).readUvarint()).orElse(1L);
+      return Math.min(height, log.listSegmentFirstIndexes().getLast());
+    } catch (DamagedFileException e) {
+      // The backfill finds the complete segments again, from the last one down.
+      isBackfillPending = true;
+      return log.listSegmentFirstIndexes().getLast();
     }
   }
 }

@@ -30,6 +30,7 @@ import org.wuhollow.protocol.ValidityFlag;
 final class Committer {
   private final LedgerStorage storage;
   private final PublishedState published;
+  private final HeightPins pins;
   private final PipelineBudget budget;
   private final long stateFlushIntervalBytes;
   private final BlockingQueue<ValidatedBlock> pendingBlocks = new LinkedBlockingQueue<>();
@@ -43,11 +44,13 @@ final class Committer {
   Committer(
       LedgerStorage storage,
       PublishedState published,
+      HeightPins pins,
       PipelineBudget budget,
       LedgerSettings settings,
       MeterRegistry meters) {
     this.storage = storage;
     this.published = published;
+    this.pins = pins;
     this.budget = budget;
     this.stateFlushIntervalBytes = settings.stateFlushIntervalBytes();
     logMetrics = new StageMetrics(meters, "log");
@@ -75,11 +78,14 @@ final class Committer {
     while (true) {
       List<ValidatedBlock> group = new ArrayList<>();
       group.add(pendingBlocks.take());
-      pendingBlocks.drainTo(group);
+      long firstHeight = group.getFirst().height();
+      pendingBlocks.drainTo(
+          group, Math.clamp(pins.getGroupLimit(firstHeight) - firstHeight, 0, Integer.MAX_VALUE));
       long startNanos = System.nanoTime();
       makeDurable(group);
       startNanos = logMetrics.recordSince(startNanos);
       applyAndPublish(group);
+      pins.completePins();
       startNanos = applyMetrics.recordSince(startNanos);
       group.forEach(this::announceBlock);
       notifyMetrics.recordSince(startNanos);

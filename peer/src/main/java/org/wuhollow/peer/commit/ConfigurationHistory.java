@@ -11,6 +11,7 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.state.StateDamagedException;
+import org.wuhollow.protocol.OrderedConfigurationUpdate;
 import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LogOptions;
@@ -82,6 +83,17 @@ final class ConfigurationHistory implements AutoCloseable {
       ByteReader reader = new ByteReader(log.read(firstNumber + i));
       reader.readUvarint();
       updates.add(reader.readBytes());
+    }
+    return updates;
+  }
+
+  /** Returns the first {@code count} updates with their heights. */
+  List<OrderedConfigurationUpdate> readOrderedUpdates(long count) {
+    List<OrderedConfigurationUpdate> updates = new ArrayList<>();
+    for (ByteString update : readUpdates(1, count)) {
+      long height = epochs.get(updates.size() + 1).firstHeight() - 1;
+      updates.add(
+          OrderedConfigurationUpdate.newBuilder().setHeight(height).setUpdate(update).build());
     }
     return updates;
   }

@@ -2,14 +2,13 @@ package org.wuhollow.peer.commit;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +25,7 @@ import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.peer.validate.InvalidBlockException;
 import org.wuhollow.peer.validate.ValidationPipeline;
 import org.wuhollow.peer.validate.VerifiedBlock;
+import org.wuhollow.protocol.OrderedConfigurationUpdate;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.storage.DamagedLogException;
@@ -45,25 +45,27 @@ public final class Ledger implements LedgerView, AutoCloseable {
   private final LedgerStorage storage;
   private final PublishedState published;
   private final StatusResolver statusResolver;
+  private final HeightPins pins;
   private final Committer committer;
   private final Thread commitThread;
   private final ValidationPipeline pipeline;
   private volatile boolean isRecovered;
   private volatile boolean isCurrent;
 
-  private Ledger(LedgerEnvironment environment) throws IOException {
+  private Ledger(LedgerEnvironment environment, boolean shouldCreateState) throws IOException {
     this.environment = environment;
     LedgerSettings settings = environment.settings();
     MeterRegistry meters = environment.meters();
     budget = new PipelineBudget(settings.maxPipelineBytes());
-    storage = LedgerStorage.open(environment, this::stopWithError);
+    storage = LedgerStorage.open(environment, shouldCreateState, this::stopWithError);
     ChainHead head = storage.savepointHead();
     published =
         new PublishedState(head, storage.stateStore().createSnapshot(), this::stopWithError);
     statusResolver =
         new StatusResolver(
             storage.duplicateIndex(), storage.statusIndex(), storage.configurations());
-    committer = new Committer(storage, published, budget, settings, meters);
+    pins = new HeightPins(published);
+    committer = new Committer(storage, published, pins, budget, settings, meters);
     commitThread = Threads.createLoop("commit", committer::commitBlocks, this::stopWithError);
     pipeline =
         new ValidationPipeline(
@@ -84,29 +86,48 @@ public final class Ledger implements LedgerView, AutoCloseable {
 
   /** Opens a ledger at the end of its block log. A damaged state is rebuilt from that log. */
   public static Ledger open(LedgerEnvironment environment) throws IOException {
-    Set<Meter> earlierMeters = new HashSet<>(environment.meters().getMeters());
+    Optional<Ledger> ledger = openExisting(environment);
+    return ledger.isPresent() ? ledger.get() : rebuild(environment);
+  }
+
+  /** Replaces any state by one that is built from the genesis and the block log. */
+  public static Ledger rebuild(LedgerEnvironment environment) throws IOException {
+    return recover(environment, true);
+  }
+
+  /** Opens a ledger at the end of its block log, unless its state is missing or damaged. */
+  public static Optional<Ledger> openExisting(LedgerEnvironment environment) throws IOException {
     try {
-      try {
-        return recover(environment);
-      } catch (StateDamagedException e) {
-        LOG.warn("Rebuilding the state from the block log: {}", e.getMessage());
-        environment.stateStoreFactory().discard();
-        // A registry keeps the first gauge of a name, which would read the abandoned ledger.
-        environment.meters().getMeters().stream()
-            .filter(meter -> !earlierMeters.contains(meter))
-            .forEach(environment.meters()::remove);
-        return recover(environment);
-      }
+      return Optional.of(recover(environment, false));
+    } catch (MissingStateException e) {
+      return Optional.empty();
+    } catch (StateDamagedException e) {
+      LOG.warn("The state must be rebuilt: {}", e.getMessage());
+      environment.stateStoreFactory().discard();
+      return Optional.empty();
+    }
+  }
+
+  private static Ledger recover(LedgerEnvironment environment, boolean shouldCreateState)
+      throws IOException {
+    MeterScope meterScope = new MeterScope(environment.meters());
+    try {
+      return openAndReplay(environment, shouldCreateState);
     } catch (DamagedLogException e) {
+      meterScope.close();
       throw new IOException(
           "%s. Copy that file from another peer, or move %s away to fetch the ledger again."
               .formatted(e.getMessage(), environment.dataDirectory()),
           e);
+    } catch (IOException | RuntimeException e) {
+      meterScope.close();
+      throw e;
     }
   }
 
-  private static Ledger recover(LedgerEnvironment environment) throws IOException {
-    Ledger ledger = new Ledger(environment);
+  private static Ledger openAndReplay(LedgerEnvironment environment, boolean shouldCreateState)
+      throws IOException {
+    Ledger ledger = new Ledger(environment, shouldCreateState);
     try {
       ledger.replayLog();
       return ledger;
@@ -176,6 +197,35 @@ public final class Ledger implements LedgerView, AutoCloseable {
   /** Reads a block from the log, or throws if its record is damaged. */
   public StoredBlock readBlock(long height) {
     return storage.blockLog().readBlock(height);
+  }
+
+  /** Returns the log, for backfill, repair and archiving. */
+  public BlockLog getBlockLog() {
+    return storage.blockLog();
+  }
+
+  /**
+   * Adds backfilled blocks, which end just below the previous first height, to the status index.
+   */
+  public void indexBackfilledBlocks(long firstHeight, long lastHeight) {
+    storage.statusIndex().rebuildFiles(firstHeight, lastHeight);
+  }
+
+  /** Pins the state at exactly {@code height}. Fails if that height has passed. */
+  public CompletableFuture<LedgerSnapshot> requestSnapshotAt(long height) {
+    return pins.requestPin(height);
+  }
+
+  /**
+   * Returns the first of the blocks that a ledger at {@code height} needs for its duplicate index.
+   */
+  public long getFirstWindowHeight(long height) {
+    return Math.min(height, storage.configurations().getFirstAdmittingHeight(height + 1));
+  }
+
+  /** Returns the updates up to {@code configurationNumber}, with their heights. */
+  public List<OrderedConfigurationUpdate> listOrderedUpdates(long configurationNumber) {
+    return storage.configurations().readOrderedUpdates(configurationNumber);
   }
 
   /** Records whether the ledger has caught up with the network. */
@@ -260,7 +310,7 @@ public final class Ledger implements LedgerView, AutoCloseable {
     if (error instanceof StateDamagedException) {
       try {
         environment.stateStoreFactory().discard();
-        LOG.error("The state store is damaged. The next start rebuilds it from the block log.");
+        LOG.error("The state store is damaged. The next start rebuilds it.");
       } catch (IOException e) {
         error.addSuppressed(e);
       }

@@ -26,6 +26,10 @@ public record LedgerEnvironment(
     return dataDirectory.resolve("blocks");
   }
 
+  public Path getArchiveDirectory() {
+    return dataDirectory.resolve("archive");
+  }
+
   public Path getConfigurationDirectory() {
     return dataDirectory.resolve("configurations");
   }

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +17,7 @@ import org.wuhollow.peer.state.StateStoreFactory;
 import org.wuhollow.peer.validate.DuplicateIndex;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.StateFileReader;
 
 /**
@@ -34,13 +34,14 @@ record LedgerStorage(
   private static final Logger LOG = LoggerFactory.getLogger(LedgerStorage.class);
 
   /** Throws {@link StateDamagedException} if the store is damaged or does not match the log. */
-  static LedgerStorage open(LedgerEnvironment environment, Consumer<Throwable> onFatalError)
+  static LedgerStorage open(
+      LedgerEnvironment environment, boolean shouldCreateState, Consumer<Throwable> onFatalError)
       throws IOException {
     Deque<AutoCloseable> opened = new ArrayDeque<>();
     try {
       BlockLog blockLog = new BlockLog(environment);
       opened.push(blockLog);
-      StateStore store = openStateStore(environment);
+      StateStore store = openStateStore(environment, blockLog, shouldCreateState);
       opened.push(store);
       Savepoint savepoint = readSavepoint(store, environment);
       var configurations = ConfigurationHistory.open(environment, savepoint.configurationNumber());
@@ -121,6 +122,12 @@ record LedgerStorage(
               .formatted(height, blockLog.getLastHeight()),
           null);
     }
+    if (Math.max(1, height) < blockLog.getFirstHeight()) {
+      throw new StateDamagedException(
+          "the state is at height %d, but the block log starts at %d"
+              .formatted(height, blockLog.getFirstHeight()),
+          null);
+    }
     ChainHead head = ChainHead.atGenesis(configurations.getLatest());
     if (height > 0) {
       StoredBlock block = blockLog.readBlock(height);
@@ -140,10 +147,17 @@ record LedgerStorage(
     return head;
   }
 
-  private static StateStore openStateStore(LedgerEnvironment environment) throws IOException {
-    Optional<StateStore> store = environment.stateStoreFactory().open();
-    if (store.isPresent()) {
-      return store.get();
+  private static StateStore openStateStore(
+      LedgerEnvironment environment, BlockLog blockLog, boolean shouldCreateState)
+      throws IOException {
+    if (!shouldCreateState) {
+      return environment.stateStoreFactory().open().orElseThrow(MissingStateException::new);
+    }
+    if (blockLog.getFirstHeight() > 1) {
+      throw new IncompleteLogException(
+          ("the state must be rebuilt, but the block log starts at height %d. Start another peer of this"
+                  + " organization, return the archived segments, or move %s away to fetch the ledger again.")
+              .formatted(blockLog.getFirstHeight(), environment.dataDirectory()));
     }
     LOG.info("Creating the state store from the genesis");
     return environment
@@ -161,7 +175,7 @@ record LedgerStorage(
     }
     Path file = environment.initialStateFile();
     if (!environment.fileSystem().exists(file)) {
-      throw new IOException(
+      throw new InitialStateException(
           "the genesis names an initial state, but " + file + " is missing; copy it from any peer");
     }
     try (StateFileReader reader = StateFileReader.open(environment.fileSystem(), file)) {
@@ -171,10 +185,12 @@ record LedgerStorage(
                   sink.addRow(
                       row.key(), new StateEntry(row.version(), row.storedGuards(), row.value())));
       if (!hash.toByteString().equals(expectedHash)) {
-        throw new IOException(
+        throw new InitialStateException(
             "%s has the hash %s, but the genesis names %s; copy the file again from any peer"
                 .formatted(file, hash, Hash.fromBytes(expectedHash)));
       }
+    } catch (DamagedFileException e) {
+      throw new InitialStateException(e.getMessage() + "; copy the file again from any peer");
     }
   }
 

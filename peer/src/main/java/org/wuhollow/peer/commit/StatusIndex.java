@@ -3,6 +3,7 @@ package org.wuhollow.peer.commit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -17,6 +18,7 @@ import org.slf4j.LoggerFactory;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.validate.Decision;
+import org.wuhollow.storage.DamagedLogException;
 import org.wuhollow.storage.FileSystem;
 
 /**
@@ -26,6 +28,7 @@ import org.wuhollow.storage.FileSystem;
  */
 final class StatusIndex implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StatusIndex.class);
+  private static final Duration REPAIR_RETRY_DELAY = Duration.ofSeconds(2);
 
   /** Without a decision, {@code isComplete} says whether every searched height was indexed. */
   record SearchResult(@Nullable Decision decision, boolean isComplete) {}
@@ -118,6 +121,8 @@ final class StatusIndex implements AutoCloseable {
         uncoveredHeight = Math.min(uncoveredHeight, file.firstHeight() - 1);
       } catch (StatusIndexFile.DamagedIndexException e) {
         replaceDamagedFile(file);
+      } catch (DamagedLogException e) {
+        // The block is being repaired or is offline, so this file counts as not searched.
       } catch (IOException e) {
         throw new UncheckedIOException("cannot read the status index in " + directory, e);
       }
@@ -174,19 +179,40 @@ final class StatusIndex implements AutoCloseable {
     }
     try {
       fileSystem.deleteIfExists(directory.resolve(file.getName()));
-      rebuilder.execute(() -> rebuildFiles(file.firstHeight(), file.lastHeight()));
+      LOG.warn("Rebuilding the damaged status index file {}", file.getName());
+      scheduleRebuild(file.firstHeight(), file.lastHeight(), Duration.ZERO);
     } catch (IOException e) {
       onFatalError.accept(e);
+    }
+  }
+
+  private void scheduleRebuild(long firstHeight, long lastHeight, Duration delay) {
+    try {
+      rebuilder.execute(
+          () -> {
+            try {
+              Thread.sleep(delay);
+              rebuildFiles(firstHeight, lastHeight);
+            } catch (InterruptedException e) {
+              Thread.currentThread().interrupt();
+            }
+          });
     } catch (RejectedExecutionException e) {
       // The ledger is closing, and the next start rebuilds the file.
     }
   }
 
-  private void rebuildFiles(long firstHeight, long lastHeight) {
-    LOG.warn("Rebuilding the status index of blocks {} to {}", firstHeight, lastHeight);
+  /**
+   * Indexes sealed blocks that no file covers. At a damaged block it continues later, in the
+   * background.
+   */
+  void rebuildFiles(long firstHeight, long lastHeight) {
+    LOG.debug("Building the status index of blocks {} to {}", firstHeight, lastHeight);
+    var rebuilt = new StatusIndexFile.Builder(firstHeight);
     try {
-      var rebuilt = new StatusIndexFile.Builder(firstHeight);
-      for (long height = firstHeight; height <= lastHeight && !Thread.interrupted(); height++) {
+      for (long height = firstHeight;
+          height <= lastHeight && !Thread.currentThread().isInterrupted();
+          height++) {
         StatusIndexFile.Builder target = rebuilt;
         storedDecisions.readDecisions(
             height,
@@ -196,6 +222,10 @@ final class StatusIndex implements AutoCloseable {
           addFile(rebuilt, height);
           rebuilt = new StatusIndexFile.Builder(height + 1);
         }
+      }
+    } catch (DamagedLogException e) {
+      if (e.getIndex() >= blockLog.getFirstHeight()) {
+        scheduleRebuild(rebuilt.getFirstHeight(), lastHeight, REPAIR_RETRY_DELAY);
       }
     } catch (IOException | RuntimeException e) {
       onFatalError.accept(e);

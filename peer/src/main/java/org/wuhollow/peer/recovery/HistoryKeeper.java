@@ -1,0 +1,125 @@
+package org.wuhollow.peer.recovery;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.peer.commit.BlockLog;
+import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.storage.DamagedLogException;
+
+/**
+ * Keeps a running peer's old blocks whole: it repairs, backfills, archives and scrubs, in that
+ * order.
+ */
+final class HistoryKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryKeeper.class);
+  private static final int MAX_DAMAGE_REPORTS = 1_024;
+
+  /** The scrub reads this much per step, and the caller takes about one step a second. */
+  private static final long SCRUB_STEP_BYTES = 1 << 20;
+
+  private static final int SCRUB_STEP_BLOCKS = 64;
+  private static final Duration SCRUB_PASS_INTERVAL = Duration.ofHours(1);
+
+  private final Ledger ledger;
+  private final BlockLog log;
+  private final LogRepairer repairer;
+  private final RecoveryProgress progress;
+  private final int archiveAfterSegments;
+  private final Set<Long> damagedHeights = ConcurrentHashMap.newKeySet();
+  private final long initialFirstHeight;
+  private long scrubHeight;
+  private boolean hasScrubWrapped;
+  private long nextScrubNanos = System.nanoTime();
+
+  HistoryKeeper(
+      Ledger ledger, LogRepairer repairer, RecoveryProgress progress, int archiveAfterSegments) {
+    this.ledger = ledger;
+    this.repairer = repairer;
+    this.progress = progress;
+    this.archiveAfterSegments = archiveAfterSegments;
+    log = ledger.getBlockLog();
+    initialFirstHeight = log.getFirstHeight();
+    // A random start covers the whole log over time, also if the peer restarts often.
+    scrubHeight = ThreadLocalRandom.current().nextLong(ledger.getHeight() + 1);
+    log.setDamageListener(
+        height -> {
+          if (damagedHeights.size() < MAX_DAMAGE_REPORTS && damagedHeights.add(height)) {
+            LOG.warn("Stored block {} is damaged, and is refetched from other peers", height);
+          }
+        });
+  }
+
+  /** Repairs one damaged segment. Returns false if no damage is known. */
+  boolean repairSegment() throws IOException, InterruptedException {
+    damagedHeights.removeIf(height -> height < log.getFirstHeight());
+    List<Long> heights = List.copyOf(damagedHeights);
+    if (heights.isEmpty()) {
+      return false;
+    }
+    progress.setPhase(RecoveryProgress.Phase.REPAIRING);
+    // At random, so that a segment which no peer can supply does not block the others.
+    BlockLog.HeightRange segment =
+        log.sealSegmentOf(heights.get(ThreadLocalRandom.current().nextInt(heights.size())));
+    if (isOffline(segment)) {
+      log.raiseFirstHeight(segment.lastHeight() + 1);
+    } else {
+      repairer.repairSegment(segment);
+    }
+    damagedHeights.removeIf(
+        height -> height >= segment.firstHeight() && height <= segment.lastHeight());
+    return true;
+  }
+
+  /** Backfills one segment. Returns false if none is missing. */
+  boolean backfillSegment() throws IOException, InterruptedException {
+    // An operator who archives may have taken the oldest segments offline.
+    if (log.getFirstHeight() == 1 || (archiveAfterSegments > 0 && !log.isBackfillPending())) {
+      return false;
+    }
+    progress.update(
+        RecoveryProgress.Phase.BACKFILLING,
+        1 - (double) log.getFirstHeight() / initialFirstHeight,
+        0);
+    BlockLog.HeightRange segment = repairer.backfillSegment();
+    ledger.indexBackfilledBlocks(segment.firstHeight(), segment.lastHeight());
+    return true;
+  }
+
+  /** Archives one segment. Returns false if none is due. */
+  boolean archiveSegment() throws IOException {
+    return archiveAfterSegments > 0 && log.archiveOldestSegment(archiveAfterSegments);
+  }
+
+  /** Reads some blocks, so that damage is found while other peers still have them. */
+  void scrubBlocks() {
+    long sizeBytes = 0;
+    for (int i = 0; i < SCRUB_STEP_BLOCKS && sizeBytes < SCRUB_STEP_BYTES; i++) {
+      if (System.nanoTime() - nextScrubNanos < 0) {
+        return;
+      }
+      scrubHeight = Math.max(scrubHeight + 1, log.getFirstHeight());
+      if (scrubHeight > ledger.getHeight()) {
+        scrubHeight = 0;
+        nextScrubNanos = System.nanoTime() + (hasScrubWrapped ? SCRUB_PASS_INTERVAL.toNanos() : 0);
+        hasScrubWrapped = true;
+        return;
+      }
+      try {
+        sizeBytes += log.readBlock(scrubHeight).getSerializedSize();
+      } catch (DamagedLogException reportedToListener) {
+        return;
+      }
+    }
+  }
+
+  /** Only the oldest segments can be offline; a file that is missing after others is damage. */
+  private boolean isOffline(BlockLog.HeightRange segment) {
+    return archiveAfterSegments > 0 && !log.hasSegmentFileThrough(segment.firstHeight());
+  }
+}

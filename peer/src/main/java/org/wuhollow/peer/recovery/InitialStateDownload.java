@@ -1,0 +1,74 @@
+package org.wuhollow.peer.recovery;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.commit.LedgerEnvironment;
+import org.wuhollow.protocol.ListInitialStateChunksRequest;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.RecoveryServiceGrpc;
+import org.wuhollow.storage.StateChunk;
+import org.wuhollow.storage.StateFileWriter;
+
+/** Fetches the initial state file. The genesis authenticates its chunk hashes. */
+final class InitialStateDownload {
+  /** A source hashes its whole file before its first answer. */
+  private static final Duration LIST_TIMEOUT = Duration.ofSeconds(60);
+
+  private InitialStateDownload() {}
+
+  static void downloadFile(
+      LedgerEnvironment environment,
+      PeerConnections connections,
+      PeerSurvey survey,
+      RecoveryProgress progress)
+      throws IOException, InterruptedException {
+    progress.setPhase(RecoveryProgress.Phase.FETCHING_INITIAL_STATE);
+    ByteString expectedHash = environment.genesisConfiguration().getGenesis().getInitialStateHash();
+    List<NodeDefinition> sources =
+        PeerSurvey.selectOnePerOrganization(survey.listCandidates(), Integer.MAX_VALUE);
+    List<ByteString> hashes =
+        connections
+            .callAll(
+                sources,
+                LIST_TIMEOUT,
+                stub -> listHashes(stub, expectedHash),
+                found -> !found.isEmpty())
+            .values()
+            .stream()
+            .findAny()
+            .orElseThrow(() -> new SourcesUnavailableException("no peer serves the initial state"));
+    try (var writer =
+        new StateFileWriter(environment.fileSystem(), environment.initialStateFile())) {
+      new ParallelDownload(connections, sources)
+          .downloadParts(
+              hashes.size(),
+              index -> SnapshotDownload.createChunkCall(0, index, hashes.get(index)),
+              (index, records) -> {
+                writer.addChunk(StateChunk.parse(records));
+                progress.update(
+                    RecoveryProgress.Phase.FETCHING_INITIAL_STATE,
+                    (index + 1.0) / hashes.size(),
+                    0);
+              });
+      writer.finish();
+    }
+  }
+
+  private static List<ByteString> listHashes(
+      RecoveryServiceGrpc.RecoveryServiceBlockingStub stub, ByteString expectedHash) {
+    List<ByteString> hashes =
+        stub.listInitialStateChunks(ListInitialStateChunksRequest.getDefaultInstance())
+            .getHashesList();
+    if (hashes.stream().anyMatch(hash -> hash.size() != Hash.BYTES)
+        || !StateChunk.computeFileHash(hashes.stream().map(Hash::fromBytes).toList())
+            .toByteString()
+            .equals(expectedHash)) {
+      throw new MalformedDataException("its chunk hashes are not those of the initial state");
+    }
+    return hashes;
+  }
+}

@@ -1,0 +1,175 @@
+package org.wuhollow.peer.recovery;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.ConfigurationException;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.peer.snapshot.PinnedSnapshot;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.PrepareSnapshotRequest;
+import org.wuhollow.protocol.PrepareSnapshotResponse;
+import org.wuhollow.protocol.SnapshotManifest;
+
+/** Has peers of several organizations hash their state at one height, until enough have signed. */
+final class ManifestCollector {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(400);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration TOTAL_TIMEOUT = Duration.ofMinutes(30);
+
+  /** A manifest that the trust rule accepts, and the peers that can serve its chunks. */
+  record SignedManifest(SnapshotManifest manifest, List<NodeDefinition> signers) {}
+
+  private record Activity(long hashedBytes, long changeNanos) {}
+
+  private final PeerConnections connections;
+  private final PeerSurvey survey;
+  private final NetworkConfiguration genesis;
+  private final @Nullable SigningKey adminKey;
+  private final long height;
+  private final Map<NodeDefinition, Activity> activityByPeer = new HashMap<>();
+  private final Map<ByteString, List<NodeDefinition>> signersByManifest = new HashMap<>();
+
+  /** With an {@code adminKey} of the own organization, no peer of that organization has to sign. */
+  ManifestCollector(
+      PeerConnections connections,
+      PeerSurvey survey,
+      NetworkConfiguration genesis,
+      @Nullable SigningKey adminKey,
+      long height) {
+    this.connections = connections;
+    this.survey = survey;
+    this.genesis = genesis;
+    this.adminKey = adminKey;
+    this.height = height;
+  }
+
+  /** {@code onProgress} gets the median of the bytes that the unfinished peers have hashed. */
+  SignedManifest collectManifest(List<NodeDefinition> peers, LongConsumer onProgress)
+      throws SourcesUnavailableException, InterruptedException {
+    long startNanos = System.nanoTime();
+    peers.forEach(peer -> activityByPeer.put(peer, new Activity(0, startNanos)));
+    while (System.nanoTime() - startNanos < TOTAL_TIMEOUT.toNanos()) {
+      pollPeers();
+      for (Map.Entry<ByteString, List<NodeDefinition>> entry : signersByManifest.entrySet()) {
+        if (isTrusted(survey.getConfiguration(), entry.getValue())) {
+          return acceptManifest(entry.getKey(), entry.getValue());
+        }
+      }
+      if (activityByPeer.isEmpty() || !isTrusted(survey.getConfiguration(), listRemainingPeers())) {
+        break;
+      }
+      long[] hashedBytes =
+          activityByPeer.values().stream().mapToLong(Activity::hashedBytes).sorted().toArray();
+      onProgress.accept(hashedBytes[hashedBytes.length / 2]);
+      Thread.sleep(POLL_INTERVAL);
+    }
+    avoidMinoritySigners();
+    throw new SourcesUnavailableException(
+        "too few organizations signed one snapshot at height " + height);
+  }
+
+  private List<NodeDefinition> listRemainingPeers() {
+    List<NodeDefinition> peers = new ArrayList<>(activityByPeer.keySet());
+    signersByManifest.values().forEach(peers::addAll);
+    return peers;
+  }
+
+  /** Peers that have signed are asked too, so that they keep their snapshot. */
+  private void pollPeers() throws InterruptedException {
+    PrepareSnapshotRequest request = PrepareSnapshotRequest.newBuilder().setHeight(height).build();
+    Map<NodeDefinition, PrepareSnapshotResponse> answers =
+        connections.callAll(
+            listRemainingPeers(), CALL_TIMEOUT, stub -> stub.prepareSnapshot(request), _ -> false);
+    Map.copyOf(activityByPeer)
+        .forEach((peer, activity) -> recordAnswer(peer, activity, answers.get(peer)));
+  }
+
+  private void recordAnswer(
+      NodeDefinition peer, Activity activity, @Nullable PrepareSnapshotResponse answer) {
+    if (answer == null) {
+      activityByPeer.remove(peer);
+    } else if (!answer.getManifest().isEmpty()) {
+      activityByPeer.remove(peer);
+      if (isSignedBy(peer, answer)) {
+        signersByManifest.computeIfAbsent(answer.getManifest(), _ -> new ArrayList<>()).add(peer);
+      } else {
+        connections.recordLie(peer, "its signature of the manifest is wrong");
+      }
+    } else if (answer.getHashedBytes() > activity.hashedBytes()) {
+      activityByPeer.put(peer, new Activity(answer.getHashedBytes(), System.nanoTime()));
+    } else if (System.nanoTime() - activity.changeNanos() > STALL_TIMEOUT.toNanos()) {
+      activityByPeer.remove(peer);
+      connections.recordFailure(peer, "its snapshot at height " + height + " makes no progress");
+    }
+  }
+
+  private boolean isSignedBy(NodeDefinition peer, PrepareSnapshotResponse answer) {
+    NetworkConfiguration configuration = survey.getConfiguration();
+    return peer.equals(configuration.findPeer(peer.getId()))
+        && configuration
+            .getNodeKey(peer.getId())
+            .verify(
+                SignatureDomain.SNAPSHOT,
+                genesis.getNetworkId(),
+                answer.getManifest(),
+                answer.getSignature());
+  }
+
+  /** Counts only the signers that are peers of {@code configuration}, with the same key. */
+  private boolean isTrusted(NetworkConfiguration configuration, List<NodeDefinition> signers) {
+    Set<Integer> organizationIds = new HashSet<>();
+    signers.stream()
+        .filter(peer -> peer.equals(configuration.findPeer(peer.getId())))
+        .forEach(peer -> organizationIds.add(peer.getOrganizationId()));
+    Organization own = configuration.findOrganization(survey.getOwnOrganizationId());
+    if (adminKey != null
+        && own != null
+        && own.getAdminKeysList().contains(adminKey.getVerifyingKey().getBytes())) {
+      organizationIds.add(own.getId());
+    }
+    return survey.createSnapshotRule(configuration).isSatisfiedByOrganizations(organizationIds);
+  }
+
+  private SignedManifest acceptManifest(ByteString bytes, List<NodeDefinition> signers)
+      throws SourcesUnavailableException {
+    try {
+      SnapshotManifest manifest = SnapshotManifest.parseFrom(bytes);
+      if (manifest.getFormatVersion() != PinnedSnapshot.FORMAT_VERSION
+          || manifest.getHeight() != height
+          || !isTrusted(ConfigurationChain.of(genesis, manifest).getLatest(), signers)) {
+        throw new MalformedDataException("it has another version, height or set of signers");
+      }
+      signersByManifest.values().stream()
+          .flatMap(List::stream)
+          .filter(peer -> !signers.contains(peer))
+          .forEach(peer -> connections.recordLie(peer, "it signed another manifest"));
+      return new SignedManifest(manifest, signers);
+    } catch (IOException | MalformedDataException | ConfigurationException e) {
+      throw new SourcesUnavailableException(
+          "the manifest at height %d is unusable: %s".formatted(height, e.getMessage()));
+    }
+  }
+
+  /** Makes the next attempt prefer other peers to those that disagreed with the most. */
+  private void avoidMinoritySigners() {
+    int maxCount = signersByManifest.values().stream().mapToInt(List::size).max().orElse(0);
+    signersByManifest.values().stream()
+        .filter(signers -> signers.size() < maxCount)
+        .flatMap(List::stream)
+        .forEach(peer -> connections.recordFailure(peer, "it signed another manifest than most"));
+  }
+}

@@ -1,0 +1,124 @@
+package org.wuhollow.peer.recovery;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import org.wuhollow.protocol.NodeDefinition;
+
+/**
+ * Downloads numbered, verifiable parts from several sources at once, and hands them over in order.
+ * Each part goes to the source that should finish it first, so a slow one gets few. A source that
+ * fails, stalls or lies is dropped.
+ */
+final class ParallelDownload {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  /** Parts have about 1 MiB, so this fills 1 Gbit/s at a round trip of 100 ms. */
+  private static final int MAX_PARTS_IN_FLIGHT = 16;
+
+  private static final double INITIAL_LATENCY_NANOS = 50e6;
+
+  /** Receives each part on the caller's thread. */
+  @FunctionalInterface
+  interface PartConsumer<T> {
+    void acceptPart(int index, T part) throws IOException, InterruptedException;
+  }
+
+  private static final class Source {
+    private final NodeDefinition peer;
+    private int requestCount;
+    private double latencyNanos = INITIAL_LATENCY_NANOS;
+
+    Source(NodeDefinition peer) {
+      this.peer = peer;
+    }
+  }
+
+  private final PeerConnections connections;
+  private final List<Source> sources = new ArrayList<>();
+
+  ParallelDownload(PeerConnections connections, Collection<NodeDefinition> peers) {
+    this.connections = connections;
+    peers.stream()
+        .filter(peer -> !connections.hasLied(peer))
+        .forEach(peer -> sources.add(new Source(peer)));
+  }
+
+  /** Each call must verify what it returns. */
+  <T> void downloadParts(
+      int count, IntFunction<PeerConnections.Call<T>> calls, PartConsumer<T> consumer)
+      throws IOException, InterruptedException {
+    Deque<Future<T>> pending = new ArrayDeque<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        for (int index = 0; index < count; index++) {
+          while (pending.size() < Math.min(MAX_PARTS_IN_FLIGHT, count - index)) {
+            PeerConnections.Call<T> call = calls.apply(index + pending.size());
+            pending.add(executor.submit(() -> downloadPart(call)));
+          }
+          consumer.acceptPart(index, awaitPart(pending.removeFirst()));
+        }
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+  }
+
+  private <T> T downloadPart(PeerConnections.Call<T> call)
+      throws SourcesUnavailableException, InterruptedException {
+    while (true) {
+      Source source = acquireSource();
+      long startNanos = System.nanoTime();
+      Optional<T> part = connections.tryCall(source.peer, TIMEOUT, call);
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      releaseSource(source, part.isPresent(), System.nanoTime() - startNanos);
+      if (part.isPresent()) {
+        return part.get();
+      }
+    }
+  }
+
+  private synchronized Source acquireSource() throws SourcesUnavailableException {
+    Source best =
+        sources.stream()
+            .min(
+                Comparator.comparingDouble(
+                    source -> (source.requestCount + 1) * source.latencyNanos))
+            .orElseThrow(() -> new SourcesUnavailableException("every source has failed"));
+    best.requestCount++;
+    return best;
+  }
+
+  private synchronized void releaseSource(Source source, boolean hasSucceeded, long elapsedNanos) {
+    source.requestCount--;
+    source.latencyNanos = 0.75 * source.latencyNanos + 0.25 * elapsedNanos;
+    if (!hasSucceeded) {
+      sources.remove(source);
+    }
+  }
+
+  private static <T> T awaitPart(Future<T> part) throws IOException, InterruptedException {
+    try {
+      return part.get();
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case IOException cause -> throw cause;
+        case RuntimeException cause -> throw cause;
+        case null, default -> throw new IllegalStateException("a download failed", e);
+      }
+    }
+  }
+}

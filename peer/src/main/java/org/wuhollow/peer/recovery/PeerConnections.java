@@ -1,0 +1,128 @@
+package org.wuhollow.peer.recovery;
+
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.RecoveryServiceGrpc;
+import org.wuhollow.transport.Transport;
+
+/**
+ * Connections to other peers' recovery services, and the memory of which ones failed. They are
+ * separate connections, so that bulk data never delays a head check. Thread-safe.
+ */
+final class PeerConnections implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerConnections.class);
+  private static final Duration LIE_PENALTY = Duration.ofMinutes(30);
+  private static final Duration FAILURE_MEMORY = Duration.ofMinutes(2);
+
+  /** A blocking call. It throws {@link MalformedDataException} if the answer is provably wrong. */
+  @FunctionalInterface
+  interface Call<T> {
+    T callPeer(RecoveryServiceGrpc.RecoveryServiceBlockingStub stub);
+  }
+
+  private final Transport transport;
+  private final Map<Integer, ManagedChannel> channelByNodeId = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> lieNanosByNodeId = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> failureNanosByNodeId = new ConcurrentHashMap<>();
+
+  PeerConnections(Transport transport) {
+    this.transport = transport;
+  }
+
+  /** Returns nothing if the peer fails, exceeds {@code timeout} or lies. */
+  <T> Optional<T> tryCall(NodeDefinition peer, Duration timeout, Call<T> call) {
+    ManagedChannel channel;
+    try {
+      channel = channelByNodeId.computeIfAbsent(peer.getId(), transport::createChannel);
+    } catch (IllegalArgumentException peerWasRemoved) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          call.callPeer(RecoveryServiceGrpc.newBlockingStub(channel).withDeadlineAfter(timeout)));
+    } catch (StatusRuntimeException e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        recordFailure(peer, String.valueOf(e.getMessage()));
+      }
+    } catch (MalformedDataException e) {
+      recordLie(peer, String.valueOf(e.getMessage()));
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Calls the peers in parallel, and returns the answers once {@code isEnough} accepts them or all
+   * calls have ended.
+   */
+  <T> Map<NodeDefinition, T> callAll(
+      Collection<NodeDefinition> peers,
+      Duration timeout,
+      Call<T> call,
+      Predicate<Map<NodeDefinition, T>> isEnough)
+      throws InterruptedException {
+    BlockingQueue<Map.Entry<NodeDefinition, Optional<T>>> results = new LinkedBlockingQueue<>();
+    Map<NodeDefinition, T> answers = new LinkedHashMap<>();
+    List<Thread> threads = new ArrayList<>();
+    for (NodeDefinition peer : peers) {
+      threads.add(
+          Thread.startVirtualThread(
+              () -> results.add(Map.entry(peer, tryCall(peer, timeout, call)))));
+    }
+    try {
+      for (int i = 0; i < threads.size() && !isEnough.test(answers); i++) {
+        Map.Entry<NodeDefinition, Optional<T>> result = results.take();
+        result.getValue().ifPresent(answer -> answers.put(result.getKey(), answer));
+      }
+    } finally {
+      threads.forEach(Thread::interrupt);
+    }
+    return answers;
+  }
+
+  void recordLie(NodeDefinition peer, String reason) {
+    LOG.warn("Dropping source {}, which sent wrong data: {}", peer.getName(), reason);
+    lieNanosByNodeId.put(peer.getId(), System.nanoTime());
+  }
+
+  void recordFailure(NodeDefinition peer, String reason) {
+    if (!hasFailedRecently(peer)) {
+      LOG.info("Source {} failed: {}", peer.getName(), reason);
+    }
+    failureNanosByNodeId.put(peer.getId(), System.nanoTime());
+  }
+
+  boolean hasLied(NodeDefinition peer) {
+    return isRecent(lieNanosByNodeId.get(peer.getId()), LIE_PENALTY);
+  }
+
+  boolean hasFailedRecently(NodeDefinition peer) {
+    return isRecent(failureNanosByNodeId.get(peer.getId()), FAILURE_MEMORY);
+  }
+
+  /** Closes the connections. A later call opens its connection again. */
+  @Override
+  public void close() {
+    channelByNodeId.values().forEach(ManagedChannel::shutdownNow);
+    channelByNodeId.values().removeIf(ManagedChannel::isShutdown);
+  }
+
+  private static boolean isRecent(@Nullable Long eventNanos, Duration interval) {
+    return eventNanos != null && System.nanoTime() - eventNanos < interval.toNanos();
+  }
+}

@@ -1,0 +1,115 @@
+package org.wuhollow.peer.recovery;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.protocol.DescribeLedgerRequest;
+import org.wuhollow.protocol.LedgerDescription;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
+
+/** Finds the peers that can be sources. */
+final class PeerSurvey {
+  private static final Duration TIMEOUT = Duration.ofSeconds(4);
+  private static final int MAX_OWN_PEERS = 4;
+  private static final int MAX_PEERS_PER_FOREIGN_ORGANIZATION = 2;
+
+  /** Organizations that are asked beyond the required count, in case some are down. */
+  private static final int SPARE_ORGANIZATION_COUNT = 4;
+
+  private final int nodeId;
+  private final Supplier<NetworkConfiguration> configuration;
+  private final PeerConnections connections;
+
+  PeerSurvey(
+      int nodeId, Supplier<NetworkConfiguration> configuration, PeerConnections connections) {
+    this.nodeId = nodeId;
+    this.configuration = configuration;
+    this.connections = connections;
+  }
+
+  NetworkConfiguration getConfiguration() {
+    return configuration.get();
+  }
+
+  /** Returns 0 while the known configuration does not have this peer. */
+  int getOwnOrganizationId() {
+    NodeDefinition self = configuration.get().findPeer(nodeId);
+    return self == null ? 0 : self.getOrganizationId();
+  }
+
+  /** An organization's only peer has nobody of its own to ask about blocks that it has lost. */
+  TrustRule createBlockRule() {
+    int ownId = getOwnOrganizationId();
+    NetworkConfiguration current = configuration.get();
+    return new TrustRule(
+        current.getOrganizations().size(), ownId, ownId != 0 && current.getPeers(ownId).size() > 1);
+  }
+
+  TrustRule createSnapshotRule(NetworkConfiguration snapshotConfiguration) {
+    return new TrustRule(
+        snapshotConfiguration.getOrganizations().size(), getOwnOrganizationId(), true);
+  }
+
+  List<NodeDefinition> listOwnPeers() {
+    int ownId = getOwnOrganizationId();
+    return ownId == 0 ? List.of() : listPeers(ownId, MAX_OWN_PEERS);
+  }
+
+  /** Lists the own organization's peers first. Its peers all list the same organizations. */
+  List<NodeDefinition> listCandidates() {
+    int ownId = getOwnOrganizationId();
+    List<NodeDefinition> candidates = new ArrayList<>(listOwnPeers());
+    configuration.get().getOrganizations().stream()
+        .map(Organization::getId)
+        .filter(id -> id != ownId)
+        .sorted(Comparator.comparing((Integer id) -> id < ownId))
+        .map(id -> listPeers(id, MAX_PEERS_PER_FOREIGN_ORGANIZATION))
+        .filter(peers -> !peers.isEmpty())
+        .sorted(
+            Comparator.comparing(peers -> peers.stream().allMatch(connections::hasFailedRecently)))
+        .limit(createBlockRule().getMinOrganizationCount() + SPARE_ORGANIZATION_COUNT)
+        .forEach(candidates::addAll);
+    return candidates;
+  }
+
+  /** Returns the answers in the order of {@code peers}. */
+  Map<NodeDefinition, LedgerDescription> describeLedgers(
+      List<NodeDefinition> peers, long committedHeight) throws InterruptedException {
+    DescribeLedgerRequest request =
+        DescribeLedgerRequest.newBuilder()
+            .setKnownConfigurationNumber(configuration.get().getNumber())
+            .setCommittedHeight(committedHeight)
+            .build();
+    Map<NodeDefinition, LedgerDescription> answers =
+        connections.callAll(peers, TIMEOUT, stub -> stub.describeLedger(request), _ -> false);
+    Map<NodeDefinition, LedgerDescription> ordered = new LinkedHashMap<>();
+    peers.stream()
+        .filter(answers::containsKey)
+        .forEach(peer -> ordered.put(peer, answers.get(peer)));
+    return ordered;
+  }
+
+  /** Returns the first peer of each organization, up to {@code maxCount}. */
+  static List<NodeDefinition> selectOnePerOrganization(
+      Collection<NodeDefinition> peers, int maxCount) {
+    Map<Integer, NodeDefinition> peerByOrganization = new LinkedHashMap<>();
+    peers.forEach(peer -> peerByOrganization.putIfAbsent(peer.getOrganizationId(), peer));
+    return peerByOrganization.values().stream().limit(maxCount).toList();
+  }
+
+  /** Highest ID first: the lowest ones relay blocks and take most endorsement requests. */
+  private List<NodeDefinition> listPeers(int organizationId, int maxCount) {
+    return configuration.get().getPeers(organizationId).reversed().stream()
+        .filter(peer -> peer.getId() != nodeId && !connections.hasLied(peer))
+        .sorted(Comparator.comparing(connections::hasFailedRecently))
+        .limit(maxCount)
+        .toList();
+  }
+}

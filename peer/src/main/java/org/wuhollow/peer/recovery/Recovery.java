@@ -1,0 +1,312 @@
+package org.wuhollow.peer.recovery;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.ConfigurationException;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.peer.commit.BlockLog;
+import org.wuhollow.peer.commit.IncompleteLogException;
+import org.wuhollow.peer.commit.InitialStateException;
+import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.peer.commit.LedgerEnvironment;
+import org.wuhollow.peer.concurrent.Throttle;
+import org.wuhollow.protocol.LedgerDescription;
+import org.wuhollow.storage.DamagedFileException;
+import org.wuhollow.storage.DamagedLogException;
+
+/**
+ * Brings a peer's ledger into working order before it opens, and keeps it so while it runs. One
+ * thread at a time uses it.
+ */
+public final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+  private static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+
+  /** How long a start waits for other peers that it cannot do without. */
+  private static final Duration SOURCE_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final int MAX_SNAPSHOT_ATTEMPTS_AT_START = 3;
+  private static final long BACKFILL_BYTES_PER_CORE_SECOND = 8L << 20;
+
+  private final NodeContext context;
+  private final LedgerEnvironment environment;
+  private final RecoveryProgress progress = new RecoveryProgress();
+  private final PeerConnections connections;
+  private final PeerSurvey survey;
+  private final SnapshotDownload snapshots;
+  private final CatchUpPlanner planner;
+  private final Throttle backfillThrottle =
+      new Throttle(
+          0.5, BACKFILL_BYTES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors());
+
+  /** The updates that lead from the genesis to the context's configuration. */
+  private final List<ByteString> learnedUpdates = new ArrayList<>();
+
+  private String lastFailure = "";
+
+  public Recovery(NodeContext context, LedgerEnvironment environment) {
+    this.context = context;
+    this.environment = environment;
+    connections = new PeerConnections(context.getTransport());
+    survey = new PeerSurvey(context.getNodeId(), context::getConfiguration, connections);
+    snapshots = new SnapshotDownload(environment, connections, survey, progress);
+    planner = new CatchUpPlanner(context.getSettings().catchUpMode(), survey, progress);
+  }
+
+  static Path getStagingDirectory(Path dataDirectory) {
+    return dataDirectory.resolve("snapshot");
+  }
+
+  public RecoveryProgress getProgress() {
+    return progress;
+  }
+
+  /** Opens the ledger. What it lacks for that comes from a snapshot or from other peers. */
+  public Ledger openLedger() throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + SOURCE_TIMEOUT.toNanos();
+    try (connections) {
+      while (true) {
+        try {
+          Ledger ledger = openOrBuildLedger();
+          progress.setPhase(RecoveryProgress.Phase.NONE);
+          return ledger;
+        } catch (IOException failure) {
+          if (tryToRepair(failure)) {
+            deadlineNanos = System.nanoTime() + SOURCE_TIMEOUT.toNanos();
+          } else if (System.nanoTime() - deadlineNanos > 0) {
+            throw failure;
+          }
+        }
+      }
+    }
+  }
+
+  /** Runs until a snapshot is staged, which the next {@link #openLedger} installs. */
+  public void maintainLedger(Ledger ledger, LongSupplier knownHeight) throws InterruptedException {
+    planner.setKnownHeightSupplier(knownHeight);
+    Supplier<BlockDownload> downloads =
+        () -> createBlockDownload(ledger.getConfigurationUpdates(0, Integer.MAX_VALUE));
+    var keeper =
+        new HistoryKeeper(
+            ledger,
+            new LogRepairer(ledger.getBlockLog(), survey, downloads, backfillThrottle),
+            progress,
+            context.getSettings().archiveAfterSegments());
+    try (connections) {
+      Thread.sleep(STEP_INTERVAL);
+      while (true) {
+        try {
+          if (ledger.isReady()) {
+            maintainHistory(keeper);
+          } else if (tryToStageSnapshot(ledger)) {
+            learnedUpdates.clear();
+            learnedUpdates.addAll(ledger.getConfigurationUpdates(0, Integer.MAX_VALUE));
+            return;
+          } else if (!keeper.repairSegment()) {
+            Thread.sleep(STEP_INTERVAL);
+          }
+        } catch (IOException | UncheckedIOException e) {
+          // The ledger works without this step, also on a full disk or without its archive.
+          waitAfterFailure(e);
+        }
+      }
+    }
+  }
+
+  /** Stages a snapshot for a stopped peer, on the word of its organization's admin. */
+  public long stageSnapshotAsAdmin(SigningKey adminKey) throws IOException, InterruptedException {
+    try (connections) {
+      learnConfiguration();
+      return snapshots.stageSnapshot(getStagingDirectory(), survey.listCandidates(), 0, adminKey);
+    }
+  }
+
+  private void maintainHistory(HistoryKeeper keeper) throws IOException, InterruptedException {
+    planner.recordReady();
+    if (environment.fileSystem().exists(getStagingDirectory())) {
+      StagedSnapshot.delete(environment.fileSystem(), getStagingDirectory());
+    }
+    if (keeper.repairSegment() || keeper.backfillSegment() || keeper.archiveSegment()) {
+      return;
+    }
+    keeper.scrubBlocks();
+    if (!environment.genesisConfiguration().getGenesis().getInitialStateHash().isEmpty()
+        && !environment.fileSystem().exists(environment.initialStateFile())) {
+      InitialStateDownload.downloadFile(environment, connections, survey, progress);
+    }
+    progress.setPhase(RecoveryProgress.Phase.NONE);
+    connections.close();
+    Thread.sleep(STEP_INTERVAL);
+  }
+
+  /** Replay continues meanwhile, so a wrong prediction costs little. */
+  private boolean tryToStageSnapshot(Ledger ledger) throws IOException, InterruptedException {
+    if (!planner.prefersSnapshot(ledger.getHeight(), true)) {
+      return false;
+    }
+    long height =
+        snapshots.stageSnapshot(
+            getStagingDirectory(), survey.listCandidates(), ledger.getHeight(), null);
+    if (height > ledger.getHeight()) {
+      return true;
+    }
+    StagedSnapshot.delete(environment.fileSystem(), getStagingDirectory());
+    return false;
+  }
+
+  private Ledger openOrBuildLedger() throws IOException, InterruptedException {
+    for (int attempt = 0; ; attempt++) {
+      installStagedSnapshot();
+      progress.setPhase(RecoveryProgress.Phase.OPENING_LEDGER);
+      Optional<Ledger> ledger = Ledger.openExisting(environment);
+      if (ledger.isPresent()) {
+        return ledger.get();
+      }
+      boolean canReplay = canReplayFromGenesis();
+      if (survey.getOwnOrganizationId() == 0) {
+        learnConfiguration();
+      }
+      if (attempt == MAX_SNAPSHOT_ATTEMPTS_AT_START
+          || (canReplay && !planner.prefersSnapshot(0, false))) {
+        progress.setPhase(RecoveryProgress.Phase.OPENING_LEDGER);
+        return Ledger.rebuild(environment);
+      }
+      try {
+        learnConfiguration();
+        snapshots.stageSnapshot(getStagingDirectory(), survey.listCandidates(), 0, null);
+      } catch (SourcesUnavailableException e) {
+        waitAfterFailure(e);
+      }
+    }
+  }
+
+  private void installStagedSnapshot() throws IOException {
+    try (StagedSnapshot staged =
+        StagedSnapshot.open(environment.fileSystem(), getStagingDirectory()).orElse(null)) {
+      if (staged == null || !staged.isMarkedComplete()) {
+        return;
+      }
+      Hash networkId = environment.genesisConfiguration().getNetworkId();
+      if (!staged.getManifest().getNetworkId().equals(networkId.toByteString())) {
+        throw new IOException(getStagingDirectory() + " belongs to another network; delete it");
+      }
+      progress.setPhase(RecoveryProgress.Phase.INSTALLING_SNAPSHOT);
+      staged.install(environment, progress);
+      planner.recordInstallation();
+      LOG.info("Installed the snapshot at height {}", staged.getManifest().getHeight());
+    } catch (DamagedFileException e) {
+      LOG.warn("Discarding the staged snapshot: {}", e.getMessage());
+    }
+    StagedSnapshot.delete(environment.fileSystem(), getStagingDirectory());
+  }
+
+  private boolean canReplayFromGenesis() throws IOException {
+    try (BlockLog log = new BlockLog(environment)) {
+      return log.getFirstHeight() == 1;
+    }
+  }
+
+  /** Returns false if other peers may yet supply the remedy, and throws {@code failure} if not. */
+  private boolean tryToRepair(IOException failure) throws IOException, InterruptedException {
+    if (context.getConfiguration().getPeers().size() < 2) {
+      throw failure;
+    }
+    try {
+      if (failure instanceof InitialStateException) {
+        learnConfiguration();
+        InitialStateDownload.downloadFile(environment, connections, survey, progress);
+      } else if (failure.getCause() instanceof DamagedLogException damage) {
+        learnConfiguration();
+        repairClosedLog(damage.getIndex(), failure);
+      } else if (failure instanceof IncompleteLogException) {
+        throw new SourcesUnavailableException("no snapshot is available");
+      } else {
+        throw failure;
+      }
+      return true;
+    } catch (SourcesUnavailableException e) {
+      waitAfterFailure(
+          new IOException(e.getMessage() + ", to repair this: " + failure.getMessage()));
+      return false;
+    }
+  }
+
+  private void repairClosedLog(long height, IOException failure)
+      throws IOException, InterruptedException {
+    progress.setPhase(RecoveryProgress.Phase.REPAIRING);
+    try (BlockLog log = new BlockLog(environment)) {
+      var repairer =
+          new LogRepairer(log, survey, () -> createBlockDownload(learnedUpdates), backfillThrottle);
+      if (height < 1 || height > log.getLastHeight() || !repairer.isDamaged(height)) {
+        throw failure;
+      }
+      if (height >= log.getFirstHeight()) {
+        repairer.repairSegment(log.sealSegmentOf(height));
+      }
+      while (height < log.getFirstHeight()) {
+        repairer.backfillSegment();
+      }
+    }
+  }
+
+  /**
+   * Follows the configuration updates that other peers serve, so that a closed ledger can reach the
+   * current peers. Each update carries its approvals.
+   */
+  private void learnConfiguration() throws InterruptedException {
+    context.setConfiguration(
+        new ConfigurationChain(environment.genesisConfiguration(), learnedUpdates).getLatest());
+    long knownNumber;
+    do {
+      knownNumber = context.getConfiguration().getNumber();
+      for (LedgerDescription ledger : survey.describeLedgers(survey.listCandidates(), 0).values()) {
+        if (context.getConfiguration().getNumber() == knownNumber) {
+          applyUpdates(ledger.getConfigurationUpdatesList());
+        }
+      }
+    } while (context.getConfiguration().getNumber() > knownNumber);
+  }
+
+  private void applyUpdates(List<ByteString> updates) {
+    try {
+      for (ByteString update : updates) {
+        context.setConfiguration(context.getConfiguration().applyUpdate(update));
+        learnedUpdates.add(update);
+      }
+    } catch (MalformedDataException | ConfigurationException e) {
+      LOG.warn("A peer served a wrong configuration update: {}", e.getMessage());
+    }
+  }
+
+  private BlockDownload createBlockDownload(List<ByteString> updates) {
+    return new BlockDownload(
+        connections, new ConfigurationChain(environment.genesisConfiguration(), updates));
+  }
+
+  private void waitAfterFailure(Exception failure) throws InterruptedException {
+    String message = String.valueOf(failure.getMessage());
+    if (!message.equals(lastFailure)) {
+      LOG.warn("Recovery step failed and is retried: {}", message);
+      lastFailure = message;
+    }
+    Thread.sleep(RETRY_DELAY);
+  }
+
+  private Path getStagingDirectory() {
+    return getStagingDirectory(environment.dataDirectory());
+  }
+}

@@ -1,0 +1,216 @@
+package org.wuhollow.peer.recovery;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.peer.commit.LedgerEnvironment;
+import org.wuhollow.protocol.LedgerDescription;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.ReadChunkRequest;
+import org.wuhollow.protocol.SnapshotManifest;
+import org.wuhollow.storage.StateChunk;
+
+/** Obtains a signed snapshot and stages it in a directory. It resumes an interrupted download. */
+final class SnapshotDownload {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
+
+  /** Signers beyond the required count, so that a liar and a crash do not cost a second attempt. */
+  private static final int SPARE_SIGNER_COUNT = 2;
+
+  private static final Duration RATE_SAMPLE_INTERVAL = Duration.ofMillis(300);
+
+  /** The snapshot's height lies this far ahead, so that every request arrives before that block. */
+  private static final Duration LEAD_TIME = Duration.ofSeconds(2);
+
+  private final LedgerEnvironment environment;
+  private final PeerConnections connections;
+  private final PeerSurvey survey;
+  private final RecoveryProgress progress;
+
+  /** A height that failed is not shared again. */
+  private long lastAttemptedHeight;
+
+  SnapshotDownload(
+      LedgerEnvironment environment,
+      PeerConnections connections,
+      PeerSurvey survey,
+      RecoveryProgress progress) {
+    this.environment = environment;
+    this.connections = connections;
+    this.survey = survey;
+    this.progress = progress;
+  }
+
+  /**
+   * Returns the height of the complete snapshot in {@code directory}, above {@code
+   * committedHeight}.
+   */
+  long stageSnapshot(
+      Path directory,
+      List<NodeDefinition> candidates,
+      long committedHeight,
+      @Nullable SigningKey adminKey)
+      throws IOException, InterruptedException {
+    Map<NodeDefinition, LedgerDescription> ledgers =
+        survey.describeLedgers(candidates, committedHeight);
+    ledgers.values().removeIf(ledger -> !ledger.getIsReady());
+    try (StagedSnapshot staged =
+        StagedSnapshot.open(environment.fileSystem(), directory).orElse(null)) {
+      long height = staged == null ? 0 : staged.getManifest().getHeight();
+      List<NodeDefinition> holders = listHolders(ledgers, height);
+      if (staged != null
+          && height > committedHeight
+          && height != lastAttemptedHeight
+          && !holders.isEmpty()) {
+        LOG.info("Resuming the download of the snapshot at height {}", height);
+        lastAttemptedHeight = height;
+        downloadParts(staged, holders);
+        return height;
+      }
+    }
+    ManifestCollector.SignedManifest signed = obtainManifest(ledgers, committedHeight, adminKey);
+    try (StagedSnapshot staged =
+        StagedSnapshot.create(environment.fileSystem(), directory, signed.manifest())) {
+      downloadParts(staged, signed.signers());
+    }
+    return signed.manifest().getHeight();
+  }
+
+  /** Returns a call that fetches one chunk of a snapshot, or of the initial state at height 0. */
+  static PeerConnections.Call<ByteString> createChunkCall(long height, int index, ByteString hash) {
+    var request = ReadChunkRequest.newBuilder().setSnapshotHeight(height).setIndex(index).build();
+    return stub -> {
+      ByteString records = stub.readChunk(request).getRecords();
+      if (!StateChunk.computeHash(records).toByteString().equals(hash)) {
+        throw new MalformedDataException("chunk " + index + " does not have the expected hash");
+      }
+      return records;
+    };
+  }
+
+  private ManifestCollector.SignedManifest obtainManifest(
+      Map<NodeDefinition, LedgerDescription> ledgers,
+      long committedHeight,
+      @Nullable SigningKey adminKey)
+      throws SourcesUnavailableException, InterruptedException {
+    TrustRule rule = survey.createSnapshotRule(survey.getConfiguration());
+    long height =
+        ledgers.values().stream()
+            .flatMap(ledger -> ledger.getSnapshotHeightsList().stream())
+            .filter(held -> held > Math.max(committedHeight, lastAttemptedHeight))
+            .filter(held -> rule.isSatisfiedBy(listHolders(ledgers, held)))
+            .max(Comparator.naturalOrder())
+            .orElse(0L);
+    List<NodeDefinition> peers =
+        PeerSurvey.selectOnePerOrganization(
+            height > 0 ? listHolders(ledgers, height) : ledgers.keySet(),
+            rule.getMinOrganizationCount() + SPARE_SIGNER_COUNT);
+    if (peers.isEmpty() || (adminKey == null && !rule.isSatisfiedBy(peers))) {
+      throw new SourcesUnavailableException(
+          "a snapshot needs ready peers of %d organizations, this one among them"
+              .formatted(rule.getMinOrganizationCount()));
+    }
+    height = height > 0 ? height : chooseHeight(peers);
+    if (height <= committedHeight) {
+      throw new SourcesUnavailableException("no peer is above height " + committedHeight);
+    }
+    lastAttemptedHeight = height;
+    LOG.info(
+        "Requesting a snapshot at height {} from {}",
+        height,
+        peers.stream().map(NodeDefinition::getName).toList());
+    long stateBytes = Math.max(1, getMedian(ledgers.values(), LedgerDescription::getStateBytes));
+    return new ManifestCollector(
+            connections, survey, environment.genesisConfiguration(), adminKey, height)
+        .collectManifest(
+            peers,
+            hashedBytes ->
+                progress.update(
+                    RecoveryProgress.Phase.HASHING_SNAPSHOT,
+                    (double) hashedBytes / stateBytes,
+                    CatchUpEstimates.estimateFetchAndInstallSeconds(stateBytes)));
+  }
+
+  /** Returns the head of an idle network, and otherwise a height that it reaches soon. */
+  private long chooseHeight(List<NodeDefinition> peers) throws InterruptedException {
+    long earlierHeight = sampleHeight(peers);
+    long startNanos = System.nanoTime();
+    Thread.sleep(RATE_SAMPLE_INTERVAL);
+    long laterHeight = sampleHeight(peers);
+    double leadFactor = (double) LEAD_TIME.toNanos() / (System.nanoTime() - startNanos);
+    return laterHeight + (long) Math.ceil(Math.max(0, laterHeight - earlierHeight) * leadFactor);
+  }
+
+  private long sampleHeight(List<NodeDefinition> peers) throws InterruptedException {
+    return getMedian(survey.describeLedgers(peers, 0).values(), LedgerDescription::getHeight);
+  }
+
+  private void downloadParts(StagedSnapshot staged, List<NodeDefinition> sources)
+      throws IOException, InterruptedException {
+    SnapshotManifest manifest = staged.getManifest();
+    List<Integer> missingChunks = staged.listMissingChunks();
+    double partCount = manifest.getStateChunkHashesCount() + manifest.getWindowBlocksCount() / 8.0;
+    double installSeconds = CatchUpEstimates.estimateInstallSeconds(manifest.getStateBytes());
+    IntConsumer reportProgress =
+        missingChunkCount ->
+            progress.update(
+                RecoveryProgress.Phase.FETCHING_SNAPSHOT,
+                1 - (missingChunkCount + staged.listMissingBlocks().size() / 8.0) / partCount,
+                installSeconds);
+    reportProgress.accept(missingChunks.size());
+    new ParallelDownload(connections, sources)
+        .downloadParts(
+            missingChunks.size(),
+            i ->
+                createChunkCall(
+                    manifest.getHeight(),
+                    missingChunks.get(i),
+                    manifest.getStateChunkHashes(missingChunks.get(i))),
+            (i, records) -> {
+              staged.writeChunk(missingChunks.get(i), records);
+              reportProgress.accept(missingChunks.size() - i - 1);
+            });
+    new BlockDownload(
+            connections, ConfigurationChain.of(environment.genesisConfiguration(), manifest))
+        .downloadBlocks(
+            sources,
+            staged.getNextWindowHeight(),
+            staged.listMissingBlocks(),
+            block -> {
+              staged.appendWindowBlock(block);
+              reportProgress.accept(0);
+            });
+    staged.markComplete();
+  }
+
+  private static List<NodeDefinition> listHolders(
+      Map<NodeDefinition, LedgerDescription> ledgers, long height) {
+    return ledgers.entrySet().stream()
+        .filter(entry -> entry.getValue().getSnapshotHeightsList().contains(height))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** The median, so that one liar cannot move the result. */
+  private static long getMedian(
+      Collection<LedgerDescription> ledgers, ToLongFunction<LedgerDescription> field) {
+    return ledgers.stream()
+        .mapToLong(field)
+        .sorted()
+        .skip(ledgers.size() / 2)
+        .findFirst()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,216 @@
+package org.wuhollow.peer.snapshot;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.peer.concurrent.Throttle;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.StateRow;
+import org.wuhollow.protocol.PrepareSnapshotResponse;
+import org.wuhollow.protocol.SnapshotManifest;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.storage.StateChunk;
+import org.wuhollow.storage.StateRecord;
+
+/**
+ * The state at one height, pinned in the store while commits continue. One thread hashes it and
+ * signs the manifest. Nothing is written to disk: a chunk is encoded again when it is requested.
+ */
+public final class PinnedSnapshot implements AutoCloseable {
+  public static final int FORMAT_VERSION = 1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(PinnedSnapshot.class);
+
+  /** Long enough for the requester to restart after a kill and resume. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+
+  /** A pin keeps overwritten entries alive in the store. */
+  private static final Duration MAX_LIFETIME = Duration.ofMinutes(30);
+
+  /** A fraction of a millisecond of work, so that live work never waits long for a core. */
+  private static final int PAGE_ROWS = 256;
+
+  private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+  private static final ByteString END_KEY = StateKeys.createUpperBound(0xff);
+
+  private final Ledger ledger;
+  private final SigningKey signingKey;
+  private final Throttle throttle;
+  private final long height;
+  private final CompletableFuture<LedgerSnapshot> pin;
+  private final Thread thread;
+  private final List<ByteString> chunkStartKeys = new CopyOnWriteArrayList<>();
+  private final AtomicLong hashedBytes = new AtomicLong();
+  private volatile @Nullable PrepareSnapshotResponse result;
+  private volatile long lastUseNanos = System.nanoTime();
+  private volatile boolean isReleased;
+
+  PinnedSnapshot(Ledger ledger, SigningKey signingKey, Throttle throttle, long height) {
+    this.ledger = ledger;
+    this.signingKey = signingKey;
+    this.throttle = throttle;
+    this.height = height;
+    pin = ledger.requestSnapshotAt(height);
+    thread = Threads.createFactory("snapshot-" + height).newThread(this::hashAndHold);
+    thread.start();
+  }
+
+  boolean isReleased() {
+    return isReleased;
+  }
+
+  PrepareSnapshotResponse getProgress() {
+    lastUseNanos = System.nanoTime();
+    PrepareSnapshotResponse finished = result;
+    return finished != null
+        ? finished
+        : PrepareSnapshotResponse.newBuilder().setHashedBytes(hashedBytes.get()).build();
+  }
+
+  ByteString readChunk(int index) throws InterruptedException {
+    lastUseNanos = System.nanoTime();
+    return Objects.requireNonNull(encodeChunk(chunkStartKeys.get(index))).bytes();
+  }
+
+  @Override
+  public void close() {
+    Threads.stopLoop(thread);
+  }
+
+  private void hashAndHold() {
+    long startNanos = System.nanoTime();
+    try {
+      result = signManifest(pin.get(IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS).getConfiguration());
+      LOG.info(
+          "Hashed the snapshot at height {}, {} MiB, in {} ms",
+          height,
+          hashedBytes.get() >> 20,
+          (System.nanoTime() - startNanos) / 1_000_000);
+      while (!isIdle() && System.nanoTime() - startNanos < MAX_LIFETIME.toNanos()) {
+        Thread.sleep(IDLE_TIMEOUT.dividedBy(10));
+      }
+    } catch (ExecutionException | TimeoutException | RuntimeException e) {
+      LOG.info("Abandoning the snapshot at height {}: {}", height, e.toString());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      releasePin();
+    }
+  }
+
+  private boolean isIdle() {
+    return System.nanoTime() - lastUseNanos > IDLE_TIMEOUT.toNanos();
+  }
+
+  private PrepareSnapshotResponse signManifest(NetworkConfiguration configuration)
+      throws InterruptedException, TimeoutException {
+    StoredBlock head = ledger.readBlock(height);
+    SnapshotManifest.Builder manifest =
+        SnapshotManifest.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setNetworkId(configuration.getNetworkId().toByteString())
+            .setHeight(height)
+            .setBlockHash(
+                BlockHeader.computeHash(head.getBlock().getSignedHeader().getHeader())
+                    .toByteString())
+            .setCommitHash(head.getCommitHash())
+            .addAllConfigurationUpdates(ledger.listOrderedUpdates(configuration.getNumber()));
+    addWindowBlocks(manifest);
+    addStateChunks(manifest);
+    ByteString bytes = manifest.build().toByteString();
+    return PrepareSnapshotResponse.newBuilder()
+        .setHashedBytes(hashedBytes.get())
+        .setManifest(bytes)
+        .setSignature(
+            signingKey.sign(SignatureDomain.SNAPSHOT, configuration.getNetworkId(), bytes))
+        .build();
+  }
+
+  private void addWindowBlocks(SnapshotManifest.Builder manifest) throws InterruptedException {
+    for (long next = ledger.getFirstWindowHeight(height); next <= height; next++) {
+      long startNanos = System.nanoTime();
+      manifest.addWindowBlocks(BlockSummaries.summarize(ledger.readBlock(next)));
+      hashedBytes.addAndGet(Hash.BYTES);
+      throttle.pauseAfter(startNanos, 0);
+    }
+  }
+
+  private void addStateChunks(SnapshotManifest.Builder manifest)
+      throws InterruptedException, TimeoutException {
+    ByteString startKey = ZERO_BYTE;
+    for (StateChunk chunk = encodeChunk(startKey); chunk != null; chunk = encodeChunk(startKey)) {
+      if (isIdle()) {
+        throw new TimeoutException("no request for " + IDLE_TIMEOUT.toSeconds() + " s");
+      }
+      chunkStartKeys.add(startKey);
+      manifest.addStateChunkHashes(chunk.hash().toByteString());
+      manifest.setStateBytes(manifest.getStateBytes() + chunk.bytes().size());
+      hashedBytes.addAndGet(chunk.bytes().size());
+      startKey = getSuccessor(chunk.lastKey());
+    }
+  }
+
+  /** Returns null if no key is at or above {@code startKey}. */
+  private @Nullable StateChunk encodeChunk(ByteString startKey) throws InterruptedException {
+    var builder = new StateChunk.Builder();
+    ByteString pageKey = startKey;
+    while (pageKey != null) {
+      long startNanos = System.nanoTime();
+      pageKey = addPage(builder, pageKey);
+      throttle.pauseAfter(startNanos, 0);
+    }
+    return builder.isEmpty() ? null : builder.build();
+  }
+
+  /** Returns the next page's start, or null if the chunk is complete. */
+  private synchronized @Nullable ByteString addPage(
+      StateChunk.Builder builder, ByteString pageKey) {
+    if (isReleased) {
+      throw new IllegalStateException("the snapshot at height " + height + " is released");
+    }
+    List<StateRow> rows = pin.join().scan(pageKey, END_KEY, PAGE_ROWS);
+    for (StateRow row : rows) {
+      StateEntry entry = row.entry();
+      builder.add(
+          new StateRecord(row.stateKey(), entry.version(), entry.storedGuards(), entry.value()));
+      if (builder.isFull()) {
+        return null;
+      }
+    }
+    return rows.size() < PAGE_ROWS ? null : getSuccessor(rows.getLast().stateKey());
+  }
+
+  private synchronized void releasePin() {
+    isReleased = true;
+    pin.cancel(false);
+    if (!pin.isCompletedExceptionally()) {
+      pin.join().close();
+    }
+  }
+
+  /** Returns a copy, which does not keep a chunk's bytes alive. */
+  private static ByteString getSuccessor(ByteString key) {
+    return UnsafeByteOperations.unsafeWrap(Arrays.copyOf(key.toByteArray(), key.size() + 1));
+  }
+}

@@ -1,0 +1,263 @@
+package org.wuhollow.peer.snapshot;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.peer.commit.LedgerEnvironment;
+import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.peer.concurrent.Throttle;
+import org.wuhollow.protocol.BlockRange;
+import org.wuhollow.protocol.BlockSummary;
+import org.wuhollow.protocol.BlockSummaryList;
+import org.wuhollow.protocol.ChunkHashList;
+import org.wuhollow.protocol.DescribeLedgerRequest;
+import org.wuhollow.protocol.LedgerDescription;
+import org.wuhollow.protocol.ListInitialStateChunksRequest;
+import org.wuhollow.protocol.PrepareSnapshotRequest;
+import org.wuhollow.protocol.PrepareSnapshotResponse;
+import org.wuhollow.protocol.ReadChunkRequest;
+import org.wuhollow.protocol.RecoveryServiceGrpc;
+import org.wuhollow.protocol.StateChunkData;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.protocol.StoredBlockList;
+import org.wuhollow.transport.CallerIdentity;
+
+/**
+ * Answers peers that recover. Bulk reads run on one thread, within a share of one core and a byte
+ * rate that all callers share, so live work comes first whoever asks.
+ */
+public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceImplBase
+    implements AutoCloseable {
+  public static final int MAX_SUMMARY_COUNT = 16_384;
+
+  private static final long MAX_BYTES_PER_SECOND = 40L << 20;
+  private static final long MAX_SUMMARIZED_BYTES = 32L << 20;
+  private static final long MAX_BLOCK_RESPONSE_BYTES = 2L << 20;
+  private static final int MAX_UPDATES_PER_RESPONSE = 16;
+  private static final int MAX_REQUESTS_PER_ORGANIZATION = 32;
+
+  @FunctionalInterface
+  private interface Handler<T> {
+    T handleRequest() throws InterruptedException;
+  }
+
+  private final Ledger ledger;
+  private final LongSupplier stateBytes;
+  private final Throttle processorThrottle;
+  private final Throttle byteThrottle = new Throttle(1, MAX_BYTES_PER_SECOND);
+  private final SnapshotRegistry snapshots;
+  private final InitialStateSource initialState;
+  private final ExecutorService controlExecutor = Threads.createPool("recovery-control", 1);
+  private final ExecutorService bulkExecutor = Threads.createPool("recovery-reader", 1);
+  private final Map<Integer, Semaphore> permitsByOrganization = new ConcurrentHashMap<>();
+
+  /** {@code stateBytes} estimates the size of the state. */
+  public RecoveryService(
+      LedgerEnvironment environment,
+      Ledger ledger,
+      SigningKey signingKey,
+      int organizationId,
+      LongSupplier stateBytes) {
+    this.ledger = ledger;
+    this.stateBytes = stateBytes;
+    // A quarter of a small machine, and at most one core.
+    processorThrottle =
+        new Throttle(Math.min(1, Runtime.getRuntime().availableProcessors() / 4.0), Long.MAX_VALUE);
+    snapshots = new SnapshotRegistry(ledger, signingKey, organizationId, processorThrottle);
+    initialState = new InitialStateSource(environment, processorThrottle);
+  }
+
+  @Override
+  public void describeLedger(
+      DescribeLedgerRequest request, StreamObserver<LedgerDescription> responses) {
+    submitRequest(
+        controlExecutor,
+        responses,
+        () ->
+            LedgerDescription.newBuilder()
+                .setIsReady(ledger.isReady())
+                .setHeight(ledger.getHeight())
+                .setFirstHeight(ledger.getFirstHeight())
+                .setStateBytes(stateBytes.getAsLong())
+                .setLaterBlockBytes(
+                    ledger
+                        .getBlockLog()
+                        .estimateBytesAbove(
+                            Math.clamp(request.getCommittedHeight(), 0, ledger.getHeight())))
+                .addAllSnapshotHeights(snapshots.listHeights())
+                .addAllConfigurationUpdates(
+                    ledger.getConfigurationUpdates(
+                        request.getKnownConfigurationNumber(), MAX_UPDATES_PER_RESPONSE))
+                .build());
+  }
+
+  @Override
+  public void prepareSnapshot(
+      PrepareSnapshotRequest request, StreamObserver<PrepareSnapshotResponse> responses) {
+    int organizationId = CallerIdentity.getCurrent().organizationId();
+    submitRequest(
+        controlExecutor,
+        responses,
+        () -> snapshots.prepareSnapshot(organizationId, request.getHeight()).getProgress());
+  }
+
+  @Override
+  public void readChunk(ReadChunkRequest request, StreamObserver<StateChunkData> responses) {
+    submitRequest(
+        bulkExecutor,
+        responses,
+        () -> {
+          long startNanos = System.nanoTime();
+          ByteString records =
+              request.getSnapshotHeight() == 0
+                  ? initialState.readChunk(request.getIndex())
+                  : snapshots
+                      .getSnapshot(request.getSnapshotHeight())
+                      .readChunk(request.getIndex());
+          byteThrottle.pauseAfter(startNanos, records.size());
+          return StateChunkData.newBuilder().setRecords(records).build();
+        });
+  }
+
+  @Override
+  public void listInitialStateChunks(
+      ListInitialStateChunksRequest request, StreamObserver<ChunkHashList> responses) {
+    submitRequest(
+        bulkExecutor,
+        responses,
+        () ->
+            ChunkHashList.newBuilder()
+                .addAllHashes(
+                    initialState.listChunkHashes().stream().map(Hash::toByteString).toList())
+                .build());
+  }
+
+  @Override
+  public void summarizeBlocks(BlockRange range, StreamObserver<BlockSummaryList> responses) {
+    submitRequest(
+        bulkExecutor,
+        responses,
+        () -> {
+          var list = BlockSummaryList.newBuilder();
+          readPrefix(range, MAX_SUMMARIZED_BYTES, (_, summary) -> list.addSummaries(summary));
+          return list.build();
+        });
+  }
+
+  @Override
+  public void readBlocks(BlockRange range, StreamObserver<StoredBlockList> responses) {
+    submitRequest(
+        bulkExecutor,
+        responses,
+        () -> {
+          var list = StoredBlockList.newBuilder();
+          readPrefix(range, MAX_BLOCK_RESPONSE_BYTES, (block, _) -> list.addBlocks(block));
+          return list.build();
+        });
+  }
+
+  @Override
+  public void close() {
+    for (ExecutorService executor : List.of(controlExecutor, bulkExecutor)) {
+      executor.shutdownNow();
+      executor.close();
+    }
+    snapshots.close();
+    initialState.close();
+  }
+
+  private void readPrefix(
+      BlockRange range, long maxBytes, BiConsumer<StoredBlock, BlockSummary> consumer)
+      throws InterruptedException {
+    long firstHeight = range.getFirstHeight();
+    if (firstHeight < ledger.getFirstHeight()
+        || range.getLastHeight() < firstHeight
+        || range.getLastHeight() > ledger.getHeight()) {
+      throw Status.OUT_OF_RANGE
+          .withDescription(
+              "blocks %d to %d are requested; this peer holds %d to %d"
+                  .formatted(
+                      firstHeight,
+                      range.getLastHeight(),
+                      ledger.getFirstHeight(),
+                      ledger.getHeight()))
+          .asRuntimeException();
+    }
+    long lastHeight = Math.min(range.getLastHeight(), firstHeight + MAX_SUMMARY_COUNT - 1);
+    long totalBytes = 0;
+    for (long height = firstHeight; height <= lastHeight && totalBytes < maxBytes; height++) {
+      long startNanos = System.nanoTime();
+      StoredBlock block = ledger.readBlock(height);
+      BlockSummary summary = BlockSummaries.summarize(block);
+      consumer.accept(block, summary);
+      totalBytes += BlockSummaries.estimateBytes(summary);
+      processorThrottle.pauseAfter(startNanos, 0);
+      byteThrottle.pauseAfter(startNanos, BlockSummaries.estimateBytes(summary));
+    }
+  }
+
+  private <T> void submitRequest(
+      ExecutorService executor, StreamObserver<T> responses, Handler<T> handler) {
+    CallerIdentity caller = CallerIdentity.getCurrent();
+    if (ledger.getConfiguration().findPeer(caller.nodeId()) == null) {
+      responses.onError(
+          Status.PERMISSION_DENIED.withDescription("the caller is not a peer").asException());
+      return;
+    }
+    Semaphore permits =
+        permitsByOrganization.computeIfAbsent(
+            caller.organizationId(), _ -> new Semaphore(MAX_REQUESTS_PER_ORGANIZATION));
+    if (!permits.tryAcquire()) {
+      responses.onError(
+          Status.RESOURCE_EXHAUSTED
+              .withDescription(
+                  "the organization has " + MAX_REQUESTS_PER_ORGANIZATION + " requests waiting")
+              .asException());
+      return;
+    }
+    var call = (ServerCallStreamObserver<T>) responses;
+    // With a handler, answering a cancelled call does not throw.
+    call.setOnCancelHandler(() -> {});
+    try {
+      executor.execute(
+          () -> {
+            answerRequest(call, handler);
+            permits.release();
+          });
+    } catch (RejectedExecutionException e) {
+      responses.onError(Status.UNAVAILABLE.withDescription("the peer is stopping").asException());
+    }
+  }
+
+  private static <T> void answerRequest(ServerCallStreamObserver<T> call, Handler<T> handler) {
+    try {
+      if (!call.isCancelled()) {
+        call.onNext(handler.handleRequest());
+        call.onCompleted();
+      }
+    } catch (StatusRuntimeException e) {
+      call.onError(e);
+    } catch (IndexOutOfBoundsException e) {
+      call.onError(Status.OUT_OF_RANGE.withDescription(e.getMessage()).asException());
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(RecoveryService.class).warn("Cannot serve a peer: {}", e.toString());
+      call.onError(Status.UNAVAILABLE.withDescription("this peer cannot read it").asException());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

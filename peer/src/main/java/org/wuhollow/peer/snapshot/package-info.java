@@ -1,0 +1,2 @@
+/** Serves snapshots, the initial state and stored blocks to peers that recover. */
+package org.wuhollow.peer.snapshot;
