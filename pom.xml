@@ -32,6 +32,7 @@
     <module>client</module>
     <module>audit</module>
     <module>bench</module>
+    <module>gateway</module>
     <module>cli</module>
     <module>system-tests</module>
   </modules>
@@ -151,6 +152,11 @@
       <dependency>
         <groupId>org.wuhollow</groupId>
         <artifactId>wuhollow-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.wuhollow</groupId>
+        <artifactId>wuhollow-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

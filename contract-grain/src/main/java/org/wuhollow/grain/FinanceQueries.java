@@ -15,11 +15,16 @@ final class FinanceQueries {
   private FinanceQueries() {}
 
   static void getLoan(Request request, JsonObject json) {
-    GrainState state = request.state();
     int bankId = request.arguments().getOrganizationId("bank");
     String name = request.arguments().getIdentifier("loan");
     Optional<Loan> opened = LoanOperations.findLoan(request, bankId, name);
     int borrowerId = getPartyId(request, "borrower", opened.map(Loan::borrowerId));
+    writeLoan(request, bankId, borrowerId, name, json);
+  }
+
+  static void writeLoan(Request request, int bankId, int borrowerId, String name, JsonObject json) {
+    GrainState state = request.state();
+    Optional<Loan> opened = LoanOperations.findLoan(request, bankId, name);
     LoanTerms terms = LoanOperations.getTerms(request, bankId, borrowerId, name);
     json.putText("bank", state.getName(bankId));
     json.putText("loan", name);
@@ -44,15 +49,27 @@ final class FinanceQueries {
   }
 
   static void getCredit(Request request, JsonObject json) {
-    GrainState state = request.state();
     int bankId = request.arguments().getOrganizationId("bank");
     String name = request.arguments().getIdentifier("credit");
     Optional<Credit> opened = CreditOperations.findCredit(request, bankId, name);
     int applicantId = getPartyId(request, "applicant", opened.map(Credit::applicantId));
     int beneficiaryId = getPartyId(request, "beneficiary", opened.map(Credit::beneficiaryId));
+    writeCredit(request, bankId, applicantId, beneficiaryId, name, json);
+  }
+
+  static void writeCredit(
+      Request request,
+      int bankId,
+      int applicantId,
+      int beneficiaryId,
+      String name,
+      JsonObject json) {
+    GrainState state = request.state();
     Optional<Credit> credit =
-        opened.filter(
-            found -> found.applicantId() == applicantId && found.beneficiaryId() == beneficiaryId);
+        CreditOperations.findCredit(request, bankId, name)
+            .filter(
+                found ->
+                    found.applicantId() == applicantId && found.beneficiaryId() == beneficiaryId);
     CreditTerms terms =
         CreditOperations.getTerms(request, bankId, applicantId, beneficiaryId, name);
     json.putText("bank", state.getName(bankId));

@@ -246,7 +246,11 @@ public final class GrainContract implements Contract {
               "bank",
               "credit",
               "applicant",
-              "beneficiary"));
+              "beneficiary"),
+          defineQuery("list_shipments", AgreementLists::listShipments, "shipper", "from", "limit"),
+          defineQuery("list_loans", AgreementLists::listLoans, "bank", "borrower", "from", "limit"),
+          defineQuery(
+              "list_credits", AgreementLists::listCredits, "bank", "applicant", "from", "limit"));
 
   private static final ContractDescriptor DESCRIPTOR =
       new ContractDescriptor(NAME, 1, "AnyOf(3)", GUARD_RULES, FUNCTIONS);

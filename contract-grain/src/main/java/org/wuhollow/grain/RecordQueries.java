@@ -245,13 +245,17 @@ final class RecordQueries {
     json.putText("balance", new Money(currency, IntegerValues.decode(value)).formatAmount());
   }
 
-  private record Page(List<StateEntry> entries, Optional<String> nextKey) {}
+  record Page(List<StateEntry> entries, Optional<String> nextKey) {}
 
   private static Page scanPage(Request request, String prefix, String startKey) {
+    return scanPage(request, prefix, startKey, MAX_PAGE_ROWS);
+  }
+
+  static Page scanPage(Request request, String prefix, String startKey, int maxRowCount) {
     GrainArguments arguments = request.arguments();
     int limit =
         arguments.isPresent("limit")
-            ? (int) arguments.getLong("limit", 1, MAX_PAGE_ROWS)
+            ? (int) arguments.getLong("limit", 1, maxRowCount)
             : DEFAULT_PAGE_ROWS;
     List<StateEntry> entries =
         request.context().scan(startKey, GrainKeys.buildPrefixEnd(prefix), limit + 1);

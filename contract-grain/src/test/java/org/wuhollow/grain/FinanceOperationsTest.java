@@ -42,6 +42,21 @@ class FinanceOperationsTest extends GrainTestBase {
   }
 
   @Test
+  void listsLoansCreditsAndShipmentsInPages() {
+    invoke(seller, REQUEST_LOAN);
+    invoke(seller, REQUEST_LOAN.replace("L1", "L2"));
+    invoke(buyer, REQUEST_CREDIT);
+    invoke(seller, SHIP);
+    assertFields("list_loans bank=bank limit=1", "loan=L1", "status=requested", "next_from=2/L2");
+    assertThat(query("list_loans bank=bank from=2/L2"))
+        .contains("L2")
+        .doesNotContain("L1", "next_from");
+    assertThat(query("list_loans bank=bank borrower=buyer")).isEqualTo("{\"loans\":[]}");
+    assertFields("list_credits bank=bank applicant=buyer", "credit=C1", "beneficiary=seller");
+    assertFields("list_shipments shipper=barge", "shipment=B1", "destination=port");
+  }
+
+  @Test
   void repaymentFreesTheCollateral() {
     invoke(seller, REQUEST_LOAN);
     assertFields(

@@ -37,6 +37,8 @@ import picocli.CommandLine.ScopeType;
       EventsCommand.class,
       ProofCommand.class,
       IdentityCommand.class,
+      GatewayCommand.class,
+      TokenCommand.class,
       VouchCommand.class,
       BenchCommand.class,
       AuditCommand.class,

@@ -1,0 +1,75 @@
+package org.wuhollow.cli.command;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.cli.LoggingConfigurator;
+import org.wuhollow.gateway.Gateway;
+import org.wuhollow.gateway.GatewaySettings;
+import org.wuhollow.gateway.TlsFiles;
+import org.wuhollow.transport.OrganizationDirectory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "gateway",
+    description = "Serves the HTTP/JSON API and the web console for one organization.")
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class GatewayCommand implements Callable<Integer> {
+  @Mixin private ClientOptions clientOptions;
+  @Mixin private Output output;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      defaultValue = "8080",
+      description = "Port; 0 selects a free one. Default: ${DEFAULT-VALUE}.")
+  private int port;
+
+  @Option(
+      names = "--host",
+      paramLabel = "ADDRESS",
+      defaultValue = "127.0.0.1",
+      description =
+          "Address to listen on. Any but loopback requires TLS. Default: ${DEFAULT-VALUE}.")
+  private InetAddress address;
+
+  @Option(names = "--tls-certificate", paramLabel = "F", description = "Certificate chain in PEM.")
+  private @Nullable Path certificateFile;
+
+  @Option(
+      names = "--tls-key",
+      paramLabel = "F",
+      description = "Its unencrypted PKCS #8 key in PEM.")
+  private @Nullable Path keyFile;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    GatewaySettings settings = new GatewaySettings(address, port, getTlsFiles());
+    OrganizationDirectory organization = clientOptions.loadOrganization();
+    Gateway gateway = Gateway.start(organization, settings);
+    LoggingConfigurator.configureForNode();
+    Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "shutdown"));
+    output.printResult(Map.of("url", gateway.getUri().toString()), gateway.getUri().toString());
+    output.printProgress(
+        "Serving %s. Get a token with 'wuhollow token create admin --dir %s'"
+            .formatted(organization.getName(), organization.getPath()));
+    new CountDownLatch(1).await();
+    return ExitCodes.SUCCESS;
+  }
+
+  private @Nullable TlsFiles getTlsFiles() {
+    if (certificateFile != null && keyFile != null) {
+      return new TlsFiles(certificateFile, keyFile);
+    }
+    if (certificateFile != null || keyFile != null) {
+      throw new IllegalArgumentException("--tls-certificate and --tls-key must be given together");
+    }
+    return null;
+  }
+}

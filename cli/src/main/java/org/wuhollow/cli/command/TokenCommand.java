@@ -1,0 +1,129 @@
+package org.wuhollow.cli.command;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.wuhollow.gateway.access.TokenRecord;
+import org.wuhollow.gateway.access.TokenStore;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "token",
+    description = "Manages the bearer tokens of an organization's gateway.",
+    subcommands = {
+      TokenCommand.Create.class,
+      TokenCommand.Revoke.class,
+      TokenCommand.ListAll.class
+    })
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class TokenCommand {
+  private static final int MAX_VALIDITY_DAYS = 3_650;
+
+  private TokenCommand() {}
+
+  @Command(
+      name = "create",
+      description = "Prints a new token that acts as an identity. It is shown only once.")
+  static final class Create implements Callable<Integer> {
+    @Mixin private ClientOptions clientOptions;
+    @Mixin private Output output;
+
+    @Parameters(
+        paramLabel = "IDENTITY",
+        description = "An enrolled identity whose key is here, or admin.")
+    private String identity;
+
+    @Option(names = "--read-only", description = "Allow no transactions.")
+    private boolean isReadOnly;
+
+    @Option(
+        names = "--days",
+        paramLabel = "N",
+        defaultValue = "365",
+        description = "Days until the token expires. Default: ${DEFAULT-VALUE}.")
+    private int validityDays;
+
+    @Override
+    public Integer call() throws IOException {
+      if (validityDays < 1 || validityDays > MAX_VALIDITY_DAYS) {
+        throw new IllegalArgumentException(
+            "--days is %d, but must be from 1 to %d".formatted(validityDays, MAX_VALIDITY_DAYS));
+      }
+      TokenStore.CreatedToken token =
+          openStore(clientOptions)
+              .createToken(
+                  clientOptions.loadIdentity(identity).name(),
+                  isReadOnly,
+                  Duration.ofDays(validityDays));
+      output.printResult(describeToken(token.stored()).put("token", token.text()), token.text());
+      output.printProgress(
+          "Token %s acts as %s until %s"
+              .formatted(token.stored().id(), identity, token.stored().expires()));
+      return ExitCodes.SUCCESS;
+    }
+  }
+
+  @Command(name = "revoke", description = "Revokes a token, also for a running gateway.")
+  static final class Revoke implements Callable<Integer> {
+    @Mixin private ClientOptions clientOptions;
+    @Mixin private Output output;
+
+    @Parameters(paramLabel = "ID", description = "ID of the token, from 'token list'.")
+    private String id;
+
+    @Override
+    public Integer call() throws IOException {
+      openStore(clientOptions).revokeToken(id);
+      output.printResult(Map.of("revoked", id), "Revoked " + id);
+      return ExitCodes.SUCCESS;
+    }
+  }
+
+  @Command(name = "list", description = "Lists the tokens.")
+  static final class ListAll implements Callable<Integer> {
+    @Mixin private ClientOptions clientOptions;
+    @Mixin private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+      List<TokenRecord> tokens = openStore(clientOptions).listTokens();
+      List<List<String>> rows = new ArrayList<>();
+      rows.add(List.of("ID", "IDENTITY", "ACCESS", "CREATED", "EXPIRES"));
+      for (TokenRecord token : tokens) {
+        rows.add(
+            List.of(
+                token.id(),
+                token.identity(),
+                token.readOnly() ? "read-only" : "full",
+                token.created(),
+                token.expires()));
+      }
+      output.printResult(
+          Map.of("tokens", tokens.stream().map(TokenCommand::describeToken).toList()),
+          Output.formatTable(rows));
+      return ExitCodes.SUCCESS;
+    }
+  }
+
+  private static TokenStore openStore(ClientOptions clientOptions) throws IOException {
+    return new TokenStore(clientOptions.loadOrganization().getPath(), InstantSource.system());
+  }
+
+  private static ObjectNode describeToken(TokenRecord token) {
+    return Output.JSON
+        .createObjectNode()
+        .put("id", token.id())
+        .put("identity", token.identity())
+        .put("read_only", token.readOnly())
+        .put("created", token.created())
+        .put("expires", token.expires());
+  }
+}

@@ -1,0 +1,488 @@
+# Annotations for the gateway's OpenAPI document and forms; docs/gateway.md describes the format.
+parameters:
+  warehouse: {x-member: warehouse}
+  destination: {x-member: warehouse}
+  bank: {x-member: bank}
+  shipper: {x-member: shipper}
+  owner: {x-member: any}
+  holder: {x-member: any}
+  to: {x-member: any}
+  buyer: {x-member: any}
+  borrower: {x-member: any}
+  applicant: {x-member: any}
+  beneficiary: {x-member: any}
+  commodity: {enum: [corn, soybeans, wheat, sorghum, barley, oats, rye, canola, rice]}
+  unit: {enum: [lb, kg], description: "Default: lb."}
+  currency: {description: "Default: USD."}
+  ticket: {description: Number of the scale ticket.}
+  serial: {description: Number of the receipt.}
+  serials: {description: Separated by commas.}
+  new_serial: {description: "Default: an unused one."}
+  new_serials: {description: "Separated by commas. Default: unused ones."}
+  gross: {description: "In the site's unit, or as 5000bu."}
+  tare: {description: "In the site's unit."}
+  quantity: {description: "In the site's unit, or as 5000bu."}
+  quantities: {description: Separated by commas. A remainder gets its own receipt.}
+  measured: {description: "In the site's unit, or as 5000bu."}
+  moisture: {description: "Percent, such as 18.5."}
+  base_moisture: {description: "Percent. Default: that of the commodity."}
+  shrink: {description: "Percent per point of moisture. Default: 1.4."}
+  tolerance: {description: Percent of the quantity.}
+  amount: {description: Such as 22362.50.}
+  principal: {description: Such as 22362.50.}
+  interest: {description: "An amount, not a rate."}
+  price: {description: "For the whole receipt, such as 22362.50."}
+  price_per_bushel: {description: Instead of a price.}
+  account: {description: Name of the account at the bank.}
+  bank_account: {description: "The bank's own account."}
+  expires: {format: date-time}
+  maturity: {format: date-time}
+  date: {format: date, description: "Default: today."}
+  time_zone: {description: "Such as America/Chicago. Default: UTC."}
+  receipts: {description: "Each as warehouse/serial, separated by commas."}
+  decision: {enum: [honor, refuse]}
+  discrepancies: {description: Separated by semicolons. Required for a refusal.}
+  pledged: {enum: ["true", "false"]}
+  terms_hash: {description: Salted hash of private terms in 64 hexadecimal digits.}
+  memo: {description: Every member can read it.}
+  limit: {description: "Rows per page. Default: 100."}
+  from: {description: The previous page's next_from.}
+functions:
+  register_site:
+    summary: Register a site
+    role: warehouse
+    required: [site, location, license]
+  issue_receipt:
+    summary: Issue a receipt
+    role: warehouse
+    required: [site, ticket, serial, owner, commodity, grade, gross]
+  adjust_stock:
+    summary: Adjust the stock
+    role: warehouse
+    required: [site, commodity, measured, reason]
+    result: {$ref: "#/components/schemas/StockAdjustment"}
+  deliver_shipment:
+    summary: Deliver a shipment
+    role: warehouse
+    required: [shipper, shipment, ticket, serial, gross]
+  offer_trade:
+    summary: Offer for sale
+    role: owner
+    required: [warehouse, serial, buyer, bank, account]
+  cancel_offer:
+    summary: Cancel an offer
+    role: owner
+    required: [warehouse, serial]
+  settle_trade:
+    summary: Buy an offered receipt
+    role: owner
+    required: [warehouse, serial, price, account]
+    parameters:
+      account: {description: "The buyer's account at the offer's bank."}
+  transfer_receipt:
+    summary: Transfer a receipt
+    role: owner
+    required: [warehouse, serial, to]
+  split_receipt:
+    summary: Split a receipt
+    role: owner
+    required: [warehouse, serial, quantities]
+    result: {$ref: "#/components/schemas/NewSerials"}
+  merge_receipts:
+    summary: Merge receipts
+    role: owner
+    required: [warehouse, serials]
+    result: {$ref: "#/components/schemas/NewSerials"}
+  pledge_receipt:
+    summary: Pledge a receipt
+    role: owner
+    required: [warehouse, serial, bank]
+  redeem_receipt:
+    summary: Load out
+    role: owner
+    required: [warehouse, serial]
+    parameters:
+      quantity: {description: "In the site's unit, or as 5000bu. Default: all."}
+  ship_lot:
+    summary: Ship a lot
+    role: owner
+    required: [warehouse, serial, shipper, shipment, destination, destination_site]
+  withdraw_cash:
+    summary: Withdraw cash
+    role: owner
+    required: [bank, account, amount]
+  request_loan:
+    summary: Request a loan
+    role: owner
+    required: [bank, loan, receipts, principal, maturity, account]
+  withdraw_loan_request:
+    summary: Withdraw a loan request
+    role: owner
+    required: [bank, loan]
+  repay_loan:
+    summary: Repay a loan
+    role: owner
+    required: [bank, loan]
+  request_credit:
+    summary: Request a letter of credit
+    role: owner
+    required: [bank, credit, beneficiary, amount, commodity, quantity, expires, account]
+  withdraw_credit_request:
+    summary: Withdraw a credit request
+    role: owner
+    required: [bank, credit, beneficiary]
+  present_documents:
+    summary: Present documents
+    role: owner
+    required: [bank, credit, account]
+  open_account:
+    summary: Open an account
+    role: bank
+    required: [owner, account]
+  deposit_cash:
+    summary: Deposit cash
+    role: bank
+    required: [owner, account, amount]
+  release_pledge:
+    summary: Release a pledge
+    role: bank
+    required: [warehouse, serial]
+  open_loan:
+    summary: Open a loan
+    role: bank
+    required: [borrower, loan, bank_account]
+  enforce_loan:
+    summary: Enforce a loan
+    role: bank
+    required: [loan]
+  open_credit:
+    summary: Open a letter of credit
+    role: bank
+    required: [applicant, beneficiary, credit]
+  decide_credit:
+    summary: Decide on documents
+    role: bank
+    required: [credit, decision]
+  close_credit:
+    summary: Close a letter of credit
+    role: bank
+    required: [credit]
+  get_receipt:
+    summary: A receipt
+    required: [warehouse, serial]
+    result: {$ref: "#/components/schemas/Receipt"}
+  list_receipts:
+    summary: A warehouse's receipts
+    required: [warehouse]
+    result: {$ref: "#/components/schemas/ReceiptPage"}
+  get_balance:
+    summary: A site's stock
+    required: [warehouse, site, commodity]
+    result: {$ref: "#/components/schemas/Goods"}
+  get_site:
+    summary: A site
+    required: [warehouse, site]
+    result: {$ref: "#/components/schemas/Site"}
+  list_sites:
+    summary: A warehouse's sites
+    required: [warehouse]
+    result: {$ref: "#/components/schemas/SitePage"}
+  get_lot:
+    summary: A lot
+    required: [warehouse, ticket]
+    result: {$ref: "#/components/schemas/Lot"}
+  get_account:
+    summary: An account
+    required: [bank, owner, account]
+    result: {$ref: "#/components/schemas/Account"}
+  list_accounts:
+    summary: An owner's accounts
+    required: [bank, owner]
+    result: {$ref: "#/components/schemas/AccountPage"}
+  get_shipment:
+    summary: A bill of lading
+    required: [shipper, shipment]
+    result: {$ref: "#/components/schemas/Shipment"}
+  list_shipments:
+    summary: A shipper's bills of lading
+    required: [shipper]
+    result: {$ref: "#/components/schemas/ShipmentPage"}
+  get_loan:
+    summary: A loan
+    required: [bank, loan]
+    result: {$ref: "#/components/schemas/Loan"}
+  list_loans:
+    summary: A bank's loans and requests
+    required: [bank]
+    result: {$ref: "#/components/schemas/LoanPage"}
+  get_credit:
+    summary: A letter of credit
+    required: [bank, credit]
+    result: {$ref: "#/components/schemas/Credit"}
+  list_credits:
+    summary: A bank's letters of credit and requests
+    required: [bank]
+    result: {$ref: "#/components/schemas/CreditPage"}
+reports:
+  holdings:
+    summary: Titles in force
+    optional: [holder, warehouse, site, commodity, pledged, bank]
+    row: {$ref: "#/components/schemas/Title"}
+  offers:
+    summary: Open offers to a buyer
+    optional: [buyer]
+    row: {$ref: "#/components/schemas/Receipt"}
+  collateral:
+    summary: Titles that a bank controls
+    optional: [bank, holder]
+    row: {$ref: "#/components/schemas/Title"}
+  receipt:
+    summary: A receipt, also at an earlier height
+    required: [warehouse, serial]
+    row: {$ref: "#/components/schemas/Receipt"}
+  receipt_history:
+    summary: The changes of a receipt, newest first
+    required: [warehouse, serial]
+    row: {$ref: "#/components/schemas/Revision"}
+  provenance:
+    summary: The records that a receipt comes from
+    required: [warehouse, serial]
+    row: {$ref: "#/components/schemas/ProvenanceRecord"}
+  daily_position:
+    summary: A warehouse's stock movements of a day
+    optional: [warehouse, date, site, time_zone]
+    row: {$ref: "#/components/schemas/DailyPosition"}
+schemas:
+  Goods:
+    type: object
+    required: [warehouse, site, commodity, quantity, unit, bushels]
+    properties:
+      warehouse: {type: string}
+      site: {type: string}
+      commodity: {type: string}
+      quantity: {type: string}
+      unit: {type: string}
+      bushels: {type: string}
+      grade: {type: string}
+  Holding:
+    type: object
+    required: [holder, status]
+    properties:
+      holder: {type: string}
+      status: {type: string, enum: [live, pledged, presented, redeemed, split, merged, shipped, delivered]}
+      bank: {type: string}
+      loan: {type: string}
+      credit: {type: string}
+  Offer:
+    type: object
+    required: [buyer, price, currency, bank, account, expires]
+    properties:
+      buyer: {type: string}
+      price: {type: string}
+      currency: {type: string}
+      bank: {type: string}
+      account: {type: string}
+      expires: {type: string}
+  Receipt:
+    type: object
+    allOf:
+      - $ref: "#/components/schemas/Goods"
+      - $ref: "#/components/schemas/Holding"
+    required: [serial]
+    properties:
+      serial: {type: string}
+      partly_redeemed: {type: boolean}
+      offer: {$ref: "#/components/schemas/Offer"}
+      ticket: {type: string}
+      parents: {type: array, items: {type: string}}
+      memo: {type: string}
+  Shipment:
+    type: object
+    allOf:
+      - $ref: "#/components/schemas/Goods"
+      - $ref: "#/components/schemas/Holding"
+    required: [shipper, shipment, serial, destination, destination_site]
+    properties:
+      shipper: {type: string}
+      shipment: {type: string}
+      serial: {type: string}
+      destination: {type: string}
+      destination_site: {type: string}
+      ticket: {type: string}
+      outturn: {type: string}
+      loss: {type: string}
+  Lot:
+    type: object
+    allOf:
+      - $ref: "#/components/schemas/Goods"
+    required: [ticket, serial, gross, tare, owner]
+    properties:
+      ticket: {type: string}
+      serial: {type: string}
+      gross: {type: string}
+      tare: {type: string}
+      owner: {type: string}
+      moisture: {type: string}
+      crop_year: {type: string}
+      shipper: {type: string}
+      shipment: {type: string}
+  Title:
+    anyOf:
+      - $ref: "#/components/schemas/Receipt"
+      - $ref: "#/components/schemas/Shipment"
+  Site:
+    type: object
+    required: [site, location, license, unit]
+    properties:
+      site: {type: string}
+      location: {type: string}
+      license: {type: string}
+      unit: {type: string}
+  Account:
+    type: object
+    required: [account, currency, balance]
+    properties:
+      account: {type: string}
+      currency: {type: string}
+      balance: {type: string}
+  Collateral:
+    type: object
+    required: [warehouse, serial, quantity]
+    properties:
+      warehouse: {type: string}
+      serial: {type: string}
+      quantity: {type: string}
+  Loan:
+    type: object
+    required: [bank, loan, borrower, status, principal, repayment, currency, maturity, account, receipts]
+    properties:
+      bank: {type: string}
+      loan: {type: string}
+      borrower: {type: string}
+      status: {type: string, enum: [requested, withdrawn, open, repaid, enforced]}
+      principal: {type: string}
+      repayment: {type: string}
+      currency: {type: string}
+      maturity: {type: string}
+      account: {type: string}
+      receipts: {type: array, items: {$ref: "#/components/schemas/Collateral"}}
+  Presentation:
+    type: object
+    required: [account]
+    properties:
+      account: {type: string}
+      warehouse: {type: string}
+      serial: {type: string}
+      shipper: {type: string}
+      shipment: {type: string}
+  Credit:
+    type: object
+    required: [bank, credit, applicant, beneficiary, status, amount, currency, commodity, quantity, unit, tolerance, expires, account, discrepancies]
+    properties:
+      bank: {type: string}
+      credit: {type: string}
+      applicant: {type: string}
+      beneficiary: {type: string}
+      status: {type: string, enum: [requested, withdrawn, open, presented, honored, closed]}
+      amount: {type: string}
+      currency: {type: string}
+      commodity: {type: string}
+      quantity: {type: string}
+      unit: {type: string}
+      tolerance: {type: string}
+      expires: {type: string}
+      account: {type: string}
+      discrepancies: {type: array, items: {type: string}}
+      presentation: {$ref: "#/components/schemas/Presentation"}
+  ReceiptPage:
+    type: object
+    required: [receipts]
+    properties:
+      receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
+      next_serial: {type: string}
+  SitePage:
+    type: object
+    required: [sites]
+    properties:
+      sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
+      next_site: {type: string}
+  AccountPage:
+    type: object
+    required: [accounts]
+    properties:
+      accounts: {type: array, items: {$ref: "#/components/schemas/Account"}}
+      next_account: {type: string}
+  ShipmentPage:
+    type: object
+    required: [shipments]
+    properties:
+      shipments: {type: array, items: {$ref: "#/components/schemas/Shipment"}}
+      next_from: {type: string}
+  LoanPage:
+    type: object
+    required: [loans]
+    properties:
+      loans: {type: array, items: {$ref: "#/components/schemas/Loan"}}
+      next_from: {type: string}
+  CreditPage:
+    type: object
+    required: [credits]
+    properties:
+      credits: {type: array, items: {$ref: "#/components/schemas/Credit"}}
+      next_from: {type: string}
+  NewSerials:
+    type: object
+    required: [serials]
+    properties:
+      serials: {type: array, items: {type: string}}
+  StockAdjustment:
+    type: object
+    required: [difference]
+    properties:
+      difference: {type: string}
+  Revision:
+    type: object
+    required: [height, receipt]
+    properties:
+      height: {type: string}
+      receipt: {$ref: "#/components/schemas/Receipt"}
+      index: {type: string}
+      transaction_id: {type: string}
+      time: {type: string}
+      function: {type: string}
+      organization: {type: string}
+      identity: {type: string}
+      arguments: {type: object, additionalProperties: {type: string}}
+  ProvenanceRecord:
+    type: object
+    allOf:
+      - $ref: "#/components/schemas/Goods"
+    required: [id, kind, sources]
+    properties:
+      id: {type: string}
+      kind: {type: string, enum: [receipt, lot, shipment]}
+      sources: {type: array, items: {type: string}}
+      serial: {type: string}
+      holder: {type: string}
+      status: {type: string}
+      owner: {type: string}
+      ticket: {type: string}
+      shipper: {type: string}
+      shipment: {type: string}
+      destination: {type: string}
+      moisture: {type: string}
+  DailyPosition:
+    type: object
+    required: [warehouse, site, commodity, unit, opening, issued, delivered, redeemed, shipped, adjusted, closing]
+    properties:
+      warehouse: {type: string}
+      site: {type: string}
+      commodity: {type: string}
+      unit: {type: string}
+      opening: {type: string}
+      issued: {type: string}
+      delivered: {type: string}
+      redeemed: {type: string}
+      shipped: {type: string}
+      adjusted: {type: string}
+      closing: {type: string}

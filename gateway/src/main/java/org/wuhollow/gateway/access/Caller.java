@@ -1,0 +1,7 @@
+package org.wuhollow.gateway.access;
+
+import java.time.Instant;
+import org.wuhollow.client.ClientIdentity;
+
+/** The bearer of a valid token. */
+public record Caller(String tokenId, Instant expiry, boolean isReadOnly, ClientIdentity identity) {}

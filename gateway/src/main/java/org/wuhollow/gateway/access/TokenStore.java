@@ -1,0 +1,157 @@
+package org.wuhollow.gateway.access;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.wuhollow.gateway.http.Json;
+
+/** An organization's tokens, one file each, so that commands and gateways need no lock. */
+public final class TokenStore {
+  private static final int ID_BYTES = 8;
+  private static final int SECRET_BYTES = 32;
+  private static final Pattern ID = Pattern.compile("[0-9a-f]{16}");
+  private static final Pattern TOKEN = Pattern.compile("whl_(" + ID + ")_[0-9a-f]{64}");
+  private static final String FILE_SUFFIX = ".json";
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** A new token, whose {@code text} cannot be recovered later. */
+  public record CreatedToken(String text, TokenRecord stored) {}
+
+  private final Path directory;
+  private final InstantSource clock;
+
+  public TokenStore(Path organizationDirectory, InstantSource clock) {
+    this.directory = organizationDirectory.resolve("tokens");
+    this.clock = clock;
+  }
+
+  public CreatedToken createToken(String identity, boolean isReadOnly, Duration validity)
+      throws IOException {
+    String id = generateHex(ID_BYTES);
+    String text = "whl_" + id + "_" + generateHex(SECRET_BYTES);
+    Instant now = clock.instant().truncatedTo(ChronoUnit.SECONDS);
+    TokenRecord stored =
+        new TokenRecord(
+            TokenRecord.FORMAT_VERSION,
+            id,
+            identity,
+            isReadOnly,
+            now.toString(),
+            now.plus(validity).toString(),
+            computeHash(text));
+    Path temporaryFile = Files.createTempFile(Files.createDirectories(directory), ".", ".tmp");
+    Files.write(temporaryFile, Json.encode(stored), StandardOpenOption.SYNC);
+    Files.move(temporaryFile, getFile(id), StandardCopyOption.ATOMIC_MOVE);
+    syncDirectory();
+    return new CreatedToken(text, stored);
+  }
+
+  public void revokeToken(String id) throws IOException {
+    if (!ID.matcher(id).matches() || !Files.deleteIfExists(getFile(id))) {
+      throw new IllegalArgumentException(
+          "no token has that ID; 'wuhollow token list' shows the IDs");
+    }
+    syncDirectory();
+  }
+
+  public List<TokenRecord> listTokens() throws IOException {
+    List<TokenRecord> tokens = new ArrayList<>();
+    if (Files.isDirectory(directory)) {
+      try (var files = Files.newDirectoryStream(directory, "*" + FILE_SUFFIX)) {
+        for (Path file : files) {
+          tokens.add(readRecord(file));
+        }
+      }
+    }
+    tokens.sort(Comparator.comparing(TokenRecord::created).thenComparing(TokenRecord::id));
+    return tokens;
+  }
+
+  /** Returns empty unless {@code text} is a stored token, which may have expired. */
+  Optional<TokenRecord> findToken(String text) throws IOException {
+    Matcher matcher = TOKEN.matcher(text);
+    if (!matcher.matches()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(readRecord(getFile(matcher.group(1))))
+          .filter(
+              stored ->
+                  MessageDigest.isEqual(
+                      stored.sha256().getBytes(StandardCharsets.US_ASCII),
+                      computeHash(text).getBytes(StandardCharsets.US_ASCII)));
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    }
+  }
+
+  boolean isRevoked(String id) {
+    return !Files.exists(getFile(id));
+  }
+
+  static String computeHash(String text) {
+    try {
+      return HexFormat.of()
+          .formatHex(
+              MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  private static TokenRecord readRecord(Path file) throws IOException {
+    try {
+      JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(file));
+      if (json.path("format_version").asInt() != TokenRecord.FORMAT_VERSION) {
+        throw new IOException(
+            "%s does not have format_version %d; delete it, or use the release that wrote it"
+                .formatted(file, TokenRecord.FORMAT_VERSION));
+      }
+      return Json.MAPPER
+          .readerFor(TokenRecord.class)
+          .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .readValue(json);
+    } catch (JsonProcessingException e) {
+      throw new IOException(file + " is damaged; delete it and create another token", e);
+    }
+  }
+
+  private static String generateHex(int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    RANDOM.nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  private Path getFile(String id) {
+    return directory.resolve(id + FILE_SUFFIX);
+  }
+
+  /** A revocation must survive a power loss. */
+  private void syncDirectory() throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

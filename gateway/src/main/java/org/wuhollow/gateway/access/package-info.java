@@ -1,0 +1,2 @@
+/** Bearer tokens, and the client identities for which they act. */
+package org.wuhollow.gateway.access;

@@ -1,0 +1,92 @@
+package org.wuhollow.gateway.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import org.wuhollow.client.reader.BlockView;
+import org.wuhollow.client.reader.LedgerEvent;
+import org.wuhollow.client.reader.TransactionContent;
+import org.wuhollow.client.reader.TransactionView;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.gateway.http.Json;
+import org.wuhollow.protocol.ValidityFlag;
+
+/** The JSON form of blocks, transactions and events. 64-bit values are strings. */
+final class LedgerDocuments {
+  private LedgerDocuments() {}
+
+  static ObjectNode describePosition(Hash transactionId, long height, int index) {
+    return Json.createObject()
+        .put("transaction_id", transactionId.toHex())
+        .put("height", Long.toString(height))
+        .put("index", index);
+  }
+
+  static ObjectNode describeBlock(BlockView block) {
+    return Json.createObject()
+        .put("height", Long.toString(block.height()))
+        .put("time", Instant.ofEpochMilli(block.timeMs()).toString())
+        .put("hash", block.hash().toHex())
+        .put("previous_hash", block.previousHash().toHex())
+        .put("commit_hash", block.commitHash().toHex())
+        .put("configuration", block.isConfiguration())
+        .put("size_bytes", block.sizeBytes())
+        .put("transaction_count", block.transactions().size())
+        .put(
+            "invalid_count",
+            block.transactions().stream()
+                .filter(view -> view.flag() != ValidityFlag.VALID)
+                .count());
+  }
+
+  static ObjectNode describeTransaction(TransactionView transaction) {
+    ObjectNode json =
+        Json.createObject()
+            .put("height", Long.toString(transaction.height()))
+            .put("index", transaction.index())
+            .put("flag", transaction.flag().name())
+            .put("explanation", transaction.explanation());
+    transaction.content().ifPresent(content -> json.set("content", describeContent(content)));
+    return json;
+  }
+
+  static ObjectNode describeEvent(LedgerEvent event) {
+    return Json.createObject()
+        .put("cursor", event.cursor().toString())
+        .put("height", Long.toString(event.cursor().height()))
+        .put("index", event.cursor().index())
+        .put("time", Instant.ofEpochMilli(event.timeMs()).toString())
+        .setAll(describeContent(event.content()));
+  }
+
+  private static ObjectNode describeContent(TransactionContent content) {
+    ObjectNode json =
+        Json.createObject()
+            .put("transaction_id", content.id().toHex())
+            .put("organization", content.organization())
+            .put("identity", content.identity())
+            .put("contract", content.contract())
+            .put("function", content.function());
+    content.arguments().forEach(json.putObject("arguments")::put);
+    if (!content.reference().isEmpty()) {
+      json.put("reference", content.reference());
+    }
+    ArrayNode changes = json.putArray("changes");
+    for (TransactionContent.KeyChange change : content.changes()) {
+      ObjectNode item =
+          changes
+              .addObject()
+              .put("key", change.key())
+              .put("kind", Json.formatConstant(change.kind()));
+      if (change.kind() == TransactionContent.KeyChange.Kind.ADD) {
+        item.put("amount", Long.toString(change.amount()));
+      }
+    }
+    ArrayNode events = json.putArray("events");
+    content
+        .events()
+        .forEach(
+            event -> Json.putResult(events.addObject().put("name", event.name()), event.payload()));
+    return Json.putResult(json, content.returnValue());
+  }
+}

@@ -1,0 +1,95 @@
+package org.wuhollow.gateway.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.javalin.http.Context;
+import java.time.Duration;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.client.reader.NodeHead;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.gateway.access.Caller;
+import org.wuhollow.gateway.access.EnrollmentChecker;
+import org.wuhollow.gateway.http.ConcurrencyLimit;
+import org.wuhollow.gateway.http.Json;
+import org.wuhollow.gateway.http.Parameters;
+import org.wuhollow.gateway.metrics.MetricsWindow;
+import org.wuhollow.gateway.metrics.NetworkSampler;
+import org.wuhollow.protocol.Organization;
+
+/** The caller, the nodes and the load. */
+final class NetworkRoutes {
+  private final LedgerClient client;
+  private final LedgerReader reader;
+  private final EnrollmentChecker enrollments;
+  private final MetricsWindow metrics;
+  private final NetworkSampler sampler;
+
+  /** A probe calls every node of every member. */
+  private final ConcurrencyLimit probeLimit =
+      new ConcurrencyLimit("network probes", 8, Duration.ofSeconds(10));
+
+  NetworkRoutes(
+      LedgerClient client,
+      LedgerReader reader,
+      EnrollmentChecker enrollments,
+      MetricsWindow metrics) {
+    this.client = client;
+    this.reader = reader;
+    this.enrollments = enrollments;
+    this.metrics = metrics;
+    sampler = new NetworkSampler(reader, metrics);
+  }
+
+  ObjectNode getSession(Context context, Caller caller) {
+    Parameters.parse(context);
+    NetworkConfiguration configuration = client.getConfiguration();
+    ObjectNode json =
+        Json.createObject()
+            .put("organization", configuration.getOrganizationName(client.getOrganizationId()))
+            .put("identity", caller.identity().name())
+            .put("read_only", caller.isReadOnly())
+            .put("expires", caller.expiry().toString());
+    enrollments.checkEnrollment(caller.identity()).forEach(json.putArray("roles")::add);
+    ArrayNode members = json.putArray("members");
+    for (Organization member : configuration.getOrganizations()) {
+      ObjectNode item = members.addObject().put("id", member.getId()).put("name", member.getName());
+      member.getRolesList().forEach(item.putArray("roles")::add);
+    }
+    return json;
+  }
+
+  ObjectNode getNetwork(Context context, Caller caller) {
+    Parameters.parse(context);
+    NetworkConfiguration configuration = client.getConfiguration();
+    ObjectNode json =
+        Json.createObject()
+            .put("genesis_hash", configuration.getNetworkId().toHex())
+            .put("configuration_number", Long.toString(configuration.getNumber()))
+            .put("ordering", configuration.getMessage().getOrderingPlugin())
+            .put("orderer_quorum", configuration.getOrdererQuorum());
+    ArrayNode nodes = json.putArray("nodes");
+    for (NodeHead head : probeLimit.callWithPermit(reader::fetchHeads)) {
+      ObjectNode node =
+          nodes
+              .addObject()
+              .put("name", head.name())
+              .put("role", head.role())
+              .put("organization", head.organization())
+              .put("state", Json.formatConstant(head.state()));
+      if (head.state() != NodeHead.State.DOWN) {
+        node.put("height", Long.toString(head.height()));
+      }
+      if (!head.commitHash().isEmpty()) {
+        node.put("commit_hash", head.commitHash());
+      }
+    }
+    return json;
+  }
+
+  ObjectNode getMetrics(Context context, Caller caller) {
+    Parameters.parse(context);
+    sampler.extendSampling();
+    return Json.createObject().putPOJO("samples", metrics.listSamples());
+  }
+}

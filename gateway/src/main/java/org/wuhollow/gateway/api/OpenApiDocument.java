@@ -1,0 +1,56 @@
+package org.wuhollow.gateway.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.gateway.http.Json;
+import org.wuhollow.protocol.ContractDefinition;
+
+/** The fixed operations of {@code openapi.yaml}, plus one for each function of each contract. */
+final class OpenApiDocument {
+  private static final ObjectMapper YAML = new YAMLMapper();
+
+  private long configurationNumber = -1;
+  private byte[] encoded = new byte[0];
+
+  synchronized byte[] encodeDocument(NetworkConfiguration configuration) {
+    if (configuration.getNumber() != configurationNumber) {
+      encoded = Json.encode(buildDocument(configuration.getContracts()));
+      configurationNumber = configuration.getNumber();
+    }
+    return encoded;
+  }
+
+  static ObjectNode buildDocument(List<ContractDefinition> contracts) {
+    ObjectNode document = loadResource("/org/wuhollow/gateway/api/openapi.yaml");
+    for (ContractDefinition contract : contracts) {
+      ObjectNode annotations =
+          loadResource("/META-INF/wuhollow/api/" + contract.getName() + ".yaml");
+      new ContractOperations(contract, annotations).addOperations(document);
+    }
+    for (JsonNode path : document.path("paths")) {
+      path.forEach(
+          operation ->
+              operation
+                  .withObjectProperty("responses")
+                  .putObject("default")
+                  .put("$ref", "#/components/responses/Problem"));
+    }
+    return document;
+  }
+
+  /** Returns an empty object if the resource does not exist. */
+  private static ObjectNode loadResource(String name) {
+    try (InputStream input = OpenApiDocument.class.getResourceAsStream(name)) {
+      return input == null ? Json.createObject() : YAML.readValue(input, ObjectNode.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + name, e);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package org.wuhollow.gateway.http;
+
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Bounds the requests of one kind that run at a time. */
+public final class ConcurrencyLimit {
+  private final String subject;
+  private final int maxCount;
+  private final Duration maxWait;
+  private final Semaphore permits;
+
+  /** {@code subject} is a plural noun for the error message. */
+  public ConcurrencyLimit(String subject, int maxCount, Duration maxWait) {
+    this.subject = subject;
+    this.maxCount = maxCount;
+    this.maxWait = maxWait;
+    permits = new Semaphore(maxCount, true);
+  }
+
+  public <T> T callWithPermit(Supplier<T> task) {
+    acquirePermit();
+    try {
+      return task.get();
+    } finally {
+      releasePermit();
+    }
+  }
+
+  public void acquirePermit() {
+    try {
+      if (!permits.tryAcquire(maxWait.toNanos(), TimeUnit.NANOSECONDS)) {
+        throw new Problem(
+            ProblemCode.OVERLOADED,
+            "the gateway serves at most %d %s at a time; try again later"
+                .formatted(maxCount, subject));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Problem(ProblemCode.UNAVAILABLE, "the gateway is stopping");
+    }
+  }
+
+  public void releasePermit() {
+    permits.release();
+  }
+}

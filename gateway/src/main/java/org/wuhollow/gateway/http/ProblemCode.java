@@ -1,0 +1,55 @@
+package org.wuhollow.gateway.http;
+
+import org.wuhollow.client.ErrorCode;
+
+/** The {@code code} of a problem, with its HTTP status. */
+public enum ProblemCode {
+  INVALID_REQUEST(400),
+  UNAUTHENTICATED(401),
+  FORBIDDEN(403),
+  NOT_FOUND(404),
+  METHOD_NOT_ALLOWED(405),
+  CONFLICT(409),
+  TOO_LARGE(413),
+  UNSUPPORTED_MEDIA_TYPE(415),
+  REJECTED(422),
+  IDEMPOTENCY_KEY_REUSED(422),
+  INTERNAL_ERROR(500),
+  CONTRACT_FAILED(502),
+  OVERLOADED(503),
+  UNAVAILABLE(503),
+  UNRESOLVED(504);
+
+  private final int status;
+
+  ProblemCode(int status) {
+    this.status = status;
+  }
+
+  public int getStatus() {
+    return status;
+  }
+
+  public static ProblemCode fromErrorCode(ErrorCode code) {
+    return switch (code) {
+      case REJECTED -> REJECTED;
+      case INVALID_REQUEST -> INVALID_REQUEST;
+      case UNAUTHORIZED -> FORBIDDEN;
+      case CONTRACT_FAILED -> CONTRACT_FAILED;
+      case CONFLICT -> CONFLICT;
+      case OVERLOADED -> OVERLOADED;
+      case UNAVAILABLE, CLOSED -> UNAVAILABLE;
+    };
+  }
+
+  static ProblemCode fromStatus(int status) {
+    return switch (status) {
+      case 404 -> NOT_FOUND;
+      case 405 -> METHOD_NOT_ALLOWED;
+      case 413, 414, 431 -> TOO_LARGE;
+      case 500 -> INTERNAL_ERROR;
+      case 503 -> UNAVAILABLE;
+      default -> INVALID_REQUEST;
+    };
+  }
+}

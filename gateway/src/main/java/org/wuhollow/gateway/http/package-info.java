@@ -1,0 +1,2 @@
+/** Strict parsing of requests, JSON responses and problem details. */
+package org.wuhollow.gateway.http;

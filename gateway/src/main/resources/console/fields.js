@@ -1,0 +1,54 @@
+import { createElement } from "./dom.js";
+import { formatLabel } from "./format.js";
+
+/** @typedef {{name: string, schema: FieldSchema, isRequired: boolean, value: string | undefined}} Field */
+
+/** @param {Field} field @param {Schemas["Session"]} session @param {boolean} hasHint */
+export function createField({ name, schema, isRequired, value }, session, hasHint) {
+  const choices = schema.enum ?? listMembers(session, schema["x-member"]);
+  const attributes = { name, required: isRequired };
+  const type = schema.format === "date-time" ? "datetime-local" : (schema.format ?? "text");
+  const control = choices
+    ? createElement(
+        "select",
+        attributes,
+        ...["", ...choices].map((choice) => createElement("option", { value: choice }, choice)),
+      )
+    : createElement("input", { ...attributes, type, autocomplete: "off" });
+  control.value = value ?? "";
+  return createElement(
+    "label",
+    {},
+    createElement("span", { class: hasHint && !isRequired && "optional" }, formatLabel(name)),
+    control,
+    hasHint && schema.description && createElement("small", {}, schema.description),
+  );
+}
+
+/**
+ * Returns the fields that are filled in. Times are entered in the browser's time zone.
+ * @param {HTMLFormElement} form
+ */
+export function readFields(form) {
+  /** @type {Record<string, string>} */
+  const values = {};
+  for (const control of form.elements) {
+    const isField = control instanceof HTMLInputElement || control instanceof HTMLSelectElement;
+    if (isField && control.value.trim() !== "") {
+      values[control.name] =
+        control.type === "datetime-local"
+          ? new Date(control.value).toISOString()
+          : control.value.trim();
+    }
+  }
+  return values;
+}
+
+/** @param {Schemas["Session"]} session @param {string | undefined} role */
+export function listMembers(session, role) {
+  return role === undefined
+    ? undefined
+    : session.members
+        .filter((member) => role === "any" || member.roles.includes(role))
+        .map((member) => member.name);
+}

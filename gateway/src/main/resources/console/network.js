@@ -1,0 +1,168 @@
+import { fetchJson } from "./api.js";
+import { drawChart } from "./chart.js";
+import { createElement } from "./dom.js";
+import { formatNumber, truncateText } from "./format.js";
+import {
+  createAlert,
+  createBadge,
+  createCard,
+  createCode,
+  createDetails,
+  createHeader,
+  createTable,
+} from "./widgets.js";
+
+const METRICS_INTERVAL_MS = 1_000;
+const NETWORK_INTERVAL_MS = 3_000;
+const RECENT_SECOND_COUNT = 5;
+
+/** @typedef {Schemas["Network"]["nodes"][number]} NetworkNode */
+
+/** @param {PageContext} context */
+export async function renderNetwork({ signal }) {
+  const [health, load, nodes] = [createElement("div"), createElement("div"), createElement("div")];
+  await Promise.all([
+    startPolling(signal, NETWORK_INTERVAL_MS, health, async () => {
+      /** @type {Schemas["Network"]} */
+      const network = await fetchJson("/v1/network", {}, signal);
+      health.replaceChildren(describeHealth(network));
+      nodes.replaceChildren(describeNodes(network));
+    }),
+    startPolling(signal, METRICS_INTERVAL_MS, load, async () => {
+      /** @type {{samples: Schemas["Sample"][]}} */
+      const { samples } = await fetchJson("/v1/metrics", {}, signal);
+      load.replaceChildren(describeLoad(samples));
+    }),
+  ]);
+  return [createHeader("Network", "Live, as this gateway sees it."), health, load, nodes];
+}
+
+/**
+ * Resolves after the first update. A failure replaces the content of `container`.
+ * @param {AbortSignal} signal @param {number} intervalMs @param {Element} container
+ * @param {() => Promise<void>} updateView
+ */
+async function startPolling(signal, intervalMs, container, updateView) {
+  if (!signal.aborted) {
+    await updateView().catch((error) => container.replaceChildren(createAlert(error)));
+    setTimeout(() => startPolling(signal, intervalMs, container, updateView), intervalMs);
+  }
+}
+
+/** @param {string} label @param {string} value @param {string} note */
+function createTile(label, value, note, tone = "") {
+  return createElement(
+    "div",
+    { class: `card tile ${tone}` },
+    createElement("span", {}, label),
+    createElement("strong", {}, value),
+    createElement("small", {}, note),
+  );
+}
+
+/** @param {Schemas["Network"]} network */
+function describeHealth({ nodes, ordering, orderer_quorum }) {
+  const peers = nodes.filter((node) => node.role === "peer");
+  const orderers = nodes.filter((node) => node.role === "orderer");
+  const readyPeers = peers.filter((node) => node.state === "ready");
+  const readyOrdererCount = orderers.filter((node) => node.state === "ready").length;
+  const offlineNames = [...new Set(peers.map((peer) => peer.organization))].filter(
+    (name) => !readyPeers.some((peer) => peer.organization === name),
+  );
+  const hasDivergence = readyPeers.some((first) =>
+    readyPeers.some(
+      (second) => first.height === second.height && first.commit_hash !== second.commit_hash,
+    ),
+  );
+  const height = Math.max(0, ...readyPeers.map((peer) => Number(peer.height)));
+  /** @type {[boolean, string, string, string][]} */
+  const findings = [
+    [hasDivergence, "Diverged", "Peers report different commit hashes. Run an audit.", "bad"],
+    [readyOrdererCount < orderer_quorum, "Halted", "The orderers have no quorum.", "bad"],
+    [
+      offlineNames.length > 0,
+      "Degraded",
+      `No peer of ${offlineNames.join(", ")} is ready.`,
+      "notice",
+    ],
+    [
+      nodes.some((node) => node.state !== "ready"),
+      "Degraded",
+      "Some nodes are not ready.",
+      "notice",
+    ],
+  ];
+  const [, state, note, tone] = findings.find(([applies]) => applies) ?? [
+    true,
+    "Healthy",
+    "Every node is ready.",
+    "good",
+  ];
+  return createElement(
+    "div",
+    { class: "tiles" },
+    createTile("State", state, note, tone),
+    createTile("Height", formatNumber(height), "The last committed block"),
+    createTile(
+      "Orderers ready",
+      `${readyOrdererCount} of ${orderers.length}`,
+      `${ordering}, with a quorum of ${orderer_quorum}`,
+    ),
+    createTile("Peers ready", `${readyPeers.length} of ${peers.length}`, "Of all members"),
+  );
+}
+
+/** @param {Schemas["Sample"][]} samples */
+function describeLoad(samples) {
+  const counts = samples
+    .slice(-RECENT_SECOND_COUNT)
+    .flatMap((sample) => sample.network_valid ?? []);
+  const rate = counts.reduce((sum, count) => sum + count, 0) / counts.length;
+  const latencyMs = samples.findLast((sample) => sample.p50_ms !== null)?.p50_ms;
+  const createFigure = (/** @type {string} */ text) =>
+    createElement("p", { class: "headline" }, text);
+  return createElement(
+    "div",
+    { class: "columns" },
+    createCard(
+      "Throughput",
+      createFigure(
+        counts.length ? `${formatNumber(rate.toFixed(rate < 100 ? 1 : 0))} tx/s` : "Counting…",
+      ),
+      drawChart([
+        { label: "Valid in the network", values: samples.map((sample) => sample.network_valid) },
+        { label: "Committed here", values: samples.map((sample) => sample.committed) },
+        { label: "Failed here", values: samples.map((sample) => sample.failed || null) },
+      ]),
+    ),
+    createCard(
+      "Commit latency at this gateway",
+      createFigure(latencyMs ? `${formatNumber(latencyMs.toFixed(0))} ms` : "No recent commits"),
+      drawChart([
+        { label: "Median, ms", values: samples.map((sample) => sample.p50_ms) },
+        { label: "99th percentile, ms", values: samples.map((sample) => sample.p99_ms) },
+      ]),
+    ),
+  );
+}
+
+/** @param {Schemas["Network"]} network */
+function describeNodes(network) {
+  /** @type {import("./widgets.js").Column<NetworkNode>[]} */
+  const columns = [
+    ["Node", (node) => node.name],
+    ["Role", (node) => node.role],
+    ["Organization", (node) => node.organization],
+    ["State", (node) => createBadge(node.state)],
+    ["Height", (node) => node.height && formatNumber(node.height), "number"],
+    ["Commit hash", (node) => node.commit_hash && createCode(truncateText(node.commit_hash, 20))],
+  ];
+  return createCard(
+    "Nodes",
+    createTable(columns, network.nodes),
+    createDetails([
+      ["Genesis hash", createCode(network.genesis_hash)],
+      ["Configuration", network.configuration_number],
+    ]),
+  );
+}

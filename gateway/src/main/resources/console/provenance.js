@@ -1,0 +1,105 @@
+import { buildPageUrl, createSvgElement } from "./dom.js";
+import { formatWeight, truncateText } from "./format.js";
+
+const NODE_WIDTH = 188;
+const NODE_HEIGHT = 78;
+const COLUMN_STEP = NODE_WIDTH + 34;
+const ROW_STEP = NODE_HEIGHT + 16;
+const MAX_LINE_LENGTH = 26;
+
+/** @typedef {Schemas["ProvenanceRecord"]} ProvenanceRecord */
+/** @typedef {{x: number, y: number}} Point */
+
+/**
+ * Draws the first record on the right, and every source to the left of what it went into.
+ * @param {ProvenanceRecord[]} records
+ */
+export function drawProvenance(records) {
+  const columns = assignColumns(records);
+  const rowCount = Math.max(...columns.map((column) => column.length));
+  /** @type {Map<string, Point>} */
+  const positions = new Map();
+  const nodes = columns.flatMap((column, depth) =>
+    column.map((record, index) => {
+      const position = {
+        x: 2 + (columns.length - 1 - depth) * COLUMN_STEP,
+        y: 2 + (index + (rowCount - column.length) / 2) * ROW_STEP,
+      };
+      positions.set(record.id, position);
+      return drawRecord(record, position, depth === 0);
+    }),
+  );
+  const edges = records.flatMap((record) =>
+    record.sources.map((source) => drawEdge(positions.get(source), positions.get(record.id))),
+  );
+  const width = (columns.length - 1) * COLUMN_STEP + NODE_WIDTH + 4;
+  const height = (rowCount - 1) * ROW_STEP + NODE_HEIGHT + 4;
+  return createSvgElement(
+    "svg",
+    { class: "provenance", width, height, "aria-label": "Provenance" },
+    ...edges,
+    ...nodes,
+  );
+}
+
+/**
+ * Groups the records by their longest distance from the first, so that no edge points backwards.
+ * @param {ProvenanceRecord[]} records
+ */
+function assignColumns(records) {
+  /** @type {Map<string, number>} */
+  const depths = new Map();
+  let level = records.slice(0, 1);
+  for (let depth = 0; level.length > 0 && depth < records.length; depth++) {
+    for (const record of level) {
+      depths.set(record.id, depth);
+    }
+    const sourceIds = new Set(level.flatMap((record) => record.sources));
+    level = records.filter((record) => sourceIds.has(record.id));
+  }
+  return Array.from({ length: Math.max(...depths.values()) + 1 }, (_, depth) =>
+    records.filter((record) => depths.get(record.id) === depth),
+  );
+}
+
+/** @param {Point | undefined} source @param {Point | undefined} target */
+function drawEdge(source, target) {
+  if (!source || !target) {
+    return undefined;
+  }
+  const [startX, startY] = [source.x + NODE_WIDTH, source.y + NODE_HEIGHT / 2];
+  const [endX, endY] = [target.x - 2, target.y + NODE_HEIGHT / 2];
+  const middleX = (startX + endX - 6) / 2;
+  const curve = `M${startX},${startY} C${middleX},${startY} ${middleX},${endY} ${endX - 6},${endY}`;
+  return createSvgElement("path", { class: "edge", d: `${curve} h6 m-5,-4 l5,4 l-5,4` });
+}
+
+/** @param {ProvenanceRecord} record @param {Point} position @param {boolean} isSubject */
+function drawRecord(record, { x, y }, isSubject) {
+  const { kind, warehouse, serial } = record;
+  const lines = [
+    ...{
+      receipt: [`Receipt · ${record.status}`, `${warehouse}/${serial}`],
+      lot: [`Lot · ${record.site}`, `Ticket ${record.ticket}`],
+      shipment: [`Shipment · ${record.status}`, `${record.shipper}/${record.shipment}`],
+    }[kind],
+    `${formatWeight(record.quantity, record.unit)} ${record.commodity}`,
+    record.holder ? `Held by ${record.holder}` : `Delivered for ${record.owner}`,
+  ];
+  return createSvgElement(
+    "a",
+    {
+      class: `node ${kind} ${isSubject ? "subject" : ""}`,
+      href: kind === "receipt" && buildPageUrl("receipt", { warehouse, serial }),
+    },
+    createSvgElement("title", {}, lines.join("\n")),
+    createSvgElement("rect", { x, y, width: NODE_WIDTH, height: NODE_HEIGHT, rx: 8 }),
+    ...lines.map((line, index) =>
+      createSvgElement(
+        "text",
+        { x: x + 10, y: y + 18 + index * 16.5, class: `line-${index}` },
+        truncateText(line, MAX_LINE_LENGTH),
+      ),
+    ),
+  );
+}

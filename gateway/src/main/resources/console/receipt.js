@@ -1,0 +1,109 @@
+import { fetchJson } from "./api.js";
+import { createElement } from "./dom.js";
+import { formatLabel, formatMoney, formatNumber, formatTime, formatWeight } from "./format.js";
+import { createLoader } from "./lists.js";
+import { drawProvenance } from "./provenance.js";
+import { listReceiptActions } from "./titles.js";
+import {
+  createAlert,
+  createBadge,
+  createCard,
+  createDetails,
+  createHeader,
+  createPagedTable,
+  createTransactionLink,
+} from "./widgets.js";
+
+const MAX_DRAWN_RECORD_COUNT = 200;
+
+/** @type {import("./widgets.js").Column<Schemas["Revision"]>[]} */
+const HISTORY_COLUMNS = [
+  ["Time", (row) => formatTime(row.time)],
+  ["Operation", (row) => formatLabel(row.function ?? "initial_state")],
+  ["By", (row) => row.organization && `${row.identity} of ${row.organization}`],
+  ["Quantity", ({ receipt }) => formatWeight(receipt.quantity, receipt.unit), "number"],
+  ["Holder", (row) => row.receipt.holder],
+  ["Status", (row) => createBadge(row.receipt.status)],
+  ["Transaction", (row) => createTransactionLink(row.transaction_id)],
+];
+
+/** @param {PageContext} context */
+export async function renderReceipt(context) {
+  const filters = { warehouse: context.parameters.warehouse, serial: context.parameters.serial };
+  /** @type {{result: Schemas["Receipt"], height: string}} */
+  const { result: receipt, height } = await fetchJson(
+    "/v1/contracts/grain/queries/get_receipt",
+    filters,
+    context.signal,
+  );
+  const [provenance, history] = await Promise.all([
+    createProvenance(filters, context.signal).catch(createAlert),
+    createPagedTable(
+      HISTORY_COLUMNS,
+      createLoader({ path: "reports/receipt_history", filters }, context.signal),
+      "There is no history.",
+    ),
+  ]);
+  return [
+    createHeader(
+      `Receipt ${receipt.warehouse}/${receipt.serial}`,
+      `As of block ${formatNumber(height)}.`,
+      ...listReceiptActions(context, receipt),
+    ),
+    createCard("", describeReceipt(receipt)),
+    createCard("Provenance", provenance),
+    createCard("History", history),
+  ];
+}
+
+/** @param {Schemas["Receipt"]} receipt */
+function describeReceipt(receipt) {
+  const { offer } = receipt;
+  return createElement(
+    "div",
+    { class: "columns" },
+    createDetails([
+      ["Commodity", `${receipt.commodity}, grade ${receipt.grade}`],
+      [
+        "Quantity",
+        `${formatWeight(receipt.quantity, receipt.unit)} (${formatNumber(receipt.bushels)} bu)`,
+      ],
+      ["Site", receipt.site],
+      ["Ticket", receipt.ticket],
+    ]),
+    createDetails([
+      ["Holder", receipt.holder],
+      ["Status", createBadge(receipt.status)],
+      ["Bank", receipt.bank],
+      ["Loan", receipt.loan],
+      ["Credit", receipt.credit],
+      [
+        "Offer",
+        offer &&
+          `${formatMoney(offer.price, offer.currency)} to ${offer.buyer}, until ${formatTime(offer.expires)}`,
+      ],
+      ["Memo", receipt.memo],
+    ]),
+  );
+}
+
+/** @param {TextValues} filters @param {AbortSignal} signal */
+async function createProvenance(filters, signal) {
+  /** @type {import("./widgets.js").PageLoader<Schemas["ProvenanceRecord"]>} */
+  const loadPage = createLoader(
+    { path: "reports/provenance", filters: { ...filters, limit: String(MAX_DRAWN_RECORD_COUNT) } },
+    signal,
+  );
+  const { rows, next } = await loadPage(undefined);
+  return createElement(
+    "div",
+    { class: "scroll" },
+    next &&
+      createElement(
+        "p",
+        { class: "empty" },
+        `These are the nearest ${rows.length} records. Select a receipt to trace it further.`,
+      ),
+    drawProvenance(rows),
+  );
+}

@@ -1,0 +1,83 @@
+import { formatLabel, formatWeight } from "./format.js";
+import { createFilteredList, createLoader, getFilters, selectMember } from "./lists.js";
+import { createActions, createCard, createHeader, createPagedTable } from "./widgets.js";
+
+const WEIGHT_NAMES = /** @type {const} */ ([
+  "opening",
+  "issued",
+  "delivered",
+  "redeemed",
+  "shipped",
+  "adjusted",
+  "closing",
+]);
+
+/** @typedef {import("./widgets.js").Column<Schemas["DailyPosition"]>} PositionColumn */
+
+/** @param {PageContext} context */
+export async function renderStock(context) {
+  const { session, operations } = context;
+  const filters = {
+    warehouse: selectMember(session, "warehouse"),
+    date: undefined,
+    site: undefined,
+    time_zone: Intl.DateTimeFormat().resolvedOptions().timeZone,
+  };
+  const warehouse = getFilters(context, filters).warehouse ?? session.organization;
+  const isOwn = warehouse === session.organization;
+  /** @type {PositionColumn[]} */
+  const positionColumns = [
+    ["Site", (row) => row.site],
+    ["Commodity", (row) => row.commodity],
+    ["Unit", (row) => row.unit],
+    ...WEIGHT_NAMES.map(
+      (name) =>
+        /** @type {PositionColumn} */ ([
+          formatLabel(name),
+          (row) => formatWeight(row[name]),
+          "number",
+        ]),
+    ),
+    [
+      "",
+      ({ site, commodity }) =>
+        createActions(
+          isOwn && operations.createAction("adjust_stock", { site, commodity }, "Adjust"),
+        ),
+    ],
+  ];
+  /** @type {import("./widgets.js").Column<Schemas["Site"]>[]} */
+  const siteColumns = [
+    ["Site", (row) => row.site],
+    ["Location", (row) => row.location, "wrap"],
+    ["License", (row) => row.license, "wrap"],
+    ["Unit", (row) => row.unit],
+    ["", ({ site }) => createActions(isOwn && operations.createAction("issue_receipt", { site }))],
+  ];
+  const loadSites = createLoader(
+    {
+      path: "queries/list_sites",
+      filters: { warehouse },
+      rowsName: "sites",
+      cursorNames: ["from_site", "next_site"],
+    },
+    context.signal,
+  );
+  return [
+    createHeader(
+      "Stock",
+      "A warehouse's position for one day, by default today.",
+      operations.createAction("register_site"),
+    ),
+    await createFilteredList(
+      context,
+      { path: "reports/daily_position", filters },
+      positionColumns,
+      "The warehouse has no stock.",
+    ),
+    createCard(
+      "Sites",
+      await createPagedTable(siteColumns, loadSites, "The warehouse has no sites."),
+    ),
+  ];
+}

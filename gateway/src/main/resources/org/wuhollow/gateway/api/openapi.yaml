@@ -1,0 +1,317 @@
+# The fixed part of /openapi.json. OpenApiDocument adds the contracts' operations, and the
+# Problem response of every operation.
+openapi: 3.1.0
+info:
+  title: Wuhollow Ledger gateway
+  version: "1"
+  description: One organization's access to a network. Every 64-bit value is a string.
+security:
+  - token: []
+paths:
+  /v1/session:
+    get:
+      operationId: get_session
+      summary: The caller, and the members of the network
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Session"}}}
+  /v1/network:
+    get:
+      operationId: get_network
+      summary: The state and height of every node
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Network"}}}
+  /v1/metrics:
+    get:
+      operationId: get_metrics
+      summary: Throughput and latency of the last 120 seconds, oldest first
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [samples]
+                properties:
+                  samples: {type: array, items: {$ref: "#/components/schemas/Sample"}}
+  /v1/blocks:
+    get:
+      operationId: list_blocks
+      summary: Blocks, newest first
+      parameters:
+        - {name: from_height, in: query, schema: {$ref: "#/components/schemas/Height"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50, default: 20}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [blocks]
+                properties:
+                  blocks: {type: array, items: {$ref: "#/components/schemas/Block"}}
+                  next_height: {$ref: "#/components/schemas/Height"}
+  /v1/blocks/{height}:
+    get:
+      operationId: get_block
+      summary: A block, with a page of its transactions
+      parameters:
+        - {name: height, in: path, required: true, schema: {$ref: "#/components/schemas/Height"}}
+        - {name: from_index, in: query, schema: {type: integer, minimum: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: only, in: query, schema: {type: string, enum: [invalid]}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BlockPage"}}}
+  /v1/transactions/{id}:
+    get:
+      operationId: get_transaction
+      summary: A transaction that has a verdict
+      parameters:
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Transaction"}}}
+  /v1/transactions/{id}/status:
+    get:
+      operationId: get_transaction_status
+      summary: The status of a transaction, such as one that was unresolved
+      parameters:
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: expiry_height, in: query, schema: {$ref: "#/components/schemas/Height"}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [state]
+                properties:
+                  state: {type: string, enum: [unknown, pending, decided, expired]}
+                  flag: {type: string}
+                  height: {$ref: "#/components/schemas/Height"}
+                  index: {type: integer}
+  /v1/references:
+    get:
+      operationId: get_reference
+      summary: The valid transaction of this organization that has an Idempotency-Key
+      parameters:
+        - {name: key, in: query, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/MinHeight"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Position"}}}
+  /v1/events:
+    get:
+      operationId: stream_events
+      summary: Valid transactions in ledger order, as server-sent events
+      description: >-
+        A message of type transaction holds an Event. A checkpoint advances the ID without an event.
+        A message of type problem holds a Problem, and ends the stream. Filters are lists separated
+        by commas.
+      parameters:
+        - {name: Last-Event-ID, in: header, schema: {type: string}, description: Overrides after.}
+        - {name: after, in: query, schema: {type: string}, description: "A cursor, or start. Default: now."}
+        - {name: contract, in: query, schema: {type: string}}
+        - {name: function, in: query, schema: {type: string}}
+        - {name: organization, in: query, schema: {type: string}}
+        - {name: key_prefix, in: query, schema: {type: string}}
+        - {name: event, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: An endless stream.
+          content: {text/event-stream: {schema: {type: string}}}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: From 'wuhollow token create'.}
+  parameters:
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: Unique within the organization. A repeated request is applied only once.
+      schema: {type: string, pattern: "^[ -~]{1,128}$"}
+    MinHeight:
+      name: Min-Height
+      in: header
+      description: Waits for this height, such as that of a commit through another gateway.
+      schema: {$ref: "#/components/schemas/Height"}
+    TimeoutSeconds: {name: Timeout-Seconds, in: header, schema: {type: integer, minimum: 1, maximum: 300}}
+    ReportLimit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    ReportCursor: {name: cursor, in: query, description: The previous page's next_cursor., schema: {type: string}}
+    ReportHeight:
+      name: height
+      in: query
+      description: The exact height to read at.
+      schema: {$ref: "#/components/schemas/Height"}
+  responses:
+    Problem:
+      description: A failure. Only after the code unresolved can a transaction still commit.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+  schemas:
+    Height: {type: string, pattern: "^[0-9]+$"}
+    Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Problem:
+      type: object
+      required: [type, title, status, code, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        code:
+          type: string
+          enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, conflict,
+            too_large, unsupported_media_type, rejected, idempotency_key_reused, internal_error,
+            contract_failed, overloaded, unavailable, unresolved]
+        detail: {type: string}
+        height: {$ref: "#/components/schemas/Height"}
+        transaction_id: {$ref: "#/components/schemas/Hash"}
+        expiry_height: {$ref: "#/components/schemas/Height"}
+    Position:
+      type: object
+      required: [transaction_id, height, index]
+      properties:
+        transaction_id: {$ref: "#/components/schemas/Hash"}
+        height: {$ref: "#/components/schemas/Height"}
+        index: {type: integer}
+    ReturnValue:
+      type: object
+      properties:
+        result: {description: "The value, if it is JSON."}
+        result_base64: {type: string, description: "The value, if it is not JSON."}
+    Commit:
+      allOf:
+        - $ref: "#/components/schemas/Position"
+        - $ref: "#/components/schemas/ReturnValue"
+        - type: object
+          required: [replayed]
+          properties:
+            replayed: {type: boolean, description: An earlier request with this Idempotency-Key committed.}
+    QueryAnswer:
+      allOf:
+        - $ref: "#/components/schemas/ReturnValue"
+        - {type: object, required: [height], properties: {height: {$ref: "#/components/schemas/Height"}}}
+    ReportPage:
+      type: object
+      required: [height]
+      properties:
+        height: {$ref: "#/components/schemas/Height"}
+        next_cursor: {type: string, description: Absent on the last page. Earlier pages can be short.}
+    Session:
+      type: object
+      required: [organization, identity, read_only, expires, roles, members]
+      properties:
+        organization: {type: string}
+        identity: {type: string}
+        read_only: {type: boolean}
+        expires: {type: string, format: date-time}
+        roles: {type: array, items: {type: string}}
+        members:
+          type: array
+          items:
+            type: object
+            required: [id, name, roles]
+            properties: {id: {type: integer}, name: {type: string}, roles: {type: array, items: {type: string}}}
+    Network:
+      type: object
+      required: [genesis_hash, configuration_number, ordering, orderer_quorum, nodes]
+      properties:
+        genesis_hash: {$ref: "#/components/schemas/Hash"}
+        configuration_number: {type: string}
+        ordering: {type: string}
+        orderer_quorum: {type: integer}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, role, organization, state]
+            properties:
+              name: {type: string}
+              role: {type: string, enum: [peer, orderer]}
+              organization: {type: string}
+              state: {type: string, enum: [ready, recovering, down]}
+              height: {$ref: "#/components/schemas/Height"}
+              commit_hash: {$ref: "#/components/schemas/Hash"}
+    Sample:
+      type: object
+      required: [time, network_valid, committed, failed, p50_ms, p99_ms]
+      properties:
+        time: {type: string, format: date-time}
+        network_valid:
+          type: [integer, "null"]
+          description: Valid transactions of all members. They are counted for 120 s after a request.
+        committed: {type: integer, description: "Through this gateway, as are the following."}
+        failed: {type: integer}
+        p50_ms: {type: [number, "null"]}
+        p99_ms: {type: [number, "null"]}
+    Block:
+      type: object
+      required: [height, time, hash, previous_hash, commit_hash, configuration, size_bytes,
+        transaction_count, invalid_count]
+      properties:
+        height: {$ref: "#/components/schemas/Height"}
+        time: {type: string, format: date-time}
+        hash: {$ref: "#/components/schemas/Hash"}
+        previous_hash: {$ref: "#/components/schemas/Hash"}
+        commit_hash: {$ref: "#/components/schemas/Hash"}
+        configuration: {type: boolean}
+        size_bytes: {type: integer}
+        transaction_count: {type: integer}
+        invalid_count: {type: integer}
+    BlockPage:
+      allOf:
+        - $ref: "#/components/schemas/Block"
+        - type: object
+          required: [transactions]
+          properties:
+            transactions: {type: array, items: {$ref: "#/components/schemas/Transaction"}}
+            next_index: {type: integer}
+    Transaction:
+      type: object
+      required: [height, index, flag, explanation]
+      properties:
+        height: {$ref: "#/components/schemas/Height"}
+        index: {type: integer}
+        flag: {type: string, description: "VALID, or why the transaction changed nothing."}
+        explanation: {type: string}
+        content: {$ref: "#/components/schemas/TransactionContent"}
+    TransactionContent:
+      allOf:
+        - $ref: "#/components/schemas/ReturnValue"
+        - type: object
+          required: [transaction_id, organization, identity, contract, function, arguments, changes, events]
+          properties:
+            transaction_id: {$ref: "#/components/schemas/Hash"}
+            organization: {type: string}
+            identity: {type: string}
+            contract: {type: string}
+            function: {type: string}
+            arguments: {type: object, additionalProperties: {type: string}}
+            reference: {type: string}
+            changes:
+              type: array
+              items:
+                type: object
+                required: [key, kind]
+                properties: {key: {type: string}, kind: {type: string, enum: [write, delete, add]}, amount: {type: string}}
+            events:
+              type: array
+              items:
+                allOf:
+                  - $ref: "#/components/schemas/ReturnValue"
+                  - {type: object, required: [name], properties: {name: {type: string}}}
+    Event:
+      allOf:
+        - $ref: "#/components/schemas/Position"
+        - $ref: "#/components/schemas/TransactionContent"
+        - type: object
+          required: [cursor, time]
+          properties: {cursor: {type: string}, time: {type: string, format: date-time}}

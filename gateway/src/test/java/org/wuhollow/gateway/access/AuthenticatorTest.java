@@ -1,0 +1,72 @@
+package org.wuhollow.gateway.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.gateway.http.Problem;
+
+class AuthenticatorTest {
+  @TempDir private Path directory;
+  private Instant now = Instant.parse("2030-01-01T00:00:00Z");
+  private TokenStore store;
+  private Authenticator authenticator;
+  private TokenStore.CreatedToken token;
+
+  @BeforeEach
+  void createToken() throws IOException {
+    store = new TokenStore(directory, () -> now);
+    authenticator =
+        new Authenticator(
+            store, name -> new ClientIdentity(name, SigningKey.generate()), () -> now);
+    token = store.createToken("clerk", false, Duration.ofDays(1));
+  }
+
+  @Test
+  void tokenIsValidUntilItExpires() throws IOException {
+    assertThat(authenticator.authenticateCaller("bearer " + token.text()).identity().name())
+        .isEqualTo("clerk");
+    now = now.plus(Duration.ofDays(1));
+    assertRefused(token.text(), "expired at 2030-01-02");
+  }
+
+  @Test
+  void revocationAppliesToACachedToken() throws IOException {
+    authenticator.authenticateCaller("Bearer " + token.text());
+    store.revokeToken(token.stored().id());
+    assertRefused(token.text(), "revoked");
+    assertThat(store.listTokens()).isEmpty();
+  }
+
+  @Test
+  void storedFileDoesNotGiveAccess() throws IOException {
+    assertThat(Files.readString(getTokenFile()))
+        .doesNotContain(token.text().substring(token.text().lastIndexOf('_') + 1));
+    assertRefused("whl_" + token.stored().id() + "_" + token.stored().sha256(), "unknown");
+  }
+
+  @Test
+  void otherFormatVersionIsRefused() throws IOException {
+    Files.writeString(getTokenFile(), "{\"format_version\": 2}");
+    assertThatThrownBy(store::listTokens).hasMessageContaining("format_version 1");
+  }
+
+  private Path getTokenFile() {
+    return directory.resolve("tokens").resolve(token.stored().id() + ".json");
+  }
+
+  private void assertRefused(String text, String expectedMessage) {
+    assertThatThrownBy(() -> authenticator.authenticateCaller("Bearer " + text))
+        .isInstanceOf(Problem.class)
+        .hasMessageContaining(expectedMessage);
+  }
+}

@@ -1,0 +1,47 @@
+package org.wuhollow.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RequestParsingTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      ''                | JSON object
+      []                | JSON object
+      {"a":"1","a":"2"} | Duplicate
+      {"a":"1"} {}      | Trailing
+      {"a":1}           | JSON string
+      {"a":null}        | JSON string
+      {"a":"\\ud800"}   | surrogate
+      {"a":"é"}         | not UTF-8
+      """)
+  void ambiguousBodyIsRefused(String latin1Body, String expectedMessage) {
+    assertThatThrownBy(
+            () -> RequestBodies.parseArguments(latin1Body.getBytes(StandardCharsets.ISO_8859_1)))
+        .isInstanceOf(Problem.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a=%zz, UTF-8", "a=%e9, UTF-8", "a=%4, UTF-8", "a=1&a=2, more than once"})
+  void ambiguousQueryIsRefused(String query, String expectedMessage) {
+    assertThatThrownBy(() -> Parameters.parseAll(query))
+        .isInstanceOf(Problem.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void queryIsDecodedAsUtf8() {
+    assertThat(Parameters.parseAll("a=%C3%A9+1&b=&c=3").getAllExcept("c"))
+        .isEqualTo(Map.of("a", "é 1", "b", ""));
+  }
+}

@@ -1,0 +1,114 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { createGatewayClient, expectSuccess } from "./gateways.js";
+
+const client = createGatewayClient("shipper1");
+
+test("a repeated request is applied once, and its key fits no other request", async () => {
+  const account = { owner: "shipper1", account: "large" };
+  await expectSuccess(
+    client.POST("/v1/contracts/grain/transactions/open_account", { body: account }),
+  );
+  // 2^53 + 1 cents, which a JSON number cannot hold.
+  const amount = "90071992547409.93";
+  const key = "deposit/2030 #1";
+  const depositCash = (body: { amount: string }) =>
+    client.POST("/v1/contracts/grain/transactions/deposit_cash", {
+      params: { header: { "Idempotency-Key": key } },
+      body: { ...account, ...body },
+    });
+
+  const commits = await Promise.all(
+    Array.from({ length: 8 }, () => expectSuccess(depositCash({ amount }))),
+  );
+  const [first, ...others] = commits.filter((commit) => !commit.replayed);
+  assert.ok(first);
+  assert.deepEqual(others, []);
+  assert.ok(commits.every((commit) => commit.transaction_id === first.transaction_id));
+  assert.equal((await depositCash({ amount: "1" })).error?.code, "idempotency_key_reused");
+
+  const answer = await expectSuccess(
+    client.GET("/v1/contracts/grain/queries/get_account", {
+      params: { query: { bank: "shipper1", ...account } },
+    }),
+  );
+  assert.equal(answer.result.balance, amount);
+  const position = await expectSuccess(
+    client.GET("/v1/references", { params: { query: { key } } }),
+  );
+  assert.equal(position.transaction_id, first.transaction_id);
+  const params = { path: { id: first.transaction_id } };
+  const transaction = await expectSuccess(client.GET("/v1/transactions/{id}", { params }));
+  assert.equal(transaction.content?.changes[0]?.amount, "9007199254740993");
+  const status = await expectSuccess(client.GET("/v1/transactions/{id}/status", { params }));
+  assert.deepEqual(status, {
+    state: "decided",
+    flag: "VALID",
+    height: first.height,
+    index: first.index,
+  });
+});
+
+test("a replay returns the first result, and a report is paged at one height", async () => {
+  await expectSuccess(
+    client.POST("/v1/contracts/grain/transactions/register_site", {
+      body: { site: "quay", location: "Québec 🌾", license: "Q-1" },
+    }),
+  );
+  const site = await expectSuccess(
+    client.GET("/v1/contracts/grain/queries/get_site", {
+      params: { query: { warehouse: "shipper1", site: "quay" } },
+    }),
+  );
+  assert.equal(site.result.location, "Québec 🌾");
+  const issueReceipt = (serial: string) =>
+    expectSuccess(
+      client.POST("/v1/contracts/grain/transactions/issue_receipt", {
+        body: {
+          site: "quay",
+          ticket: `Q${serial}`,
+          serial,
+          owner: "shipper1",
+          commodity: "oats",
+          grade: "1",
+          gross: "100",
+        },
+      }),
+    );
+  await issueReceipt("900");
+  const splitReceipt = () =>
+    expectSuccess(
+      client.POST("/v1/contracts/grain/transactions/split_receipt", {
+        params: { header: { "Idempotency-Key": "split-900" } },
+        body: { warehouse: "shipper1", serial: "900", quantities: "10,20,30" },
+      }),
+    );
+  const split = await splitReceipt();
+  assert.equal(split.result?.serials.length, 4);
+  assert.deepEqual(await splitReceipt(), { ...split, replayed: true });
+
+  const fetchPage = (cursor?: string) =>
+    expectSuccess(
+      client.GET("/v1/contracts/grain/reports/holdings", {
+        params: { query: { commodity: "oats", limit: 3, cursor } },
+      }),
+    );
+  const firstPage = await fetchPage();
+  await issueReceipt("901");
+  const secondPage = await fetchPage(firstPage.next_cursor);
+  assert.equal(secondPage.height, firstPage.height);
+  assert.deepEqual(
+    [...firstPage.rows, ...secondPage.rows].map((row) => row.serial).sort(),
+    split.result?.serials.toSorted(),
+  );
+});
+
+test("the gateway refuses what the types refuse", async () => {
+  const path = "/v1/contracts/grain/transactions/withdraw_cash";
+  // @ts-expect-error: amount is required.
+  const missing = await client.POST(path, { body: { bank: "bank1", account: "main" } });
+  assert.match(missing.error?.detail ?? "", /amount/);
+  // @ts-expect-error: amount is a string.
+  const numeric = await client.POST(path, { body: { bank: "bank1", account: "main", amount: 1 } });
+  assert.equal(numeric.error?.code, "invalid_request");
+});

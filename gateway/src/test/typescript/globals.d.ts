@@ -1,0 +1,36 @@
+/** The schemas of /openapi.json, for the type annotations of the console and the tests. */
+type Schemas = import("../../../target/api.js").components["schemas"];
+type Content = Node | string | undefined | false;
+type TextValues = Record<string, string | undefined>;
+
+/** What a page of the console is rendered from. */
+interface PageContext {
+  session: Schemas["Session"];
+  parameters: Record<string, string>;
+  /** Aborted when the user leaves the page. */
+  signal: AbortSignal;
+  operations: import("../../main/resources/console/operations.js").Operations;
+}
+
+/** The parts of the OpenAPI document from which forms are built. */
+interface FieldSchema {
+  description?: string;
+  format?: string;
+  enum?: string[];
+  "x-member"?: string;
+}
+interface OpenApiOperation {
+  summary: string;
+  "x-role"?: string;
+  parameters: { name?: string; required?: boolean; schema?: FieldSchema }[];
+  requestBody: {
+    content: {
+      "application/json": {
+        schema: { properties: Record<string, FieldSchema>; required: string[] };
+      };
+    };
+  };
+}
+interface OpenApiDocument {
+  paths: Record<string, { get?: OpenApiOperation; post?: OpenApiOperation }>;
+}

@@ -1,0 +1,298 @@
+package org.wuhollow.system.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.cli.Main;
+import org.wuhollow.gateway.http.Json;
+import org.wuhollow.system.TestCluster;
+
+/** The gateway as curl, a generated TypeScript client and a browser use it. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class WebClientsTest {
+  private static final Path PACKAGE_DIRECTORY = Path.of("../gateway").toAbsolutePath();
+  private static final String OPEN_ACCOUNT = "/v1/contracts/grain/transactions/open_account";
+
+  private final Map<String, TestGateway> gateways = new LinkedHashMap<>();
+  private Path directory;
+  private TestCluster cluster;
+  private String bankUrl;
+  private String bankToken;
+  private boolean isCompiled;
+
+  @BeforeAll
+  void startNetwork(@TempDir Path temporaryDirectory) throws IOException {
+    directory = temporaryDirectory;
+    cluster = new TestCluster(directory.resolve("cluster"));
+    cluster.startCluster().assertSuccess();
+    for (String name : List.of("warehouse1", "trader1", "bank1", "shipper1")) {
+      gateways.put(name, new TestGateway(cluster, name, new AtomicLong()));
+    }
+    bankUrl = gateways.get("bank1").getUrl();
+    bankToken = gateways.get("bank1").getToken();
+  }
+
+  @AfterAll
+  void auditAndStopNetwork() throws IOException, InterruptedException {
+    try (var _ = cluster) {
+      gateways.values().forEach(TestGateway::close);
+      cluster.assertConsistent();
+    }
+  }
+
+  @Test
+  void everyDocumentedOperationNeedsAToken() throws IOException {
+    JsonNode paths = Curl.sendRequest(bankUrl + "/openapi.json").assertSuccess().path("paths");
+    assertThat(paths.size()).isGreaterThan(60);
+    for (Map.Entry<String, JsonNode> path : paths.properties()) {
+      Curl.sendRequest(
+              "--request",
+              path.getValue().has("post") ? "POST" : "GET",
+              bankUrl + path.getKey().replaceAll("\\{\\w+}", "1"))
+          .assertProblem(401, "unauthenticated", "Bearer");
+    }
+  }
+
+  @Test
+  void accessEndsWithTheTokenOrItsIdentity() throws IOException {
+    cluster.runCommand("identity enroll teller --roles trader --as bank1").assertSuccess();
+    JsonNode created =
+        cluster.runCommand("token create teller --json --as bank1").assertSuccess().parseJson();
+    String token = created.path("token").asText();
+    String readOnlyToken =
+        cluster
+            .runCommand("token create teller --read-only --as bank1")
+            .assertSuccess()
+            .output()
+            .strip();
+    String body = "{\"owner\":\"trader1\",\"account\":\"denied\"}";
+    assertThat(sendToBank(token, "/v1/session").assertSuccess().path("roles").toString())
+        .isEqualTo("[\"trader\"]");
+    postToBank(token, body)
+        .assertProblem(422, "rejected", "identity teller of bank1 does not have the role bank");
+    postToBank(readOnlyToken, body).assertProblem(403, "forbidden", "read-only");
+    sendToBank(gateways.get("trader1").getToken(), "/v1/session")
+        .assertProblem(401, "unauthenticated", "unknown");
+
+    Process stream =
+        Curl.startCurl("--no-buffer", "--oauth2-bearer", token, bankUrl + "/v1/events");
+    assertThat(stream.inputReader().readLine()).isEqualTo("event: checkpoint");
+    cluster.runCommand("token revoke --as bank1", created.path("id").asText()).assertSuccess();
+    sendToBank(token, "/v1/session").assertProblem(401, "unauthenticated", "revoked");
+    assertThat(stream.inputReader().lines()).contains("event: problem");
+
+    stream =
+        Curl.startCurl("--no-buffer", "--oauth2-bearer", readOnlyToken, bankUrl + "/v1/events");
+    assertThat(stream.inputReader().readLine()).isEqualTo("event: checkpoint");
+    cluster.runCommand("identity revoke teller --as bank1").assertSuccess();
+    assertThat(stream.inputReader().lines()).contains("event: problem");
+    sendToBank(readOnlyToken, "/v1/blocks").assertProblem(403, "forbidden", "revoked");
+    cluster.runCommand("token create nobody --as bank1").assertFailure("identity enroll");
+  }
+
+  @Test
+  void badRequestsGetProblemDetails() throws IOException {
+    postToBank(bankToken, "{\"owner\":\"trader1\",\"account\":7}")
+        .assertProblem(400, "invalid_request", "'account' must be a JSON string");
+    postToBank(bankToken, "{\"ownr\":\"trader1\"}").assertProblem(400, "invalid_request", "ownr");
+    postToBank(bankToken, "{}", "--header", "Idempotency-Key: " + "k".repeat(129))
+        .assertProblem(400, "invalid_request", "128");
+    postToBank(bankToken, "{}", "--header", "Min-Height: -1")
+        .assertProblem(400, "invalid_request", "Min-Height");
+    String largeBody =
+        "@" + Files.writeString(directory.resolve("large.json"), " ".repeat(140_000));
+    postToBank(bankToken, largeBody).assertProblem(413, "too_large", "131072");
+    postToBank(bankToken, largeBody, "--header", "Transfer-Encoding: chunked")
+        .assertProblem(413, "too_large", "131072");
+    sendToBank(bankToken, OPEN_ACCOUNT, "--data", "{}")
+        .assertProblem(415, "unsupported_media_type", "application/json");
+    sendToBank(bankToken, OPEN_ACCOUNT).assertProblem(405, "method_not_allowed", "/openapi.json");
+    sendToBank(bankToken, "/v1/nothing").assertProblem(404, "not_found", "/openapi.json");
+    sendToBank(bankToken, "/v1/blocks/999999").assertProblem(404, "not_found", "999999");
+    sendToBank(bankToken, "/v1/transactions/" + "0".repeat(64))
+        .assertProblem(404, "not_found", "transaction");
+    sendToBank(bankToken, "/v1/blocks?limt=1").assertProblem(400, "invalid_request", "limt");
+    sendToBank(bankToken, "/v1/events?after=yesterday")
+        .assertProblem(400, "invalid_request", "HEIGHT:INDEX");
+    sendToBank(bankToken, "/v1/events?function=setle")
+        .assertProblem(400, "invalid_request", "setle");
+    sendToBank(bankToken, "/v1/contracts/grain/reports/holdings?holdr=bank1")
+        .assertProblem(400, "invalid_request", "holdr");
+    sendToBank(bankToken, "/v1/contracts/grain/queries/open_account?owner=bank1&account=x")
+        .assertProblem(400, "invalid_request", "open_account");
+    sendToBank(bankToken, "/v1/session", "--header", "Padding: " + "x".repeat(20_000))
+        .assertProblem(431, "too_large", "Large");
+  }
+
+  @Test
+  void commandServesTlsAndRefusesPlainHttpBeyondLoopback()
+      throws IOException, InterruptedException {
+    cluster.runCommand("gateway --as bank1 --host 0.0.0.0").assertFailure("--tls-certificate");
+    cluster
+        .runCommand("gateway --as bank1 --port " + URI.create(bankUrl).getPort())
+        .assertFailure("--port");
+    for (String name : List.of("own", "other")) {
+      runProgram(
+          directory,
+          Map.of(),
+          ("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=gateway"
+                  + " -addext subjectAltName=IP:127.0.0.1 -keyout %s.key -out %s.pem"
+                      .formatted(name, name))
+              .split(" ", -1));
+    }
+    String certificate = directory.resolve("own.pem").toString();
+    cluster
+        .runCommand(
+            "gateway --as bank1 --tls-certificate",
+            certificate,
+            "--tls-key",
+            directory.resolve("other.key").toString())
+        .assertFailure("another certificate");
+
+    Process gateway =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "gateway",
+                "--dir",
+                cluster.getDirectory().path().toString(),
+                "--as",
+                "bank1",
+                "--port",
+                "0",
+                "--tls-certificate",
+                certificate,
+                "--tls-key",
+                directory.resolve("own.key").toString())
+            .redirectError(directory.resolve("gateway.log").toFile())
+            .start();
+    try {
+      String url = gateway.inputReader().readLine();
+      assertThat(url)
+          .as(Files.readString(directory.resolve("gateway.log")))
+          .startsWith("https://127.0.0.1:");
+      JsonNode openApi =
+          Curl.sendRequest("--cacert", certificate, url + "/openapi.json").assertSuccess();
+      assertThat(openApi.path("openapi").asText()).isEqualTo("3.1.0");
+      gateway.destroy();
+      assertThat(gateway.waitFor(TestCluster.TIMEOUT)).isTrue();
+    } finally {
+      gateway.destroyForcibly();
+    }
+  }
+
+  @Test
+  void generatedTypeScriptClientWorks() throws IOException, InterruptedException {
+    runNodeTests("test:client", "");
+  }
+
+  @Test
+  void consoleWorksInChromium() throws IOException, InterruptedException {
+    Optional<String> chromium =
+        Optional.ofNullable(System.getenv("WUHOLLOW_CHROMIUM"))
+            .or(
+                () ->
+                    Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+                        .map(entry -> Path.of(entry, "chromium"))
+                        .filter(Files::isExecutable)
+                        .map(Path::toString)
+                        .findFirst());
+    assumeTrue(chromium.isPresent(), "chromium is not installed");
+    runNodeTests("test:console", chromium.orElseThrow());
+  }
+
+  private void runNodeTests(String script, String chromium)
+      throws IOException, InterruptedException {
+    assumeTrue(
+        Files.isDirectory(PACKAGE_DIRECTORY.resolve("node_modules")),
+        "run gateway/check-web first");
+    ObjectNode settings = Json.createObject();
+    gateways.forEach(
+        (name, gateway) ->
+            settings.putObject(name).put("url", gateway.getUrl()).put("token", gateway.getToken()));
+    settings
+        .putObject("auditor")
+        .put("url", bankUrl)
+        .put(
+            "token",
+            cluster
+                .runCommand("token create admin --read-only --as bank1")
+                .assertSuccess()
+                .output()
+                .strip());
+    if (!isCompiled) {
+      Files.writeString(
+          PACKAGE_DIRECTORY.resolve("target/openapi.json"),
+          Curl.sendRequest(bankUrl + "/openapi.json").assertSuccess().toString());
+      runProgram(PACKAGE_DIRECTORY, Map.of(), "npm", "run", "compile");
+      isCompiled = true;
+    }
+    runProgram(
+        PACKAGE_DIRECTORY,
+        Map.of("WUHOLLOW_GATEWAYS", settings.toString(), "WUHOLLOW_CHROMIUM", chromium),
+        "npm",
+        "run",
+        script);
+  }
+
+  private void runProgram(Path workingDirectory, Map<String, String> environment, String... command)
+      throws IOException, InterruptedException {
+    Path log = directory.resolve("program.log");
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(workingDirectory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile());
+    builder.environment().putAll(environment);
+    Process process = builder.start();
+    try {
+      boolean hasSucceeded =
+          process.waitFor(TestCluster.TIMEOUT.multipliedBy(2)) && process.exitValue() == 0;
+      assertThat(hasSucceeded)
+          .as("%s printed:%n%s", List.of(command), Files.readString(log))
+          .isTrue();
+    } finally {
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+      process.destroyForcibly();
+    }
+  }
+
+  private TestGateway.Answer postToBank(String token, String body, String... options)
+      throws IOException {
+    return sendToBank(
+        token,
+        OPEN_ACCOUNT,
+        Stream.concat(
+                Stream.of("--header", "Content-Type: application/json", "--data-binary", body),
+                Stream.of(options))
+            .toArray(String[]::new));
+  }
+
+  private TestGateway.Answer sendToBank(String token, String path, String... options)
+      throws IOException {
+    return Curl.sendRequest(
+        Stream.concat(Stream.of("--oauth2-bearer", token, bankUrl + path), Stream.of(options))
+            .toArray(String[]::new));
+  }
+}
