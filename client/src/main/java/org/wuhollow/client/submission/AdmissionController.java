@@ -1,7 +1,7 @@
 package org.wuhollow.client.submission;
 
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.function.Consumer;
 import org.wuhollow.client.routing.Peer;
 import org.wuhollow.client.runtime.EventLoop;
@@ -20,8 +20,9 @@ final class AdmissionController implements Peer.Listener {
   private final InFlightLimit limit;
   private final Consumer<OpenOperation> admitter;
   private final Consumer<OpenOperation> refuser;
-  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
   private int inFlightCount;
+  private long lastRefusalMs = -MAX_QUEUE_WAIT_MS;
   private boolean isTimerSet;
 
   AdmissionController(
@@ -72,25 +73,25 @@ final class AdmissionController implements Peer.Listener {
   }
 
   private void serveWaiters() {
-    for (Waiter waiter = waiters.peek(); waiter != null; waiter = waiters.peek()) {
-      OpenOperation operation = waiter.operation();
-      long nowMs = loop.getTimeMs();
-      if (operation.isDone) {
-        waiters.remove();
-      } else if (inFlightCount < limit.getLimit()) {
-        waiters.remove();
+    long nowMs = loop.getTimeMs();
+    // While some must be refused, the newest go first: the oldest would all have waited in full.
+    boolean isShedding = nowMs - lastRefusalMs < MAX_QUEUE_WAIT_MS;
+    while (!waiters.isEmpty() && inFlightCount < limit.getLimit()) {
+      OpenOperation operation = (isShedding ? waiters.removeLast() : waiters.remove()).operation();
+      if (!operation.isDone) {
         inFlightCount++;
         operation.isAdmitted = true;
         operation.admissionTimeMs = nowMs;
         admitter.accept(operation);
-      } else if (nowMs >= waiter.deadlineMs()) {
-        waiters.remove();
-        refuser.accept(operation);
-      } else {
-        limit.recordSaturation(nowMs);
-        scheduleExpiry(waiter.deadlineMs() - nowMs);
-        return;
       }
+    }
+    while (!waiters.isEmpty() && nowMs >= waiters.element().deadlineMs()) {
+      lastRefusalMs = nowMs;
+      refuser.accept(waiters.remove().operation());
+    }
+    if (!waiters.isEmpty()) {
+      limit.recordSaturation(nowMs);
+      scheduleExpiry(waiters.element().deadlineMs() - nowMs);
     }
   }
 

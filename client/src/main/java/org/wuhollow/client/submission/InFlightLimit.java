@@ -13,15 +13,19 @@ import org.wuhollow.protocol.LoadReport;
  */
 final class InFlightLimit {
   private static final int BURST_ALLOWANCE = 4_096;
+  // Lets the operations in flight outlast a leader change.
+  private static final double UNCONGESTED_LATENCY_BUDGET_MS = 2_500;
   private static final int MAX_LIMIT = 65_536;
   // Divided among the organization's clients, or a thousand of them would fill the network.
   private static final int MIN_ORGANIZATION_LIMIT = 256;
   private static final int MIN_CLIENT_LIMIT = 8;
   // At 2.5 times the capacity, latency peaks at about 2.5 times this value.
   private static final long CONGESTED_LATENCY_MS = 750;
-  private static final double MIN_TARGET_LATENCY_MS = 1_100;
-  private static final double MAX_TARGET_LATENCY_MS = 2_000;
-  private static final double TARGET_MS_PER_SHARE_PERCENT = 25;
+  private static final double MIN_TARGET_LATENCY_MS = 1_000;
+  private static final double MAX_TARGET_LATENCY_MS = 1_600;
+  private static final double TARGET_MS_PER_SHARE_PERCENT = 20;
+  // One saturated endorser delays only some operations, and the others must not hide that.
+  private static final double CONGESTED_LATE_FRACTION = 0.1;
   // Lifting the limit while operations still exceed it would admit the whole queue at once.
   private static final long CONGESTION_MEMORY_MS = 2_000;
   private static final long RATE_TIME_CONSTANT_MS = 1_000;
@@ -31,8 +35,8 @@ final class InFlightLimit {
   private final LongSupplier blockTimeoutMs;
   private LoadReport report = LoadReport.getDefaultInstance();
   private double verdictsPerMs;
+  private double lateVerdictsPerMs;
   private long lastVerdictMs;
-  private long latestDecidedAdmissionMs;
   private long lastSaturationMs = -CONGESTION_MEMORY_MS;
   private boolean isCongested;
 
@@ -49,7 +53,8 @@ final class InFlightLimit {
       int minLimit = Math.max(MIN_CLIENT_LIMIT, MIN_ORGANIZATION_LIMIT / sessionCount);
       limit = Math.max(minLimit, verdictsPerMs * (getTargetLatencyMs() + cutMs));
     } else {
-      limit = BURST_ALLOWANCE + verdictsPerMs * (MAX_TARGET_LATENCY_MS + cutMs);
+      limit =
+          Math.max(BURST_ALLOWANCE, verdictsPerMs * (UNCONGESTED_LATENCY_BUDGET_MS + 2 * cutMs));
     }
     return (int) Math.min(MAX_LIMIT, limit);
   }
@@ -64,17 +69,18 @@ final class InFlightLimit {
     double timeConstantMs = RATE_TIME_CONSTANT_MS + 2.0 * cutMs;
     if (nowMs > lastVerdictMs) {
       long gapMs = Math.min(nowMs - lastVerdictMs, MAX_VERDICT_GAP_MS + cutMs);
-      verdictsPerMs *= Math.exp(-gapMs / timeConstantMs);
+      double decay = Math.exp(-gapMs / timeConstantMs);
+      verdictsPerMs *= decay;
+      lateVerdictsPerMs *= decay;
       lastVerdictMs = nowMs;
     }
     verdictsPerMs += 1 / timeConstantMs;
-    // An overtaken operation waited for a key or a slow member, not in the queue that all share.
-    if (admissionTimeMs >= latestDecidedAdmissionMs) {
-      latestDecidedAdmissionMs = admissionTimeMs;
-      isCongested =
-          nowMs - admissionTimeMs > CONGESTED_LATENCY_MS + cutMs
-              || (isCongested && nowMs - lastSaturationMs < CONGESTION_MEMORY_MS);
+    if (nowMs - admissionTimeMs > CONGESTED_LATENCY_MS + cutMs) {
+      lateVerdictsPerMs += 1 / timeConstantMs;
     }
+    isCongested =
+        lateVerdictsPerMs > CONGESTED_LATE_FRACTION * verdictsPerMs
+            || (isCongested && nowMs - lastSaturationMs < CONGESTION_MEMORY_MS);
   }
 
   /** Records that an operation had to wait for the limit. */
@@ -90,7 +96,10 @@ final class InFlightLimit {
 
   /** Forgets old congestion. Expects that no operation is in flight. */
   void recordIdle(long nowMs) {
-    isCongested &= nowMs - Math.max(lastVerdictMs, lastSaturationMs) < CONGESTION_MEMORY_MS;
+    if (nowMs - Math.max(lastVerdictMs, lastSaturationMs) >= CONGESTION_MEMORY_MS) {
+      isCongested = false;
+      lateVerdictsPerMs = 0;
+    }
   }
 
   private double getTargetLatencyMs() {

@@ -3,6 +3,7 @@ package org.wuhollow.peer.session;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,10 +39,12 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private static final long MAX_QUEUED_RESPONSE_BYTES = 32 << 20;
   private static final long MAX_QUEUED_COST_PER_WORKER = 250_000;
   private static final int MAX_WORKERS = 8;
+  private static final long MAX_QUEUE_WAIT_NANOS = Duration.ofMillis(700).toNanos();
   private static final int MAX_REPORTED_HOT_KEYS = 10;
 
   private final LedgerView ledger;
   private final int organizationId;
+  private final int workerCount;
   private final ConflictSketch conflicts = new ConflictSketch(System::nanoTime);
   private final KeyClaims claims;
   private final LoadMeter loadMeter;
@@ -63,6 +66,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
       ContractRuntime runtime,
       int workerCount) {
     this.ledger = ledger;
+    this.workerCount = workerCount;
     this.organizationId = organizationId;
     Authenticator authenticator = new Authenticator(context.getClock());
     FunctionRunner runner = new FunctionRunner(runtime);
@@ -203,7 +207,9 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   }
 
   private void enqueueRequest(PendingRequest request) {
-    if (!queue.offer(request)) {
+    // A refused status request would delay the verdict of work that is done already.
+    boolean mayWait = request.message().hasStatus() || loadMeter.getReport().getIsWarmingUp();
+    if (!queue.offer(request, mayWait ? Long.MAX_VALUE : MAX_QUEUE_WAIT_NANOS)) {
       handler.sendFailure(
           request, Failure.Code.OVERLOADED, "the organization's share of the peer's queue is full");
     }
@@ -225,6 +231,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
         long startNanos = System.nanoTime();
         handler.handleRequest(request);
         validationPriority.yieldToValidation(System.nanoTime() - startNanos);
+        queue.recordService(request, (System.nanoTime() - startNanos) / workerCount);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

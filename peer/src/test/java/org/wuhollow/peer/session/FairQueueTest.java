@@ -13,15 +13,37 @@ class FairQueueTest {
   @Test
   void boundsEachOrganizationAndInterleavesThem() throws Exception {
     for (int i = 0; i < 100; i++) {
-      queue.offer(createRequest(1));
+      queue.offer(createRequest(1), Long.MAX_VALUE);
     }
-    assertThat(queue.offer(createRequest(1))).isFalse();
-    assertThat(queue.offer(createRequest(2))).isTrue();
+    assertThat(queue.offer(createRequest(1), Long.MAX_VALUE)).isFalse();
+    assertThat(queue.offer(createRequest(2), Long.MAX_VALUE)).isTrue();
     assertThat(
             List.of(
                 queue.take().session().getOrganizationId(),
                 queue.take().session().getOrganizationId()))
         .containsExactlyInAnyOrder(1, 2);
+  }
+
+  @Test
+  void refusesOnlyOrganizationWhosePredictedWaitIsTooLong() {
+    FairQueue largeQueue = new FairQueue(Long.MAX_VALUE);
+    for (int i = 0; i < 100_000; i++) {
+      largeQueue.recordService(createRequest(1), 1_000);
+    }
+    int acceptedCount = 0;
+    for (int i = 0; i < 1_000; i++) {
+      acceptedCount += largeQueue.offer(createRequest(1), 100_000) ? 1 : 0;
+    }
+    assertThat(acceptedCount).isBetween(99, 102);
+    for (int i = 0; i < 40; i++) {
+      assertThat(largeQueue.offer(createRequest(2), 100_000)).isTrue();
+    }
+  }
+
+  @Test
+  void pausesWorkersOnlyWhileValidationIsBehind() {
+    assertThat(new ValidationPriority(() -> 10_000_000).computePauseNanos(1_000)).isZero();
+    assertThat(new ValidationPriority(() -> 900_000_000).computePauseNanos(1_000)).isEqualTo(2_000);
   }
 
   private static PendingRequest createRequest(int organizationId) {

@@ -1,0 +1,51 @@
+package org.wuhollow.client.submission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.wuhollow.protocol.LoadReport;
+
+class InFlightLimitTest {
+  private final InFlightLimit limit = new InFlightLimit(() -> 0);
+  private long nowMs;
+
+  @Test
+  void followsCommitRateOnceVerdictsAreLate() {
+    recordVerdicts(10, 300);
+    assertThat(limit.getLimit()).isGreaterThan(4_000);
+    recordVerdicts(10, 2_000);
+    assertThat(limit.getLimit()).isBetween(950, 1_050);
+  }
+
+  @Test
+  void allowsMoreToOrganizationWithSmallerShare() {
+    recordVerdicts(10, 2_000);
+    int largestShareLimit = limit.getLimit();
+    limit.setReport(LoadReport.newBuilder().setShareDeficitPercent(30).build());
+    assertThat(limit.getLimit()).isGreaterThan(largestShareLimit * 3 / 2);
+  }
+
+  @Test
+  void toleratesLateVerdictsWhilePeerWarmsUp() {
+    limit.setReport(LoadReport.newBuilder().setIsWarmingUp(true).build());
+    recordVerdicts(10, 2_000);
+    assertThat(limit.getLimit()).isGreaterThan(4_000);
+  }
+
+  @Test
+  void dividesMinimumAmongClientsAndForgetsOldCongestion() {
+    limit.setReport(LoadReport.newBuilder().setSessionCount(16).build());
+    limit.recordOverload(0);
+    assertThat(limit.getLimit()).isEqualTo(16);
+    limit.recordIdle(60_000);
+    assertThat(limit.getLimit()).isGreaterThan(4_000);
+  }
+
+  /** Records 1,000 verdicts a second. */
+  private void recordVerdicts(int durationS, long latencyMs) {
+    for (int index = 0; index < durationS * 1_000; index++) {
+      nowMs++;
+      limit.recordVerdict(nowMs - latencyMs, nowMs);
+    }
+  }
+}
