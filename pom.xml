@@ -34,6 +34,7 @@
     <module>bench</module>
     <module>gateway</module>
     <module>cli</module>
+    <module>microbenchmarks</module>
     <module>system-tests</module>
   </modules>
 

@@ -4,7 +4,7 @@ import java.util.Map;
 import org.wuhollow.node.StateStoreKind;
 
 /**
- * The result of a {@link ValidationBenchmark}; docs/benchmarking.md defines the fields.
+ * The result of a {@link ValidationBenchmark}; docs/validation-benchmark.md defines the fields.
  *
  * @param threadCpuUsPerTransaction by thread name, with "other" for the JVM's and RocksDB's threads
  * @param stageUsPerTransaction elapsed time, which includes waiting for a core or the disk

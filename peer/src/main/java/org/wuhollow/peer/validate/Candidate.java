@@ -1,5 +1,6 @@
 package org.wuhollow.peer.validate;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateKey;
+import org.wuhollow.peer.state.StateSnapshot;
 
 /**
  * A transaction that passed stage 1, with every key that stage 2 will look up. Key indexes are
@@ -59,14 +61,21 @@ final class Candidate implements StatelessOutcome {
     return keys.get(keyIndex);
   }
 
-  List<StateKey> getKeys() {
-    return keys;
-  }
-
-  /** The entry of key index 0 is at {@code offset} in {@code entries}. */
-  void setPrefetchedEntries(@Nullable StateEntry[] entries, int offset) {
-    prefetchedEntries = entries;
-    prefetchOffset = offset;
+  /** Reads all candidates' keys in one call, so that the store can overlap their cache misses. */
+  static void prefetchEntries(List<StatelessOutcome> outcomes, StateSnapshot snapshot) {
+    List<StateKey> allKeys = new ArrayList<>(4 * outcomes.size());
+    for (StatelessOutcome outcome : outcomes) {
+      if (outcome instanceof Candidate candidate) {
+        candidate.prefetchOffset = allKeys.size();
+        allKeys.addAll(candidate.keys);
+      }
+    }
+    @Nullable StateEntry[] entries = snapshot.getAll(allKeys);
+    for (StatelessOutcome outcome : outcomes) {
+      if (outcome instanceof Candidate candidate) {
+        candidate.prefetchedEntries = entries;
+      }
+    }
   }
 
   @Nullable StateEntry getPrefetchedEntry(int keyIndex) {

@@ -14,14 +14,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.EndorsementVerifier;
 import org.wuhollow.peer.concurrent.StageMetrics;
 import org.wuhollow.peer.concurrent.Threads;
-import org.wuhollow.peer.state.StateEntry;
-import org.wuhollow.peer.state.StateKey;
 import org.wuhollow.peer.state.StateSnapshot;
 
 /**
@@ -167,29 +164,11 @@ public final class ValidationPipeline implements AutoCloseable {
     List<StatelessOutcome> outcomes = new ArrayList<>(2 * SLICE_TRANSACTIONS);
     bundles.forEach(bundle -> outcomes.addAll(validator.validateBundle(bundle)));
     startNanos = statelessMetrics.recordSince(startNanos);
-    prefetchEntries(outcomes);
+    try (StateSnapshot snapshot = snapshots.get()) {
+      Candidate.prefetchEntries(outcomes, snapshot);
+    }
     prefetchMetrics.recordSince(startNanos);
     return outcomes;
-  }
-
-  /** Reads a whole slice's keys in one call, so that the store can overlap their cache misses. */
-  private void prefetchEntries(List<StatelessOutcome> outcomes) {
-    List<Candidate> candidates = new ArrayList<>(outcomes.size());
-    List<StateKey> keys = new ArrayList<>(4 * outcomes.size());
-    for (StatelessOutcome outcome : outcomes) {
-      if (outcome instanceof Candidate candidate) {
-        candidates.add(candidate);
-        keys.addAll(candidate.getKeys());
-      }
-    }
-    try (StateSnapshot snapshot = snapshots.get()) {
-      @Nullable StateEntry[] entries = snapshot.getAll(keys);
-      int offset = 0;
-      for (Candidate candidate : candidates) {
-        candidate.setPrefetchedEntries(entries, offset);
-        offset += candidate.getKeys().size();
-      }
-    }
   }
 
   private void validateBlocks() throws InterruptedException {

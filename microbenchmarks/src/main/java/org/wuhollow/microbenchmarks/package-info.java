@@ -1,0 +1,2 @@
+/** JMH benchmarks that need only public interfaces. */
+package org.wuhollow.microbenchmarks;
