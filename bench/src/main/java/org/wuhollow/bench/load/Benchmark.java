@@ -72,6 +72,11 @@ public final class Benchmark {
     }
   }
 
+  /** Returns whether the preparation is complete and the load has begun. */
+  public boolean isRunning() {
+    return runningLoop != null;
+  }
+
   /** Ends the run early, with a report of what was sent. Returns false before the run begins. */
   public boolean requestStop() {
     LoadLoop loop = runningLoop;

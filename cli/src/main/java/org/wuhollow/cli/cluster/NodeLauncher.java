@@ -13,7 +13,7 @@ import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeSettings;
 
 /** Starts node processes that outlive this one, with JVM options for their share of the machine. */
-final class NodeLauncher {
+public final class NodeLauncher {
   private static final String MAIN_CLASS = "org.wuhollow.cli.Main";
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final long MIN_HEAP_MIB = 192;
@@ -22,11 +22,26 @@ final class NodeLauncher {
   private final int nodeCount;
 
   /** {@code nodeCount} is the number of nodes that share the machine. */
-  NodeLauncher(int nodeCount) {
+  public NodeLauncher(int nodeCount) {
     this.nodeCount = nodeCount;
   }
 
   NodeProcess launchNode(NodeDirectory directory, List<String> extraJvmOptions) throws IOException {
+    String role = directory.loadSettings().role().toString();
+    List<String> arguments = List.of(MAIN_CLASS, role, "--dir", directory.path().toString());
+    File logFile = NodeProcess.getLogFile(directory).toFile();
+    ProcessBuilder builder =
+        createProcessBuilder(directory, extraJvmOptions, arguments)
+            .redirectInput(new File("/dev/null"))
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile));
+    long logOffset = logFile.length();
+    return new NodeProcess(directory, builder.start(), logOffset);
+  }
+
+  /** {@code arguments} starts with the main class. Standard error joins standard output. */
+  public ProcessBuilder createProcessBuilder(
+      NodeDirectory directory, List<String> extraJvmOptions, List<String> arguments)
+      throws IOException {
     NodeSettings settings = directory.loadSettings();
     List<String> command = new ArrayList<>();
     if (Files.isExecutable(SETSID)) {
@@ -39,21 +54,14 @@ final class NodeLauncher {
         Objects.requireNonNullElse(System.getenv("WUHOLLOW_NODE_JAVA_OPTIONS"), "");
     Stream.of(userOptions.split("\\s+")).filter(option -> !option.isEmpty()).forEach(command::add);
     command.addAll(extraJvmOptions);
-    command.addAll(
-        List.of(MAIN_CLASS, settings.role().toString(), "--dir", directory.path().toString()));
+    command.addAll(arguments);
 
     Path logDirectory = Files.createDirectories(directory.getLogDirectory());
-    File logFile = NodeProcess.getLogFile(directory).toFile();
     ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .directory(logDirectory.toFile())
-            .redirectInput(new File("/dev/null"))
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile));
+        new ProcessBuilder(command).directory(logDirectory.toFile()).redirectErrorStream(true);
     builder.environment().put("CLASSPATH", getAbsoluteClassPath());
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
-    long logOffset = logFile.length();
-    return new NodeProcess(directory, builder.start(), logOffset);
+    return builder;
   }
 
   private List<String> createJvmOptions(NodeSettings settings) {

@@ -13,11 +13,11 @@ import java.util.List;
 import org.wuhollow.node.NodeDirectory;
 
 /** A node that this process launched. Its output starts at {@code logOffset} in the log file. */
-record NodeProcess(NodeDirectory directory, Process process, long logOffset) {
+public record NodeProcess(NodeDirectory directory, Process process, long logOffset) {
   private static final int MAX_TAIL_BYTES = 256 << 10;
   private static final int MAX_CAUSE_LINES = 5;
 
-  static Path getLogFile(NodeDirectory directory) {
+  public static Path getLogFile(NodeDirectory directory) {
     return directory.getLogDirectory().resolve("node.log");
   }
 
@@ -35,7 +35,7 @@ record NodeProcess(NodeDirectory directory, Process process, long logOffset) {
   }
 
   /** Returns the last error record, or else the last plain lines, which the JVM itself writes. */
-  private String readExitCause() throws IOException {
+  public String readExitCause() throws IOException {
     Path file = getLogFile(directory);
     List<String> lines;
     try (InputStream log = Files.newInputStream(file)) {

@@ -10,11 +10,11 @@ import org.wuhollow.peer.contract.ContractDefinitions;
 import org.wuhollow.protocol.ContractDefinition;
 
 /** The contracts on the class path, as entries of a new network's configuration. */
-final class BundledDefinitions {
+public final class BundledDefinitions {
   private BundledDefinitions() {}
 
   /** IDs count from 1 in the order of the names, so that they do not depend on the class path. */
-  static List<ContractDefinition> createDefinitions() {
+  public static List<ContractDefinition> createDefinitions() {
     List<ContractDescriptor> descriptors =
         ServiceLoader.load(Contract.class).stream()
             .map(provider -> provider.get().getDescriptor())

@@ -123,7 +123,7 @@ final class NetworkOptions {
     }
   }
 
-  private static int checkCount(
+  static int checkCount(
       String option, @Nullable Integer value, int defaultValue, int minimum, int maximum) {
     int count = Objects.requireNonNullElse(value, defaultValue);
     if (count < minimum || count > maximum) {

@@ -42,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       VouchCommand.class,
       BenchCommand.class,
       AuditCommand.class,
+      ChaosCommand.class,
     })
 public final class WuhollowCommand {
   private WuhollowCommand() {}
@@ -57,7 +58,7 @@ public final class WuhollowCommand {
         .execute(arguments);
   }
 
-  private static int reportFailure(Exception exception, PrintWriter error) {
+  static int reportFailure(Exception exception, PrintWriter error) {
     Throwable failure = exception;
     while (isWrapper(failure) && failure.getCause() != null) {
       failure = failure.getCause();

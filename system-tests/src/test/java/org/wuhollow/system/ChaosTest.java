@@ -1,0 +1,53 @@
+package org.wuhollow.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A short run of the chaos command under each plugin. */
+final class ChaosTest {
+  private static final int ROUND_COUNT = 4;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"raft, 1", "bft, 2"})
+  void promisesHoldUnderSeededFaults(String plugin, int seed) throws IOException {
+    CommandResult result =
+        runChaos(
+            "--json --rate 30 --ordering %s --seed %d --rounds %d --timeout-s %d"
+                .formatted(plugin, seed, ROUND_COUNT, TestCluster.TIMEOUT.toSeconds()));
+
+    JsonNode report = result.assertSuccess().parseJson();
+    assertThat(result.error()).contains("Seed " + seed, "Round " + ROUND_COUNT, "load.history");
+    assertThat(report.path("violations")).isEmpty();
+    assertThat(report.path("recovery_times_ms")).hasSize(ROUND_COUNT);
+    assertThat(report.path("probe_answer_count").asLong()).isPositive();
+    assertThat(report.at("/audit/flag_counts/VALID").asLong())
+        .isGreaterThan(report.path("marker_count").asLong());
+  }
+
+  @Test
+  void refusesBadOptionsBeforeCreatingANetwork() {
+    runChaos("--rounds 0").assertFailure("--rounds is 0");
+    runChaos("--orgs 14 --peers-per-org 9").assertFailure("--peers-per-org is 9");
+    assertThat(runChaos("--faults flood").error()).contains("flood", "old-disk");
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private CommandResult runChaos(String options) {
+    List<String> arguments = new ArrayList<>(List.of("chaos", "--dir", directory.toString()));
+    arguments.addAll(List.of(options.split(" ", -1)));
+    return CommandResult.runCommand(arguments);
+  }
+}
