@@ -14,7 +14,7 @@ public interface FatalErrorHandler {
       cause -> {
         try {
           LoggerFactory.getLogger(FatalErrorHandler.class)
-              .error("The node stops: {}", cause.toString(), cause);
+              .error("The node stops: {}", FailureText.describeFailure(cause), cause);
         } finally {
           Runtime.getRuntime().halt(EXIT_CODE);
         }

@@ -3,8 +3,10 @@ package org.wuhollow.orderer;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.orderer.admission.AdmissionQueue;
@@ -19,6 +21,7 @@ import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionPosition;
+import org.wuhollow.orderer.consensus.DecisionProgress;
 import org.wuhollow.orderer.lane.BatchAcceptor;
 import org.wuhollow.orderer.lane.OwnLane;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
@@ -40,6 +43,8 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
     void publishStatus();
   }
 
+  private static final int MAX_FINALITY_REQUESTS = 4_096;
+
   private final EpochContext context;
   private final BlockStore store;
   private final StatusExchange statusExchange;
@@ -50,6 +55,7 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
   private final BatchAcceptor acceptor;
   private final OwnLane ownLane;
   private final CoalescingTimer statusTimer;
+  private final List<Consumer<@Nullable DecisionProgress>> finalityCallbacks = new ArrayList<>();
   private @Nullable Consensus consensus;
   private @Nullable ConsensusStatus consensusStatus;
   private long deliveredSequence;
@@ -178,6 +184,31 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
     return status;
   }
 
+  /** Like {@link Consensus#requestProgress}, but counts only decisions whose blocks are final. */
+  void requestFinality(Consumer<@Nullable DecisionProgress> callback) {
+    if (!isCurrent() || finalityCallbacks.size() >= MAX_FINALITY_REQUESTS) {
+      callback.accept(null);
+      return;
+    }
+    finalityCallbacks.add(callback);
+    getConsensus()
+        .requestProgress(
+            progress -> {
+              if (finalityCallbacks.remove(callback)) {
+                callback.accept(restrictToFinalBlocks(progress));
+              }
+            });
+  }
+
+  private DecisionProgress restrictToFinalBlocks(DecisionProgress progress) {
+    ChainTip tip = store.getTip();
+    if (tip.height() >= assembler.getTip().height()) {
+      return progress;
+    }
+    return new DecisionProgress(
+        progress.acceptedSequence(), tip.metadata().completedPosition().sequence());
+  }
+
   OwnLane getOwnLane() {
     return ownLane;
   }
@@ -192,6 +223,8 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
 
   void close() throws IOException {
     context.close();
+    finalityCallbacks.forEach(callback -> callback.accept(null));
+    finalityCallbacks.clear();
     if (consensus != null) {
       consensus.close();
     }

@@ -22,6 +22,7 @@ import org.wuhollow.orderer.catchup.StatusExchange;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.chain.OrderingMetadata;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
+import org.wuhollow.orderer.consensus.DecisionProgress;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
 import org.wuhollow.orderer.runtime.EpochContext;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
@@ -133,6 +134,18 @@ public final class Orderer implements AutoCloseable {
   public void reportPeerHeight(int organizationId, long height) {
     admission.getPeerProgress().recordReport(organizationId, height, getTimeMs());
     pruningTimer.scheduleWithin(PRUNING_INTERVAL_MS);
+  }
+
+  /**
+   * Calls {@code callback} once, on the event loop, with the sequence that this orderer has
+   * accepted and the one up to which its blocks are final; or with null if it is not current.
+   */
+  public void requestFinality(Consumer<@Nullable DecisionProgress> callback) {
+    if (epoch == null) {
+      callback.accept(null);
+    } else {
+      epoch.requestFinality(callback);
+    }
   }
 
   /** Passes the operator's statement to the plugin. Returns false if none runs. */

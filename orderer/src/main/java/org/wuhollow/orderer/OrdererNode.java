@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.node.FailureText;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeStatus;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
@@ -30,6 +31,7 @@ import org.wuhollow.orderer.runtime.OrdererSettings;
 import org.wuhollow.orderer.store.BlockSource;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.transport.RpcServer;
 
 /** A running orderer: the {@link Orderer} core on real threads, files and gRPC. */
@@ -82,7 +84,9 @@ public final class OrdererNode implements AutoCloseable {
 
   /** Returns once the port is open, which is before the orderer is current. */
   public static OrdererNode start(NodeContext context, Wiring wiring) throws IOException {
-    EventLoop loop = new EventLoop(context.getClock(), context::reportFatalError);
+    EventLoop loop =
+        new EventLoop(
+            context.getClock(), cause -> context.reportFatalError(addRemedy(context, cause)));
     OrdererNode node = null;
     try {
       node = new OrdererNode(context, loop, wiring);
@@ -93,11 +97,24 @@ public final class OrdererNode implements AutoCloseable {
         node.close();
       }
       loop.close();
+      if (addRemedy(context, e) instanceof IOException damage) {
+        throw damage;
+      }
       if (e instanceof UncheckedIOException) {
         throw new IOException(e.getMessage(), e);
       }
       throw e;
     }
+  }
+
+  private static Throwable addRemedy(NodeContext context, Throwable failure) {
+    if (FailureText.listCauses(failure).noneMatch(DamagedFileException.class::isInstance)) {
+      return failure;
+    }
+    return new IOException(
+        "%s. To fetch the data from the other orderers, move %s away and restart the node."
+            .formatted(failure.getMessage(), context.getDataDirectory()),
+        failure);
   }
 
   private static OrdererEnvironment createEnvironment(NodeContext context, EventLoop loop) {

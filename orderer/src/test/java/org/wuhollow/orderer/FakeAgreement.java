@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.wuhollow.orderer.consensus.Consensus;
 import org.wuhollow.orderer.consensus.ConsensusApplication;
 import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionPosition;
+import org.wuhollow.orderer.consensus.DecisionProgress;
 
 /** An ideal consensus: one shared log per epoch, which every running instance reads. */
 final class FakeAgreement implements ConsensusFactory {
@@ -107,6 +109,12 @@ final class FakeAgreement implements ConsensusFactory {
     @Override
     public void skipTo(DecisionPosition position) {
       deliveredCount = Math.max(deliveredCount, (int) position.sequence());
+    }
+
+    @Override
+    public void requestProgress(Consumer<DecisionProgress> callback) {
+      int acceptedCount = Math.max(deliveredCount, getLog(context.epoch()).size());
+      callback.accept(new DecisionProgress(acceptedCount, deliveredCount));
     }
 
     @Override

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.orderer.consensus.DecisionProgress;
 import org.wuhollow.orderer.runtime.OrdererSettings;
 import org.wuhollow.orderer.store.BlockSource;
 import org.wuhollow.protocol.Block;
@@ -213,5 +215,26 @@ class RecoveryTest {
     cluster.assertConvergence();
     assertThat(cluster.listOrderedBundles()).containsAll(cluster.acceptedBundles);
     cluster.orderers.keySet().forEach(ordererId -> assertServesRetainedBlocks(cluster, ordererId));
+  }
+
+  @Test
+  void reportsNoFinalSequenceThatItsHeadDoesNotCover() {
+    SimulatedCluster network = SimulatedCluster.startByzantine();
+    network.orderBlocks(1, 1, 0);
+    network.assertConvergence();
+    // Orderer 2 misses the decision, and orderer 3 the signatures that would make its block final.
+    network.agreement.deafIds.add(2);
+    network.filter =
+        (_, recipientId, message) ->
+            !message.hasBlockResponse() && !(recipientId == 3 && message.hasHeaderSignature());
+    network.orderBlocks(1, 1, 0);
+    network.events.runFor(100);
+
+    List<DecisionProgress> answers = new ArrayList<>();
+    List.of(1, 2, 3).forEach(id -> network.orderers.get(id).requestFinality(answers::add));
+
+    assertThat(answers)
+        .containsExactly(
+            new DecisionProgress(2, 2), new DecisionProgress(2, 1), new DecisionProgress(2, 1));
   }
 }

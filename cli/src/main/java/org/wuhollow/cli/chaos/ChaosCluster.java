@@ -31,7 +31,10 @@ final class ChaosCluster implements AutoCloseable {
   private final Map<String, ChaosNode> nodes = new TreeMap<>();
 
   ChaosCluster(
-      ClusterDirectory directory, Supervisor supervisor, Duration timeout, Consumer<String> onLaunch)
+      ClusterDirectory directory,
+      Supervisor supervisor,
+      Duration timeout,
+      Consumer<String> onLaunch)
       throws IOException {
     this.observer = new LocalCluster(directory);
     this.supervisor = supervisor;
@@ -48,7 +51,8 @@ final class ChaosCluster implements AutoCloseable {
       }
       nodes.put(
           name,
-          new ChaosNode(name, directory.getNode(name), launcher, links, () -> onLaunch.accept(name)));
+          new ChaosNode(
+              name, directory.getNode(name), launcher, links, () -> onLaunch.accept(name)));
     }
   }
 
@@ -85,7 +89,8 @@ final class ChaosCluster implements AutoCloseable {
 
   /** Waits until each node is ready at the highest height that any has now, and returns that. */
   long waitUntilCaughtUp() throws IOException, InterruptedException {
-    long height = observer.fetchStatus().stream().mapToLong(ChaosCluster::getHeight).max().orElse(0);
+    long height =
+        observer.fetchStatus().stream().mapToLong(ChaosCluster::getHeight).max().orElse(0);
     List<NodeReport> lagging = new ArrayList<>();
     waitUntil(
         () -> {

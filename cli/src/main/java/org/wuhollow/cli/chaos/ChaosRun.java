@@ -180,7 +180,8 @@ public final class ChaosRun {
     AuditReport audit =
         Auditor.audit(
             AuditOptions.of(directory.path())
-                .withObservers(List.of(HistoryChecker.load(directory.path(), histories, progress))));
+                .withObservers(
+                    List.of(HistoryChecker.load(directory.path(), histories, progress))));
     audit.failures().forEach(failure -> violations.add("audit: " + failure));
     return audit;
   }

@@ -74,7 +74,8 @@ final class MarkerWriter implements AutoCloseable {
             .getText();
     var balance = new BigDecimal(new ObjectMapper().readTree(account).path("balance").asText());
     if (balance.compareTo(BigDecimal.valueOf(markers.size() - 1L)) != 0) {
-      violations.add("%d confirmed deposits of 1.00 left %s".formatted(markers.size() - 1, account));
+      violations.add(
+          "%d confirmed deposits of 1.00 left %s".formatted(markers.size() - 1, account));
     }
   }
 

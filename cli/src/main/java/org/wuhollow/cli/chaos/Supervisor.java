@@ -1,10 +1,14 @@
 package org.wuhollow.cli.chaos;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.storage.LocalFileSystem;
 
 /**
@@ -14,8 +18,8 @@ import org.wuhollow.storage.LocalFileSystem;
 final class Supervisor {
   private static final String FULL_DISK_CAUSE = "File too large";
 
-  /** The words by which a node that cannot repair itself tells the operator to empty its disk. */
-  private static final String REMEDY = "move the data directory away";
+  /** The words by which a node that cannot repair itself tells the operator what to remove. */
+  private static final Pattern REMEDY = Pattern.compile("move (/.*?) away");
 
   private static final int MAX_EXITS_PER_ROUND = 3;
 
@@ -53,16 +57,23 @@ final class Supervisor {
     String cause = node.readExitCause();
     String message = "%s exited with code %d: %s".formatted(name, node.getExitCode(), cause);
     boolean isDamaged = nodesWithDamage.contains(name);
+    Path obsoletePath = findPathToRemove(node, cause);
     if (nodesWithFullDisk.contains(name) && cause.contains(FULL_DISK_CAUSE)) {
       progress.accept(message);
-    } else if (isDamaged && cause.contains(REMEDY)) {
-      progress.accept(message + "; emptying its data directory");
-      LocalFileSystem.INSTANCE.deleteRecursively(node.getDirectory().getDataDirectory());
+    } else if (isDamaged && obsoletePath != null) {
+      progress.accept(message + "; removing " + obsoletePath);
+      LocalFileSystem.INSTANCE.deleteRecursively(obsoletePath);
     } else if (isDamaged && cause.contains("damaged")) {
       progress.accept(message);
     } else {
       violations.add(message);
     }
+  }
+
+  private static @Nullable Path findPathToRemove(ChaosNode node, String cause) {
+    Matcher remedy = REMEDY.matcher(cause);
+    Path path = remedy.find() ? Path.of(remedy.group(1)).normalize() : null;
+    return path != null && path.startsWith(node.getDirectory().getDataDirectory()) ? path : null;
   }
 
   /** Throws if the node keeps exiting. */

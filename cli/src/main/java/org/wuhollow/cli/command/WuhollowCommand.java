@@ -13,6 +13,7 @@ import org.wuhollow.client.LedgerException;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.UnsupportedVersionException;
+import org.wuhollow.node.FailureText;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -88,7 +89,7 @@ public final class WuhollowCommand {
       case NoSuchFileException e -> e.getFile() + " does not exist";
       case AccessDeniedException e -> "no permission to access " + e.getFile();
       case FileAlreadyExistsException e -> e.getFile() + " already exists";
-      default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+      default -> FailureText.describeFailure(failure);
     };
   }
 

@@ -63,7 +63,11 @@ final class AnswerCheckerTest {
       int index,
       boolean isCorrect) {
     var status =
-        TransactionStatus.newBuilder().setState(state).setFlag(flag).setHeight(height).setIndex(index);
+        TransactionStatus.newBuilder()
+            .setState(state)
+            .setFlag(flag)
+            .setHeight(height)
+            .setIndex(index);
     SessionResponse response =
         SessionResponse.newBuilder()
             .setHeight(answerHeight)

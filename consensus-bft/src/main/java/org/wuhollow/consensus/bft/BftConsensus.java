@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.consensus.bft.message.Membership;
 import org.wuhollow.consensus.bft.message.MessageValidator;
@@ -14,6 +15,7 @@ import org.wuhollow.orderer.consensus.ConsensusApplication;
 import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionPosition;
+import org.wuhollow.orderer.consensus.DecisionProgress;
 import org.wuhollow.orderer.rejoin.DiskLostMarker;
 
 /** Adapts the replica to the plugin interface, and drives its only timer. */
@@ -87,6 +89,11 @@ final class BftConsensus implements Consensus {
   @Override
   public boolean isFreshDecision(DecisionPosition position) {
     return getRunning().replica().getRejoiner().isFreshDecision(position.sequence());
+  }
+
+  @Override
+  public void requestProgress(Consumer<DecisionProgress> callback) {
+    callback.accept(getRunning().replica().getProgress());
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.ConsensusStatus.Role;
 import org.wuhollow.orderer.consensus.DecisionPosition;
+import org.wuhollow.orderer.consensus.DecisionProgress;
 import org.wuhollow.orderer.rejoin.DiskLostMarker;
 
 /**
@@ -79,6 +80,16 @@ final class Replica {
 
   ConsensusStatus getStatus() {
     return status;
+  }
+
+  /** An open view has decided its base, so a lock of an earlier view above that is obsolete. */
+  DecisionProgress getProgress() {
+    Certificate lock = store.getLock();
+    long decidedSequence = chain.getDecidedSequence();
+    boolean isObsolete = viewState.isOpen() && lock.getView() < viewState.getView();
+    return new DecisionProgress(
+        isObsolete ? decidedSequence : Math.max(decidedSequence, lock.getSequence()),
+        decidedSequence);
   }
 
   /** Returns false if the certificate would change nothing, so that it need not be verified. */

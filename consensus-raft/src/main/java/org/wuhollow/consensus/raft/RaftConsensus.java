@@ -7,12 +7,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.orderer.consensus.Consensus;
 import org.wuhollow.orderer.consensus.ConsensusApplication;
 import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionPosition;
+import org.wuhollow.orderer.consensus.DecisionProgress;
 
 /** The plugin's part on the orderer's event loop: hands work to the {@link Replica} and back. */
 final class RaftConsensus implements Consensus {
@@ -100,6 +102,15 @@ final class RaftConsensus implements Consensus {
   }
 
   @Override
+  public void requestProgress(Consumer<DecisionProgress> callback) {
+    thread.executeTask(
+        () -> {
+          DecisionProgress progress = getReplica().getProgress();
+          executeOnEventLoop(() -> callback.accept(progress));
+        });
+  }
+
+  @Override
   public ConsensusStatus getStatus() {
     return status.consensusStatus();
   }
@@ -165,7 +176,11 @@ final class RaftConsensus implements Consensus {
     executeOnEventLoop(
         () -> {
           throw new IllegalStateException(
-              "The Raft replica in " + context.directory() + " failed: " + cause, cause);
+              "The Raft replica in "
+                  + context.directory()
+                  + " failed: "
+                  + Objects.requireNonNullElse(cause.getMessage(), cause),
+              cause);
         });
   }
 

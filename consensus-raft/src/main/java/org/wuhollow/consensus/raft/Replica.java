@@ -28,6 +28,7 @@ import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
+import org.wuhollow.orderer.consensus.DecisionProgress;
 import org.wuhollow.orderer.rejoin.DiskLostMarker;
 import org.wuhollow.storage.AtomicFile;
 
@@ -95,7 +96,15 @@ final class Replica {
   }
 
   void start() throws IOException {
-    state.open();
+    try {
+      state.open();
+    } catch (IOException | RuntimeException e) {
+      throw new IOException(
+          ("cannot open the log: %s. If the disk is not full, these files are damaged: move %s"
+                  + " away, and the orderer rejoins as one that has lost its disk")
+              .formatted(e.getMessage(), context.directory()),
+          e);
+    }
     state.skipTo(decisionReader.getLastRead());
     gate.start(context.isContinuation());
     onTick();
@@ -137,6 +146,13 @@ final class Replica {
       LOGGER.warn("Ratis refused a value in term {}: {}", term, reply.join());
       state.becomeFollower(term);
     }
+  }
+
+  /** The listener has been given every decision that the result counts as delivered. */
+  DecisionProgress getProgress() {
+    long deliveredIndex = Math.max(0, decisionReader.getLastRead().index());
+    return new DecisionProgress(
+        Math.max(deliveredIndex, state.getLogEnd().index()), deliveredIndex);
   }
 
   void setLeaderSuspected(long term, boolean isSuspected) {

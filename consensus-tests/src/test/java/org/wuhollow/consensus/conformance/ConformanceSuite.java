@@ -101,6 +101,29 @@ abstract class ConformanceSuite {
   }
 
   @Test
+  void aQuorumHasAcceptedEveryDecisionAndDeliversItWithoutNewWork() {
+    List<Integer> allIds = startCluster(4);
+    int leaderId = cluster.waitForLeader();
+    cluster.getNetwork().setConditions(new TestNetwork.Conditions(50, 0, 0, 0));
+    cluster.waitUntilApplied(List.of(leaderId), cluster.submitValues(List.of(leaderId), 5));
+    long sequence = cluster.getOrderer(leaderId).getDecisions().getLast().position().sequence();
+    cluster.stopOrderers(List.of(leaderId));
+
+    assertThat(cluster.getIdsExcept(List.of(leaderId)))
+        .filteredOn(id -> cluster.getOrderer(id).fetchProgress().acceptedSequence() >= sequence)
+        .hasSizeGreaterThanOrEqualTo(cluster.getQuorumSize() - 1);
+    cluster.waitUntil(
+        "the others of " + allIds + " deliver what they accepted",
+        () ->
+            cluster.getRunningIds().stream()
+                .map(id -> cluster.getOrderer(id).fetchProgress())
+                .allMatch(
+                    progress ->
+                        progress.deliveredSequence()
+                            >= Math.max(sequence, progress.acceptedSequence())));
+  }
+
+  @Test
   void replacesALeaderThatProposesNothing() {
     List<Integer> allIds = startCluster(4);
     cluster.decideValues(allIds, 1);

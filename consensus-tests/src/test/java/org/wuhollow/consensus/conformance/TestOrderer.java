@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.wuhollow.orderer.consensus.Consensus;
 import org.wuhollow.orderer.consensus.ConsensusApplication;
@@ -14,6 +15,7 @@ import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionPosition;
+import org.wuhollow.orderer.consensus.DecisionProgress;
 import org.wuhollow.storage.LocalFileSystem;
 
 /**
@@ -116,6 +118,12 @@ final class TestOrderer implements ConsensusApplication {
 
   ConsensusStatus getStatus() {
     return scheduler.call(consensus::getStatus);
+  }
+
+  DecisionProgress fetchProgress() {
+    var progress = new CompletableFuture<DecisionProgress>();
+    scheduler.execute(() -> consensus.requestProgress(progress::complete));
+    return progress.join();
   }
 
   boolean isLastDecisionFresh() {

@@ -2,6 +2,7 @@ package org.wuhollow.orderer.consensus;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.function.Consumer;
 
 /**
  * One orderer's part in the agreement of one epoch. An unchecked exception from any method, timer
@@ -40,6 +41,12 @@ public interface Consensus extends AutoCloseable {
   default boolean isFreshDecision(DecisionPosition position) {
     return false;
   }
+
+  /**
+   * Calls {@code callback} on the event loop, possibly inside this call, with a progress that is
+   * not older than the call. A closed plugin may omit it.
+   */
+  void requestProgress(Consumer<DecisionProgress> callback);
 
   /** Called often, so it must be cheap. */
   ConsensusStatus getStatus();

@@ -100,19 +100,41 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
     }
     CallerIdentity caller = CallerIdentity.getCurrent();
     long height = request.getCommittedHeight();
-    if (height >= 0 && configurationSupplier.get().findPeer(caller.nodeId()) != null) {
+    boolean isPeer = configurationSupplier.get().findPeer(caller.nodeId()) != null;
+    if (height >= 0 && isPeer) {
       var _ =
           reportInbox.offer(
               caller.organizationId(),
               0,
               () -> orderer.reportPeerHeight(caller.organizationId(), height));
     }
-    // is_current is read first, so that it also holds for the head.
-    HeadResponse.Builder response =
-        HeadResponse.newBuilder()
-            .setNonce(request.getNonce())
-            .setIsCurrent(orderer.getStatus().isCurrent())
-            .setFirstHeight(source.getFirstHeight());
+    HeadResponse.Builder response = HeadResponse.newBuilder().setNonce(request.getNonce());
+    if (!request.getNeedsSequences()) {
+      sendHead(response.setIsCurrent(orderer.getStatus().isCurrent()), responses);
+    } else if (!isPeer
+        || !reportInbox.offer(
+            caller.organizationId(), 0, () -> sendHeadWithSequences(response, responses))) {
+      sendHead(response, responses);
+    }
+  }
+
+  private void sendHeadWithSequences(
+      HeadResponse.Builder response, StreamObserver<HeadResponse> responses) {
+    orderer.requestFinality(
+        progress -> {
+          if (progress != null) {
+            response
+                .setIsCurrent(true)
+                .setAcceptedSequence(progress.acceptedSequence())
+                .setFinalSequence(progress.deliveredSequence());
+          }
+          sendHead(response, responses);
+        });
+  }
+
+  /** Reads the head last, so that the other fields of {@code response} also hold for it. */
+  private void sendHead(HeadResponse.Builder response, StreamObserver<HeadResponse> responses) {
+    response.setFirstHeight(source.getFirstHeight());
     SignedHeader head = source.getHeadHeader();
     responses.onNext((head == null ? response : response.setHead(head)).build());
     responses.onCompleted();

@@ -37,7 +37,14 @@ public final class RocksStateStoreFactory implements StateStoreFactory {
    */
   public static void loadNativeLibrary(Path libraryDirectory) throws IOException {
     Files.createDirectories(libraryDirectory);
-    NativeLibraryLoader.getInstance().loadLibrary(libraryDirectory.toString());
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(libraryDirectory.toString());
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot unpack RocksDB into %s: %s. Free or repair the disk, then restart the node."
+              .formatted(libraryDirectory, e.getMessage()),
+          e);
+    }
   }
 
   @Override

@@ -145,11 +145,20 @@ final class HeadMonitor {
       return;
     }
     long round = readiness.getRound();
+    boolean isAwaited = readiness.isWaitingFor(ordererId);
     requestHead(
         ordererId,
         answer -> {
           if (answer.isPresent() && answer.get().response().getIsCurrent()) {
-            readiness.recordAnswer(round, ordererId, answer.get().height());
+            HeadResponse response = answer.get().response();
+            if (isAwaited
+                && readiness.isSettled(
+                    round,
+                    ordererId,
+                    response.getAcceptedSequence(),
+                    response.getFinalSequence())) {
+              readiness.recordAnswer(round, ordererId, answer.get().height());
+            }
             updateReadiness();
           }
         });
@@ -192,6 +201,7 @@ final class HeadMonitor {
         HeadRequest.newBuilder()
             .setNonce(ByteString.copyFrom(nonce))
             .setCommittedHeight(ledger.getHeight())
+            .setNeedsSequences(readiness.isWaitingFor(nodeId))
             .build();
     var _ =
         client

@@ -1,7 +1,9 @@
 package org.wuhollow.peer.sync;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
@@ -26,6 +28,7 @@ final class ReadinessTracker {
 
   private final LongSupplier nanoClock;
   private final Set<Integer> answeredOrdererIds = new HashSet<>();
+  private final Map<Integer, Long> minAcceptedSequences = new HashMap<>();
   private Phase phase = Phase.COLLECTING;
   private long round;
   private long configurationNumber;
@@ -66,6 +69,17 @@ final class ReadinessTracker {
     }
   }
 
+  /**
+   * Returns whether an answer's head covers all that the orderer had accepted at some moment of
+   * this round. Until then, a higher block can be final, and committed by peers, outside the
+   * quorum.
+   */
+  synchronized boolean isSettled(
+      long answerRound, int ordererId, long acceptedSequence, long finalSequence) {
+    return answerRound == round
+        && finalSequence >= minAcceptedSequences.merge(ordererId, acceptedSequence, Math::min);
+  }
+
   /** Records a nonce-bound answer of a current orderer, whose {@code height} is proven final. */
   synchronized void recordAnswer(long answerRound, int ordererId, long height) {
     if (phase == Phase.COLLECTING && answerRound == round) {
@@ -103,5 +117,6 @@ final class ReadinessTracker {
     round++;
     phase = Phase.COLLECTING;
     answeredOrdererIds.clear();
+    minAcceptedSequences.clear();
   }
 }

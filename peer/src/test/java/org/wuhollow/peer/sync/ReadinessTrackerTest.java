@@ -60,4 +60,17 @@ class ReadinessTrackerTest {
 
     assertThat(tracker.updateProgress(101, 900)).isFalse();
   }
+
+  @Test
+  void answerIsSettledOnceItsHeadCoversWhatTheOrdererHadAccepted() {
+    long round = tracker.getRound();
+    assertThat(tracker.isSettled(round, 1, 8, 7)).isFalse();
+    assertThat(tracker.isSettled(round, 1, 12, 8)).as("under constant load").isTrue();
+    assertThat(tracker.isSettled(round, 2, 9, 7)).isFalse();
+    assertThat(tracker.isSettled(round, 2, 7, 7)).as("after a truncation").isTrue();
+
+    tracker.setConfiguration(5, 2);
+    assertThat(tracker.isSettled(round, 1, 3, 3)).as("in an earlier round").isFalse();
+    assertThat(tracker.isSettled(tracker.getRound(), 1, 12, 8)).isFalse();
+  }
 }
