@@ -19,22 +19,6 @@ final class ChaosLoad implements AutoCloseable {
   /** Shorter than the longest fault, so that operations are cancelled and left unresolved. */
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(8);
 
-  private static final String WORKLOAD =
-      """
-      seed: %d
-      key_count: 20000
-      phases:
-        - {duration_s: 86400, rate: %d}
-      hot: {fraction: 0.1, key_count: 20, read_fraction: 0.05}
-      account_count: 200
-      client_count: 20
-      receipt_zipf: 0.5
-      chain_fraction: 0.05
-      race_fraction: 0.05
-      duplicate_fraction: 0.05
-      reads: {point_rate: %2$d, range_rate: 1}
-      """;
-
   private final Benchmark benchmark;
   private final FutureTask<Report> run;
 
@@ -58,7 +42,23 @@ final class ChaosLoad implements AutoCloseable {
 
   /** Writes a workload of {@code rate} writes and as many reads per second. */
   static void writeWorkload(Path file, long seed, int rate) throws IOException {
-    Files.writeString(file, WORKLOAD.formatted(seed, rate));
+    Files.writeString(
+        file,
+        """
+      seed: %d
+      key_count: 20000
+      phases:
+        - {duration_s: 86400, rate: %d}
+      hot: {fraction: 0.1, key_count: 20, read_fraction: 0.05}
+      account_count: 200
+      client_count: 20
+      receipt_zipf: 0.5
+      chain_fraction: 0.05
+      race_fraction: 0.05
+      duplicate_fraction: 0.05
+      reads: {point_rate: %2$d, range_rate: 1}
+      """
+            .formatted(seed, rate));
   }
 
   static Path getHistoryFile(ClusterDirectory directory) {
