@@ -94,6 +94,8 @@ final class HistoryLoader {
       if (kind == Kind.COMMITTED) {
         // The block of a commit is newer than anything that was known before the call.
         checkHeight(open, result.getHeight(), result.getHeight() - 1);
+      } else if (kind == Kind.REJECTED) {
+        checkHeight(open, result.getHeight(), result.getHeight());
       }
     } else if (kind == Kind.ANSWERED || kind == Kind.REJECTED) {
       readCount++;

@@ -87,6 +87,7 @@ final class OperationChecker {
   }
 
   void addSubmission(Operation operation, ByteString transactionId) {
+    checkLastAttemptFailed(operation, "got another transaction");
     operation.lastTransactionId = transactionId;
     Attempt other = attempts.putIfAbsent(transactionId, new Attempt(operation));
     if (other != null && !other.operation.equals(operation)) {
@@ -108,6 +109,16 @@ final class OperationChecker {
     if (result.getKind() == Kind.COMMITTED) {
       var decision = new Decision(ValidityFlag.VALID, result.getHeight(), result.getIndex());
       addReport(operation, result.getTransactionId(), decision);
+    } else if (result.getKind() == Kind.REJECTED || result.getKind() == Kind.FAILED) {
+      checkLastAttemptFailed(operation, "reported as " + result.getKind());
+    }
+  }
+
+  /** A transaction that can still commit is a fault even in a run in which it never does. */
+  private void checkLastAttemptFailed(Operation operation, String action) {
+    Attempt last = attempts.get(operation.lastTransactionId);
+    if (last != null && (last.reported == null || last.reported.flag == ValidityFlag.VALID)) {
+      addFailure(operation, null, action + " before its last transaction had failed finally");
     }
   }
 

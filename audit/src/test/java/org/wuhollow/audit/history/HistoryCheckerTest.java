@@ -107,9 +107,31 @@ class HistoryCheckerTest {
   @EnumSource(names = {"REJECTED", "FAILED"})
   void findsAFailureThatWasLaterApplied(Kind outcome) throws IOException {
     addOperation(3, "third");
-    addResult(3, Result.newBuilder().setKind(outcome));
+    addResult(3, Result.newBuilder().setKind(outcome).setHeight(2));
     addTransaction("third", ValidityFlag.VALID, 3);
-    assertFailure("reported as " + outcome + ", but applied");
+    assertFailures("before its last transaction", "reported as " + outcome + ", but applied");
+  }
+
+  @Test
+  void findsAFailureOfATransactionThatCanStillCommit() throws IOException {
+    addOperation(3, "third");
+    addResult(3, Result.newBuilder().setKind(Kind.FAILED));
+    assertFailure("reported as FAILED before its last transaction had failed finally");
+  }
+
+  @Test
+  void findsARetryOfATransactionThatCanStillCommit() throws IOException {
+    addOperation(3, "third");
+    addEvent(3, HistoryEvent.newBuilder().setSubmittedTransactionId(toId("fourth")));
+    assertFailure("got another transaction before its last transaction had failed finally");
+  }
+
+  @Test
+  void findsARejectionFromAStateOlderThanTheClientHadSeen() throws IOException {
+    addOperation(3, "third");
+    addStatus(3, State.EXPIRED, ValidityFlag.VALIDITY_FLAG_UNSPECIFIED, 0);
+    addResult(3, Result.newBuilder().setKind(Kind.REJECTED).setHeight(1));
+    assertFailure("its height fell");
   }
 
   @Test
@@ -130,7 +152,7 @@ class HistoryCheckerTest {
   void findsAnOperationAppliedByTwoTransactions() throws IOException {
     addEvent(1, HistoryEvent.newBuilder().setSubmittedTransactionId(toId("extra")));
     addTransaction("extra", ValidityFlag.VALID, 3);
-    assertFailure("applied twice");
+    assertFailures("got another transaction", "applied twice");
   }
 
   @Test
@@ -218,10 +240,14 @@ class HistoryCheckerTest {
   }
 
   private void assertFailure(String expectedMessage) throws IOException {
+    assertFailures(expectedMessage);
+  }
+
+  private void assertFailures(String... expectedMessages) throws IOException {
     assertThat(runChecker(writeHistory("h")).getFailures())
-        .singleElement()
-        .asString()
-        .contains(expectedMessage);
+        .zipSatisfy(
+            List.of(expectedMessages),
+            (failure, expected) -> assertThat(failure.toString()).contains(expected));
   }
 
   private Findings runChecker(Path... files) throws IOException {

@@ -307,15 +307,18 @@ public final class Ledger implements LedgerView, AutoCloseable {
     if (!isRecovered || isClosed.get()) {
       return;
     }
+    Throwable reportedError = error;
     if (error instanceof StateDamagedException) {
       try {
         environment.stateStoreFactory().discard();
-        LOG.error("The state store is damaged. The next start rebuilds it.");
+        reportedError =
+            new StateDamagedException(
+                "The state is damaged, and the next start rebuilds it: " + error.getMessage(), error);
       } catch (IOException e) {
         error.addSuppressed(e);
       }
     }
-    environment.onFatalError().accept(error);
+    environment.onFatalError().accept(reportedError);
   }
 
   private RuntimeException describeStop() {
