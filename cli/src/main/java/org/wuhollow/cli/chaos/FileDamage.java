@@ -77,7 +77,8 @@ final class FileDamage {
   /** Restores the file if the node has left it exactly as it was damaged. Returns whether so. */
   boolean revertIfUntouched() throws IOException {
     byte[] current = Files.exists(file) ? Files.readAllBytes(file) : null;
-    boolean isUntouched = Files.isDirectory(file.getParent()) && Arrays.equals(current, damaged);
+    boolean isUntouched =
+        Files.isDirectory(file.resolveSibling(".")) && Arrays.equals(current, damaged);
     if (isUntouched) {
       Files.write(file, original);
     }

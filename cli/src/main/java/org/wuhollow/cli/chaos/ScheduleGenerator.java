@@ -64,7 +64,7 @@ public final class ScheduleGenerator {
     for (int count = 0; count < maxFaultyOrderers; count++) {
       FaultKind kind = drawKind(ordererKinds, kinds);
       if (kind == FaultKind.RESTART_ALL) {
-        return generateRestart(faults, freeOrderers);
+        return generateRestart(faults, freeOrderers, freePeers);
       }
       List<String> targets = new ArrayList<>(List.of(freeOrderers.remove()));
       if (kind == FaultKind.PARTITION && peerBudget > 0 && random.nextBoolean()) {
@@ -77,7 +77,7 @@ public final class ScheduleGenerator {
     Set<FaultKind> singleNodeKinds = EnumSet.copyOf(kinds);
     singleNodeKinds.remove(FaultKind.RESTART_ALL);
     if (singleNodeKinds.isEmpty()) {
-      return generateRestart(faults, freeOrderers);
+      return generateRestart(faults, freeOrderers, freePeers);
     }
     for (int count = Math.min(peerBudget, 1 + random.nextInt(3)); count > 0; count--) {
       faults.add(generateFault(drawKind(peerKinds, singleNodeKinds), List.of(freePeers.remove())));
@@ -86,13 +86,15 @@ public final class ScheduleGenerator {
   }
 
   /** One orderer may return from the restart with an old or empty disk. */
-  private List<Fault> generateRestart(List<Fault> earlierFaults, Deque<String> freeOrderers) {
+  private List<Fault> generateRestart(
+      List<Fault> earlierFaults, Deque<String> freeOrderers, Deque<String> freePeers) {
     List<Fault> faults = new ArrayList<>(earlierFaults);
     FaultKind diskKind = random.nextBoolean() ? FaultKind.OLD_DISK : FaultKind.EMPTY_DISK;
     if (maxFaultyOrderers > 0 && kinds.contains(diskKind) && random.nextBoolean()) {
       faults.add(new Fault(diskKind, List.of(freeOrderers.remove()), 0, MAX_START_MS, 0));
     }
-    List<String> targets = Stream.concat(freeOrderers.stream().sorted(), peers.stream()).toList();
+    List<String> targets =
+        Stream.concat(freeOrderers.stream().sorted(), freePeers.stream().sorted()).toList();
     faults.add(generateFault(FaultKind.RESTART_ALL, targets));
     return faults;
   }

@@ -313,7 +313,8 @@ public final class Ledger implements LedgerView, AutoCloseable {
         environment.stateStoreFactory().discard();
         reportedError =
             new StateDamagedException(
-                "The state is damaged, and the next start rebuilds it: " + error.getMessage(), error);
+                "The state is damaged, and the next start rebuilds it: " + error.getMessage(),
+                error);
       } catch (IOException e) {
         error.addSuppressed(e);
       }

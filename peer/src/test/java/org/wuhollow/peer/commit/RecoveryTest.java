@@ -121,7 +121,10 @@ class RecoveryTest {
 
       assertThatThrownBy(() -> ledger.commit(new TestTransaction(1, 5).addRead("open/a", 0)))
           .isSameAs(error);
-      waitUntil("the error is reported", () -> ledger.getFatalErrors().contains(error));
+      waitUntil("the error is reported", () -> !ledger.getFatalErrors().isEmpty());
+      assertThat(ledger.getFatalErrors().getFirst())
+          .hasCause(error)
+          .hasMessageContaining("damaged, and the next start rebuilds it");
       assertThat(ledger.get().getHeight()).isZero();
       assertThat(ledger.get().isReady()).isFalse();
       assertThat(storeFactory.open()).isEmpty();
