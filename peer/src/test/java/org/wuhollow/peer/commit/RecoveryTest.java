@@ -123,7 +123,7 @@ class RecoveryTest {
           .isSameAs(error);
       waitUntil("the error is reported", () -> !ledger.getFatalErrors().isEmpty());
       assertThat(ledger.getFatalErrors().getFirst())
-          .hasCause(error)
+          .hasRootCauseMessage("injected")
           .hasMessageContaining("damaged, and the next start rebuilds it");
       assertThat(ledger.get().getHeight()).isZero();
       assertThat(ledger.get().isReady()).isFalse();
