@@ -10,11 +10,16 @@ import java.util.Locale;
  * @param startMs the delay after the start of the round
  * @param parameter the clock offset in ms, the fsync delay in ms, the file size limit in bytes, or
  *     the seed of a power loss or of a damaged file; 0 for the other kinds
+ * @param subdirectory the part of {@code data/} in which a file is damaged; empty for any
  */
 public record Fault(
-    FaultKind kind, List<String> targets, long startMs, long durationMs, long parameter) {
+    FaultKind kind, List<String> targets, long startMs, long durationMs, long parameter, String subdirectory) {
   public Fault {
     targets = List.copyOf(targets);
+  }
+
+  public Fault(FaultKind kind, List<String> targets, long startMs, long durationMs, long parameter) {
+    this(kind, targets, startMs, durationMs, parameter, "");
   }
 
   /** Names an orderer by its distance from the one that leads when the round starts. */

@@ -21,6 +21,8 @@ final class FaultInjector {
   /** SIGSTOP is asynchronous, and a thread completes the system call that it is in. */
   private static final Duration STOP_DELAY = Duration.ofMillis(300);
 
+  private static final Duration FILE_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration FILE_POLL_INTERVAL = Duration.ofMillis(200);
   private static final int MAX_COPY_ATTEMPTS = 5;
 
   private final Collection<ChaosNode> nodes;
@@ -58,19 +60,33 @@ final class FaultInjector {
   }
 
   private void killNode(ChaosNode node, Fault fault) throws IOException, InterruptedException {
+    Path dataDirectory = node.getDirectory().getDataDirectory();
+    Path damagedDirectory = dataDirectory.resolve(fault.subdirectory());
+    waitForFiles(damagedDirectory);
     supervisor.checkExit(node);
     node.killProcess();
-    Path dataDirectory = node.getDirectory().getDataDirectory();
+    List<List<Path>> files = FileDamage.listFilesByDirectory(damagedDirectory);
     if (fault.kind() == FaultKind.EMPTY_DISK) {
       LocalFileSystem.INSTANCE.deleteRecursively(dataDirectory);
-    } else if (fault.kind() == FaultKind.DAMAGED_FILE && Files.exists(dataDirectory)) {
-      FileDamage damage = FileDamage.damageFile(dataDirectory, fault.parameter());
+    } else if (fault.kind() == FaultKind.DAMAGED_FILE && !files.isEmpty()) {
+      FileDamage damage = FileDamage.damageFile(files, fault.parameter());
       progress.accept(damage.toString());
       damages.add(damage);
       supervisor.recordDamage(node);
     }
     Thread.sleep(fault.durationMs());
     node.startProcess();
+  }
+
+  /** An index gets its first file only after enough transactions. */
+  private static void waitForFiles(Path directory) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + FILE_TIMEOUT.toNanos();
+    while (FileDamage.listFilesByDirectory(directory).isEmpty()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(directory + " has no file after " + FILE_TIMEOUT.toSeconds() + " s");
+      }
+      Thread.sleep(FILE_POLL_INTERVAL);
+    }
   }
 
   private void losePower(List<ChaosNode> targets, Fault fault)

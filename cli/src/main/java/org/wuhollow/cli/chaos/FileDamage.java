@@ -2,6 +2,8 @@ package org.wuhollow.cli.chaos;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,13 +46,10 @@ final class FileDamage {
     description = "%s at byte %d of %d in %s".formatted(method, offset, original.length, file);
   }
 
-  /**
-   * Damages a file under {@code dataDirectory}. The remainder of {@code seed} selects the
-   * directory, so that consecutive seeds cover all of them.
-   */
-  static FileDamage damageFile(Path dataDirectory, long seed) throws IOException {
+  /** Returns the files under {@code root} that are not empty, in one list per directory. */
+  static List<List<Path>> listFilesByDirectory(Path root) throws IOException {
     Map<Path, List<Path>> filesByDirectory = new TreeMap<>();
-    try (Stream<Path> paths = Files.walk(dataDirectory)) {
+    try (Stream<Path> paths = Files.walk(root)) {
       paths
           .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
           .sorted()
@@ -59,8 +58,15 @@ final class FileDamage {
                   filesByDirectory
                       .computeIfAbsent(path.getParent(), _ -> new ArrayList<>())
                       .add(path));
+    } catch (NoSuchFileException | UncheckedIOException _) {
+      // The node has not created the directory yet, or has just deleted a file.
+      return List.of();
     }
-    List<List<Path>> groups = List.copyOf(filesByDirectory.values());
+    return List.copyOf(filesByDirectory.values());
+  }
+
+  /** Damages one of the files, with equal odds for each directory. */
+  static FileDamage damageFile(List<List<Path>> groups, long seed) throws IOException {
     List<Path> files = groups.get(Math.floorMod(seed, groups.size()));
     var random = new SplittableRandom(seed);
     // A start reads the newest files, so half of the damage goes to the last four.

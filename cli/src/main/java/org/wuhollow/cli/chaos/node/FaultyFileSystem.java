@@ -1,6 +1,8 @@
 package org.wuhollow.cli.chaos.node;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -153,6 +155,16 @@ final class FaultyFileSystem implements FileSystem {
   public void syncDirectory(Path directory) throws IOException {
     delaySync();
     applyChange(() -> LOCAL.syncDirectory(directory));
+  }
+
+  @Override
+  public MemorySegment mapForRandomReads(Path file, Arena arena) throws IOException {
+    return LOCAL.mapForRandomReads(file, arena);
+  }
+
+  @Override
+  public void evictFromCache(Path file) {
+    LOCAL.evictFromCache(file);
   }
 
   private final class Handle implements FileHandle {

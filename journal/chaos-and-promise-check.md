@@ -1,0 +1,54 @@
+# Fault injection and the promise check
+
+## Problem
+
+The promises had tests per module, with fakes for the disk or the network, and `audit --history` had
+only seen runs without faults. Nothing ran real processes, the real state store and load through
+faults at once. The tool had to work without root and leave no fault switch in the nodes.
+
+## Options
+
+| Need | Options | Choice and reason |
+|---|---|---|
+| Partitions | iptables or network namespaces; an interceptor in the transport; one proxy per node; one proxy per ordered pair | A proxy per pair. The first needs root, the second is a switch in shipped code, and a proxy per node cannot tell who connects. A gRPC name resolver, registered by the launcher only, points each node at its proxies. The run fails if a peer bypasses them. |
+| One-way partitions | Hold one direction's bytes; block the connections that one side opens | The second. Holding one direction of a TLS connection only ends it after 6 s, and then is a full partition. |
+| Full disk | A `FileSystem` that throws; a small tmpfs; `RLIMIT_FSIZE` | The limit. A wrapper misses RocksDB and Ratis, and a mount needs privileges. The limit would also cut off the log file, so the log goes through a pipe. |
+| Power loss | SIGKILL; a `FileSystem` that truncates unsynced appends and halts | Both. A kill keeps the page cache and so tests no fsync. |
+| Tiny segments | A test hook; a setting | The setting `log_segment_kib`, from which the flush interval and the index span follow. |
+
+## What the history could not show
+
+| Gap | Added |
+|---|---|
+| The SDK always sends `min_height`, so a peer that answers from an old disk is refused and never recorded. | A probe per peer without `min_height`. |
+| A status was only seen once, by its submitter. | The probe asks every peer for old commits throughout. |
+| The load uses no references. | Deposits repeated under a reference, with a 2 s timeout, and their sum. |
+| The audit reads files, not what a peer serves. | All peers' `DeliverCommitted` streams are compared. |
+| An early retry or failure report was found only if the old transaction happened to commit. | The checker demands a final failure first. |
+| The height of a rejection was ignored. | It is checked like a read's. |
+
+## Findings
+
+1. **Readiness could miss a final block.** Found by reading, not by a run. A starting peer waited for
+   the highest *final* header of a quorum. A block is final at its first orderer before the others
+   learn the decision, and peers commit it. If that orderer then fails, the quorum reports one block
+   less until the next leader is elected, and a peer with an old disk answers below its earlier
+   height. Quorums intersect in acceptance, not in finality. An orderer now also reports what it has
+   accepted, and its answer counts once its head covers that. Waiting for "accepted equals final"
+   would never end under load, so the peer compares with the lowest accepted value of the round. Under
+   `bft`, a lock from before an open view is ignored, or it would block readiness on an idle network.
+2. **A full disk under Ratis gave "Failed to flush", without the cause** (raft, seed 3). Every last
+   message now includes the root cause.
+3. **A peer that started on a full disk said only "File too large"** (seeds 1, 2 and 3). It failed
+   while unpacking RocksDB. It now names the directory and the remedy.
+4. **A damaged state table ended the peer with RocksDB's text alone** (bft, seed 5). The last message
+   now says that the next start rebuilds the state.
+5. **An orderer with a gap in its Ratis log had no remedy in its message.** It now names the directory
+   to move away, and the run follows that advice (raft, seed 4, twice). Deleting it automatically was
+   rejected: the same error can be a full disk, and the files may hold the last copy of a decision.
+
+Two failed runs (seeds 2 and 3) were the tool's own fault: it did not recognize the peer's existing
+advice to move `data/` away. Its generator also put one peer into both a partition and a restart of
+all, which its unit test found.
+
+No run showed a fork, a lost commit, a wrong read or a changed status.
