@@ -13,12 +13,18 @@ import java.util.Locale;
  * @param subdirectory the part of {@code data/} in which a file is damaged; empty for any
  */
 public record Fault(
-    FaultKind kind, List<String> targets, long startMs, long durationMs, long parameter, String subdirectory) {
+    FaultKind kind,
+    List<String> targets,
+    long startMs,
+    long durationMs,
+    long parameter,
+    String subdirectory) {
   public Fault {
     targets = List.copyOf(targets);
   }
 
-  public Fault(FaultKind kind, List<String> targets, long startMs, long durationMs, long parameter) {
+  public Fault(
+      FaultKind kind, List<String> targets, long startMs, long durationMs, long parameter) {
     this(kind, targets, startMs, durationMs, parameter, "");
   }
 
