@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.SignatureDomain;
-import org.wuhollow.orderer.admission.AdmissionQueue;
+import org.wuhollow.orderer.admission.Admission;
 import org.wuhollow.orderer.assembly.BlockAssembler;
 import org.wuhollow.orderer.assembly.BlockFinalizer;
 import org.wuhollow.orderer.assembly.PendingWork;
@@ -66,7 +66,7 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
   Epoch(
       EpochContext context,
       BlockStore store,
-      AdmissionQueue queue,
+      Admission admission,
       StatusExchange statusExchange,
       Host host) {
     this.context = context;
@@ -76,10 +76,15 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
     assembler = new BlockAssembler(context.getConfiguration(), store.getTip());
     pendingWork = new PendingWork(context, assembler, () -> getConsensus().onWorkPending());
     finalizer = new BlockFinalizer(context, store, host::commitBlock);
-    acceptor = new BatchAcceptor(context, store, this);
+    acceptor = new BatchAcceptor(context, store, admission.getLaneThrottle(), this);
     ownLane =
         new OwnLane(
-            context, store, queue, acceptor, this::isCurrent, pendingWork::addVerifiedCertificate);
+            context,
+            store,
+            admission.getQueue(),
+            acceptor,
+            this::isCurrent,
+            pendingWork::addVerifiedCertificate);
     statusTimer = new CoalescingTimer(context.getScheduler(), host::publishStatus);
   }
 

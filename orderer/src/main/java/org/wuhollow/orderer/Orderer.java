@@ -248,7 +248,7 @@ public final class Orderer implements AutoCloseable {
             new Epoch(
                 new EpochContext(environment, configuration),
                 store,
-                admission.getQueue(),
+                admission,
                 statusExchange,
                 new EpochHost());
         epoch = started;

@@ -14,7 +14,9 @@ import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,10 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
       Status.UNAUTHENTICATED.withDescription(
           "the connection's certificate has another identity, or none, in the current configuration");
 
+  private record QuotaKey(int organizationId, boolean isNode) {}
+
   private final CertificateVerifier verifier;
+  private final Map<QuotaKey, CallerQuota> quotas = new ConcurrentHashMap<>();
 
   AuthenticationInterceptor(CertificateVerifier verifier) {
     this.verifier = verifier;
@@ -38,7 +43,18 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
   @Override
   public Attributes transportReady(Attributes attributes) {
     SSLSession session = Objects.requireNonNull(attributes.get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
-    return attributes.toBuilder().set(CONNECTION, new Connection(session)).build();
+    Connection connection = new Connection(session);
+    // An exception from here closes the connection.
+    connection.quota.addConnection();
+    return attributes.toBuilder().set(CONNECTION, connection).build();
+  }
+
+  @Override
+  public void transportTerminated(@Nullable Attributes attributes) {
+    Connection connection = attributes == null ? null : attributes.get(CONNECTION);
+    if (connection != null) {
+      connection.quota.removeConnection();
+    }
   }
 
   @Override
@@ -48,6 +64,13 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
     CallerIdentity caller = connection.getIdentity();
     if (caller == null) {
       call.close(NOT_A_MEMBER, new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    Status quotaStatus =
+        Objects.requireNonNull(CallerQuota.CallTracer.CONTEXT_KEY.get())
+            .chargeCall(connection.quota);
+    if (!quotaStatus.isOk()) {
+      call.close(quotaStatus, new Metadata());
       return new ServerCall.Listener<>() {};
     }
     call.setOnReadyThreshold(TransportLimits.READY_THRESHOLD_BYTES);
@@ -70,10 +93,15 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
 
   private final class Connection {
     private final SSLSession session;
+    private final CallerQuota quota;
     private volatile Verdict verdict = new Verdict(-1, null);
 
     Connection(SSLSession session) {
       this.session = session;
+      CallerIdentity caller = Objects.requireNonNullElse(getIdentity(), new CallerIdentity(0, 0));
+      quota =
+          quotas.computeIfAbsent(
+              new QuotaKey(caller.organizationId(), caller.isNode()), _ -> new CallerQuota());
     }
 
     @Nullable CallerIdentity getIdentity() {

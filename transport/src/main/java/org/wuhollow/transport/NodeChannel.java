@@ -93,7 +93,11 @@ final class NodeChannel extends ManagedChannel {
   @Override
   public <I, O> ClientCall<I, O> newCall(MethodDescriptor<I, O> method, CallOptions options) {
     return delegate.newCall(
-        method, options.withOnReadyThreshold(TransportLimits.READY_THRESHOLD_BYTES));
+        method.toBuilder(
+                method.getRequestMarshaller(),
+                BoundedMarshaller.wrap(method.getResponseMarshaller()))
+            .build(),
+        options.withOnReadyThreshold(TransportLimits.READY_THRESHOLD_BYTES));
   }
 
   @Override

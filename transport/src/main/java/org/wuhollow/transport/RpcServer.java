@@ -4,7 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.BindableService;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Server;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServerStreamTracer;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
@@ -40,9 +45,16 @@ public final class RpcServer implements AutoCloseable {
             .maxConcurrentCallsPerConnection(TransportLimits.MAX_STREAMS_PER_CONNECTION)
             .keepAliveTime(TransportLimits.PING_INTERVAL.toMillis(), MILLISECONDS)
             .keepAliveTimeout(TransportLimits.PING_TIMEOUT.toMillis(), MILLISECONDS)
+            .addStreamTracerFactory(
+                new ServerStreamTracer.Factory() {
+                  @Override
+                  public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
+                    return new CallerQuota.CallTracer();
+                  }
+                })
             .addTransportFilter(authentication)
             .intercept(authentication);
-    services.forEach(builder::addService);
+    services.forEach(service -> builder.addService(boundRequests(service.bindService())));
     server = builder.build();
     try {
       server.start();
@@ -55,6 +67,23 @@ public final class RpcServer implements AutoCloseable {
                   Objects.requireNonNullElse(e.getCause(), e).getMessage()),
           e);
     }
+  }
+
+  private static ServerServiceDefinition boundRequests(ServerServiceDefinition service) {
+    var bounded = ServerServiceDefinition.builder(service.getServiceDescriptor().getName());
+    service.getMethods().forEach(method -> bounded.addMethod(boundRequests(method)));
+    return bounded.build();
+  }
+
+  private static <I, O> ServerMethodDefinition<I, O> boundRequests(
+      ServerMethodDefinition<I, O> method) {
+    MethodDescriptor<I, O> descriptor = method.getMethodDescriptor();
+    return ServerMethodDefinition.create(
+        descriptor.toBuilder(
+                BoundedMarshaller.wrap(descriptor.getRequestMarshaller()),
+                descriptor.getResponseMarshaller())
+            .build(),
+        method.getServerCallHandler());
   }
 
   public int getPort() {

@@ -12,6 +12,18 @@ public final class TransportLimits {
 
   public static final int MAX_STREAMS_PER_CONNECTION = 256;
 
+  /** Protobuf fields in one message, nested ones included. */
+  public static final int MAX_FIELD_COUNT = 1 << 19;
+
+  /** This and the next two apply to an organization's nodes and to its clients separately. */
+  static final int MAX_CONNECTIONS_PER_ORGANIZATION = 1_024;
+
+  static final int MAX_CALLS_PER_ORGANIZATION = 4_096;
+  static final int MAX_PARTIAL_BYTES_PER_ORGANIZATION = 2 * MAX_REQUEST_BYTES;
+
+  /** A request of at most this size is exempt from the limit on partial bytes. */
+  static final int SMALL_REQUEST_BYTES = 4 << 10;
+
   /** Covers 1 Gbit/s over a round trip of 60 ms. */
   static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 

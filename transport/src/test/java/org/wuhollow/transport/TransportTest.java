@@ -19,6 +19,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,7 @@ import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.NodeSignature;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 
@@ -221,6 +223,58 @@ class TransportTest {
 
     assertThatThrownBy(() -> startServer(issueNode(north, "orderer1")))
         .hasMessageContaining("cannot listen on 127.0.0.1:" + port);
+  }
+
+  @Test
+  void responseWithTooManyFieldsIsRefusedAndALargeOneIsNot() throws Exception {
+    startServer(issueNode(north, "orderer1"));
+    var blocks =
+        DeliveryServiceGrpc.newBlockingStub(
+                openTransport(issueNode(south, "south-peer1")).getChannel(1))
+            .deliver(DeliverRequest.getDefaultInstance());
+    StreamWriter<Block> writer = deliveryWriter.get(60, SECONDS);
+    Block large = Block.newBuilder().addPayloads(ByteString.copyFrom(new byte[4 << 20])).build();
+    assertThat(writer.offer(large)).isTrue();
+    assertThat(blocks.next()).isEqualTo(large);
+
+    Block.Builder nested = Block.newBuilder();
+    nested
+        .getSignedHeaderBuilder()
+        .addAllSignatures(
+            Collections.nCopies(
+                TransportLimits.MAX_FIELD_COUNT, NodeSignature.getDefaultInstance()));
+    assertThat(writer.offer(nested.build())).isTrue();
+    assertThatThrownBy(blocks::next).hasStackTraceContaining("more than 524288 fields");
+  }
+
+  @Test
+  void connectionsOfAnOrganizationsClientsAreBounded() throws Exception {
+    startServer(issueNode(north, "orderer1"));
+    TlsCredential credential = south.issueClientCredential(now, VALIDITY);
+    for (int index = 0; index < TransportLimits.MAX_CONNECTIONS_PER_ORGANIZATION; index++) {
+      callAs(credential);
+    }
+    Transport connected = transports.getLast();
+
+    assertThatThrownBy(() -> callAs(credential)).isInstanceOf(StatusRuntimeException.class);
+    assertThat(callAs(issueNode(south, "south-peer1")).nodeId()).isEqualTo(3);
+    assertThat(callAs(north.issueClientCredential(now, VALIDITY)).organizationId()).isEqualTo(1);
+    connected.close();
+    assertThat(getIdentity(openTransport(credential).getChannel(1), true).organizationId())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void completeRequestsReleaseTheirBytes() throws IOException {
+    startServer(issueNode(north, "orderer1"));
+    var stub =
+        DeliveryServiceGrpc.newBlockingStub(
+            openTransport(issueNode(south, "south-peer1")).getChannel(1));
+    var request =
+        HeadRequest.newBuilder().setNonce(ByteString.copyFrom(new byte[15 << 20])).build();
+    for (int index = 0; index < 4; index++) {
+      assertThat(stub.getHead(request).getFirstHeight()).isEqualTo(203);
+    }
   }
 
   private void replaceRootOfSouth() {

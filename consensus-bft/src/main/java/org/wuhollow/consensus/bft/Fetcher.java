@@ -2,6 +2,8 @@ package org.wuhollow.consensus.bft;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.wuhollow.consensus.bft.message.Entry;
 import org.wuhollow.consensus.bft.message.EntryId;
 import org.wuhollow.consensus.bft.message.Message.FetchRequest;
@@ -17,6 +19,10 @@ final class Fetcher {
 
   private static final long RETRY_MS = 2 * Timeouts.TICK_MS;
 
+  /** A source that was of no use is avoided for this long, so that it costs one timeout. */
+  private static final long SOURCE_PENALTY_MS = 10_000;
+
+  private final Map<Integer, Long> penaltyMsBySource = new TreeMap<>();
   private final Environment environment;
   private final Heartbeats heartbeats;
   private final List<Integer> sourceIds;
@@ -31,7 +37,13 @@ final class Fetcher {
   }
 
   void onTick() {
+    boolean wasWaiting = remainingWaitMs > 0;
     remainingWaitMs -= Timeouts.TICK_MS;
+    penaltyMsBySource.replaceAll((_, penaltyMs) -> penaltyMs - Timeouts.TICK_MS);
+    penaltyMsBySource.values().removeIf(penaltyMs -> penaltyMs <= 0);
+    if (wasWaiting && remainingWaitMs <= 0) {
+      penaltyMsBySource.put(sourceIds.get(sourceIndex), SOURCE_PENALTY_MS);
+    }
   }
 
   /** Requests entries for the first incomplete target, unless a request is outstanding. */
@@ -88,11 +100,18 @@ final class Fetcher {
     return id.sequence() - environment.chain().getDecidedSequence() <= MAX_DISTANCE;
   }
 
+  private boolean isAvoided(int sourceId) {
+    return heartbeats.isSilent(sourceId) || penaltyMsBySource.containsKey(sourceId);
+  }
+
   /** Rotates even after a success, so that one slow source cannot hold up the catch-up. */
   private void selectNextSource() {
+    if (sourceIds.stream().allMatch(this::isAvoided)) {
+      penaltyMsBySource.clear();
+    }
     for (int i = 0; i < sourceIds.size(); i++) {
       sourceIndex = (sourceIndex + 1) % sourceIds.size();
-      if (!heartbeats.isSilent(sourceIds.get(sourceIndex))) {
+      if (!isAvoided(sourceIds.get(sourceIndex))) {
         return;
       }
     }

@@ -1,6 +1,7 @@
 package org.wuhollow.consensus.bft;
 
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.consensus.bft.message.Message.Equivocation;
 
@@ -12,7 +13,7 @@ final class LeaderMonitor {
   private static final long EXPECTED_PROCESSING_MS = 100;
 
   /** A leader may be slower than expected for one tick in this many. */
-  private static final int SLOWNESS_DECAY_DIVISOR = 10;
+  private static final int SLOWNESS_DECAY_DIVISOR = 100;
 
   /** Why the leader should be replaced. */
   enum Suspicion {
@@ -26,6 +27,9 @@ final class LeaderMonitor {
   private final Environment environment;
   private final Heartbeats heartbeats;
 
+  /** Outlives the view, so that a slow leader gains nothing by becoming the leader again. */
+  private final Map<Integer, Long> slownessMsByLeader = new TreeMap<>();
+
   /** Recent views in which a timeout expired. More than f show that the timeouts are too short. */
   private int timedOutViewCount;
 
@@ -33,7 +37,6 @@ final class LeaderMonitor {
   private boolean hasTimedOut;
   private long viewAgeMs;
   private long undecidedMs;
-  private long slownessMs;
   private long lastDecidedSequence;
 
   LeaderMonitor(Environment environment, Heartbeats heartbeats) {
@@ -48,7 +51,6 @@ final class LeaderMonitor {
     hasTimedOut = false;
     viewAgeMs = 0;
     undecidedMs = 0;
-    slownessMs = 0;
   }
 
   /** Returns a suspicion that needs no waiting, so that a known bad leader costs no timeout. */
@@ -67,6 +69,8 @@ final class LeaderMonitor {
   /** Advances the timeouts by one tick, and returns the one that has expired, if any. */
   @Nullable Suspicion checkTimeouts(ViewState viewState) {
     viewAgeMs += Timeouts.TICK_MS;
+    slownessMsByLeader.replaceAll(
+        (_, slownessMs) -> Math.max(0, slownessMs - Timeouts.TICK_MS / SLOWNESS_DECAY_DIVISOR));
     Suspicion suspicion = isFarBehind() ? null : findExpiredTimeout(viewState);
     hasTimedOut |= suspicion != null;
     healthyMs = suspicion == null ? healthyMs + Timeouts.TICK_MS : 0;
@@ -87,7 +91,9 @@ final class LeaderMonitor {
   private @Nullable Suspicion findExpiredTimeout(ViewState viewState) {
     long timeoutMs = Timeouts.PROGRESS_TIMEOUT_MS * getBackoffFactor();
     if (!viewState.isOpen()) {
-      return viewAgeMs > timeoutMs ? Suspicion.VIEW_NOT_STARTED : null;
+      // A view starts in twice the message delays of a decision.
+      boolean isSlow = recordWait(viewState, viewAgeMs / 2, timeoutMs);
+      return viewAgeMs > timeoutMs || isSlow ? Suspicion.VIEW_NOT_STARTED : null;
     }
     long decidedSequence = environment.chain().getDecidedSequence();
     boolean isWaiting =
@@ -95,16 +101,24 @@ final class LeaderMonitor {
     lastDecidedSequence = decidedSequence;
     undecidedMs = isWaiting ? undecidedMs + Timeouts.TICK_MS : 0;
     long pendingMs = Math.min(environment.application().getOldestPendingAgeMs(), viewAgeMs);
+    boolean isSlow = recordWait(viewState, pendingMs, timeoutMs);
     if (Math.max(pendingMs, undecidedMs) > timeoutMs) {
       return Suspicion.WORK_NOT_DECIDED;
     }
+    return isSlow ? Suspicion.PERSISTENTLY_SLOW : null;
+  }
+
+  /** Returns whether the leader is slow now, and has been for over {@code timeoutMs} in total. */
+  private boolean recordWait(ViewState viewState, long waitMs, long timeoutMs) {
     long expectedMs =
         EXPECTED_PROCESSING_MS + EXPECTED_ROUND_TRIPS * heartbeats.getQuorumRoundTripMs();
-    slownessMs =
-        pendingMs > expectedMs * getBackoffFactor()
-            ? Math.min(slownessMs + Timeouts.TICK_MS, 2 * timeoutMs)
-            : Math.max(0, slownessMs - Timeouts.TICK_MS / SLOWNESS_DECAY_DIVISOR);
-    return slownessMs > timeoutMs ? Suspicion.PERSISTENTLY_SLOW : null;
+    if (waitMs <= expectedMs * getBackoffFactor()) {
+      return false;
+    }
+    long slownessMs =
+        slownessMsByLeader.getOrDefault(viewState.getLeaderId(), 0L) + Timeouts.TICK_MS;
+    slownessMsByLeader.put(viewState.getLeaderId(), Math.min(slownessMs, 2 * timeoutMs));
+    return slownessMs > timeoutMs;
   }
 
   private int getBackoffFactor() {

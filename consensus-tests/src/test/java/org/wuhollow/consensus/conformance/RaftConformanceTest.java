@@ -72,6 +72,28 @@ final class RaftConformanceTest extends ConformanceSuite {
   }
 
   @Test
+  void restartsWithADamagedClosedSegment() throws IOException {
+    List<Integer> allIds = startCluster(3);
+    List<String> values = cluster.decideValues(allIds, getPruningDistance());
+    cluster.stopOrderers(List.of(1));
+    Path closedSegment =
+        listSegments(1).stream()
+            .filter(path -> path.getFileName().toString().matches("log_\\d+-\\d+"))
+            .findFirst()
+            .orElseThrow();
+    byte[] content = Files.readAllBytes(closedSegment);
+    content[content.length / 2] ^= 1;
+    Files.write(closedSegment, content);
+    cluster.startOrderers(List.of(1));
+
+    cluster.waitUntilRejoined(allIds);
+    // The quorum now needs the damaged orderer.
+    cluster.stopOrderers(List.of(2));
+    cluster.decideValues(List.of(1, 3), 3);
+    assertThat(cluster.getOrderer(1).getAppliedValues()).containsAll(values);
+  }
+
+  @Test
   void electsWithTheVoteOfAnEmptyLog() {
     List<Integer> allIds = startCluster(3);
     List<String> values = cluster.decideValues(allIds, getPruningDistance());

@@ -4,13 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.Int64Value;
+import com.google.protobuf.Message;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -49,10 +57,14 @@ import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SubmitRequest;
 import org.wuhollow.protocol.SubmitResponse;
+import org.wuhollow.protocol.replication.OrdererEnvelope;
+import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.protocol.replication.ReplicationServiceGrpc;
 import org.wuhollow.protocol.replication.VouchRequest;
 import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.testsupport.InMemoryFileSystem;
 import org.wuhollow.transport.Transport;
+import org.wuhollow.transport.TransportLimits;
 
 class OrdererNodeTest {
   private static final long TIMEOUT_SECONDS = 120;
@@ -62,6 +74,8 @@ class OrdererNodeTest {
   @TempDir Path directory;
   private final Map<Integer, RunningNode> nodes = new TreeMap<>();
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  private final Map<Integer, InMemoryFileSystem> fileSystems = new TreeMap<>();
+  private final CompletableFuture<Throwable> fullDiskError = new CompletableFuture<>();
   private ClusterDirectory cluster;
   private NetworkConfiguration genesis;
   private Transport client;
@@ -146,6 +160,119 @@ class OrdererNodeTest {
         .allMatch(stream -> Batches.decode(stream.next().getPayloads(0)).contains(createBundle(2)));
   }
 
+  @Test
+  void malformedReplicationStopsNoOrderer() throws Exception {
+    startNetwork("bft", 4);
+    orderBundle(1, 1);
+    stopNode(4);
+    var emptyMessage = OrdererMessage.getDefaultInstance();
+    List<Message> refusedRequests =
+        List.of(
+            // Field 1 of an envelope is a message, and this one is truncated.
+            BytesValue.of(ByteString.copyFrom(new byte[] {0x12, 0x7f, 1})),
+            BytesValue.of(ByteString.copyFrom(new byte[TransportLimits.MAX_REQUEST_BYTES])),
+            OrdererEnvelope.newBuilder()
+                .addAllMessages(
+                    Collections.nCopies(TransportLimits.MAX_FIELD_COUNT + 1, emptyMessage))
+                .build());
+    List<Message> ignoredRequests =
+        List.of(
+            OrdererEnvelope.getDefaultInstance(),
+            Int64Value.of(7),
+            OrdererEnvelope.newBuilder()
+                .addMessages(
+                    emptyMessage.toBuilder().setConsensus(ByteString.copyFromUtf8("garbage")))
+                .addAllMessages(Collections.nCopies(1_000, emptyMessage))
+                .build());
+    try (Transport transport = openNodeTransport(getNodeDirectory(4))) {
+      for (int id = 1; id <= 3; id++) {
+        Channel channel = transport.getChannel(id);
+        for (Message request : refusedRequests) {
+          assertThatThrownBy(() -> sendEnvelope(channel, request))
+              .isInstanceOf(StatusRuntimeException.class)
+              .hasMessageNotContaining("DEADLINE_EXCEEDED");
+        }
+        ignoredRequests.forEach(request -> sendEnvelope(channel, request));
+      }
+    }
+    assertStatus(
+        Status.Code.PERMISSION_DENIED,
+        () -> sendEnvelope(client.getChannel(1), OrdererEnvelope.getDefaultInstance()));
+    orderBundle(2, 2);
+  }
+
+  @Test
+  void vouchWithAnotherCredentialLeavesTheOrdererWaiting() throws Exception {
+    startNetwork("bft", 4);
+    orderBundle(1, 1);
+    List.copyOf(nodes.keySet()).forEach(this::stopNode);
+    for (int id = 1; id <= 3; id++) {
+      startNode(id);
+    }
+    try (Transport otherOrderer = openNodeTransport(getNodeDirectory(4));
+        Transport ownPeer =
+            openNodeTransport(cluster.getNode(genesis.getPeers(1).getFirst().getName()))) {
+      for (Transport transport : List.of(otherOrderer, ownPeer, client)) {
+        for (int id = 1; id <= 3; id++) {
+          var stub = ReplicationServiceGrpc.newBlockingStub(transport.getChannel(id));
+          assertStatus(
+              Status.Code.PERMISSION_DENIED,
+              () -> stub.vouchForDisk(VouchRequest.getDefaultInstance()));
+        }
+      }
+    }
+    waitUntil(
+        () ->
+            nodes.values().stream()
+                .allMatch(
+                    running -> running.node().getStatus().awaitedOrdererIds().equals(List.of(4))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 150, 600, 1_100, 2_500})
+  void fullDiskStopsTheOrdererAndNeedsNoRepair(int freeBytes) throws Exception {
+    var disk = new InMemoryFileSystem();
+    fileSystems.put(4, disk);
+    startNetwork("bft", 4);
+    orderBundle(4, 1);
+    RunningNode full = nodes.remove(4);
+    disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+    for (int number = 2; number <= 10; number++) {
+      orderBundle(1, number);
+    }
+    assertThat(fullDiskError.get(TIMEOUT_SECONDS, TimeUnit.SECONDS))
+        .hasStackTraceContaining("No space left");
+    // The process halts without closing its files.
+    var recoveredDisk = disk.copy();
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    try (NodeContext _ = full.context()) {
+      full.node().close();
+    } catch (RuntimeException _) {
+      // A log that has failed can refuse its last flush.
+    }
+
+    recoveredDisk.setCapacityBytes(Long.MAX_VALUE);
+    fileSystems.put(4, recoveredDisk);
+    startNode(4);
+    orderBundle(4, 11);
+    assertThat(readBundles(4, 11)).hasSize(11).isEqualTo(readBundles(1, 11));
+  }
+
+  private Transport openNodeTransport(NodeDirectory node) throws IOException {
+    return new Transport(node.getCredentialFile(), () -> genesis, Clock.systemUTC());
+  }
+
+  private static void sendEnvelope(Channel channel, Message request) {
+    var method = ReplicationServiceGrpc.getReplicateMethod();
+    var _ =
+        ClientCalls.blockingUnaryCall(
+            channel,
+            method.toBuilder(ProtoUtils.marshaller(request), method.getResponseMarshaller())
+                .build(),
+            CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS),
+            request);
+  }
+
   private void startNetwork(String plugin, int ordererCount) throws IOException {
     cluster =
         NetworkGenerator.generate(
@@ -168,7 +295,13 @@ class OrdererNodeTest {
 
   private void startNode(int id) throws IOException {
     NodeContext context =
-        NodeContext.open(getNodeDirectory(id), Clock.systemUTC(), fatalErrors::add);
+        fileSystems.containsKey(id)
+            ? NodeContext.open(
+                getNodeDirectory(id),
+                Clock.systemUTC(),
+                fileSystems.get(id),
+                fullDiskError::complete)
+            : NodeContext.open(getNodeDirectory(id), Clock.systemUTC(), fatalErrors::add);
     nodes.put(id, new RunningNode(context, OrdererNode.start(context)));
   }
 

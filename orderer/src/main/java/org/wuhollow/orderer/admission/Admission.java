@@ -18,6 +18,7 @@ public final class Admission {
   private final AdmissionQueue queue = new AdmissionQueue();
   private final PeerProgress peerProgress = new PeerProgress();
   private final AdmissionThrottle throttle = new AdmissionThrottle();
+  private final LaneThrottle laneThrottle = new LaneThrottle();
   private final OrdererMetrics metrics;
 
   public Admission(OrdererMetrics metrics) {
@@ -80,12 +81,17 @@ public final class Admission {
     PeerProgress.Sample sample = peerProgress.getMajoritySample(configuration, nowMs);
     throttle.updateLimit(
         sample, peerProgress.getTransactionCount(), configuration.getOrganizations().size(), nowMs);
+    laneThrottle.updateLimit(sample, configuration.getHeaderSignatureThreshold() - 1, nowMs);
     metrics.setBacklog(OrdererMetrics.Backlog.PEER_LAG_MS, sample.lagMs());
     metrics.setBacklog(OrdererMetrics.Backlog.ADMITTED_BYTES, queue.getSizeBytes());
   }
 
   public boolean isThrottling() {
     return throttle.isActive();
+  }
+
+  public LaneThrottle getLaneThrottle() {
+    return laneThrottle;
   }
 
   public AdmissionQueue getQueue() {

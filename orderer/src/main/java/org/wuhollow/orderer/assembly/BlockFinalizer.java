@@ -1,10 +1,13 @@
 package org.wuhollow.orderer.assembly;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +42,18 @@ public final class BlockFinalizer {
   private static final long FETCH_DELAY_MS = 20;
 
   private static final long FETCH_RETRY_MS = 120;
+
+  /** A holder that left a request unanswered is avoided for this long, not once per block. */
+  private static final long HOLDER_PENALTY_MS = 10_000;
+
   private static final long SIGNATURE_RETRY_MS = 400;
 
   private static final class Candidate {
     final AssembledBlock block;
     final long decisionTimeMs;
     final Map<Integer, ByteString> verifiedSignatures = new TreeMap<>();
+    final Set<Integer> checkedSignerIds = new HashSet<>();
+    final Map<Integer, Integer> askedHolderIdsByIndex = new HashMap<>();
     long signatureSendTimeMs;
     long nextFetchTimeMs;
     int fetchCount;
@@ -68,6 +77,8 @@ public final class BlockFinalizer {
   private final CoalescingTimer completionTimer;
   private final CoalescingTimer retryTimer;
   private final NavigableMap<Long, Candidate> candidates = new TreeMap<>();
+
+  private final Map<Integer, Long> penaltyEndTimesMs = new HashMap<>();
 
   /** By height and signer. One sender's entry cannot displace another's. */
   private final NavigableMap<Long, Map<Integer, ByteString>> unverifiedSignatures = new TreeMap<>();
@@ -184,6 +195,7 @@ public final class BlockFinalizer {
           (ordererId, signature) -> {
             if (verified.size() < threshold
                 && !verified.containsKey(ordererId)
+                && candidate.checkedSignerIds.add(ordererId)
                 && signer.verify(ordererId, blockHash, signature)) {
               verified.put(ordererId, signature);
             }
@@ -242,7 +254,7 @@ public final class BlockFinalizer {
         missingBytes += batch.getSizeBytes();
         if (isDue) {
           context.send(
-              selectHolder(candidate, candidate.block.certificates().get(index)),
+              selectHolder(candidate, index, nowMs),
               OrdererMessage.newBuilder()
                   .setPayloadRequest(
                       PayloadRequest.newBuilder()
@@ -260,12 +272,24 @@ public final class BlockFinalizer {
   }
 
   /** Rotates through the orderers that acknowledged the batch, and through all once that failed. */
-  private int selectHolder(Candidate candidate, BatchCertificate certificate) {
+  private int selectHolder(Candidate candidate, int index, long nowMs) {
+    Integer askedId = candidate.askedHolderIdsByIndex.get(index);
+    if (askedId != null) {
+      penaltyEndTimesMs.put(askedId, nowMs + HOLDER_PENALTY_MS);
+    }
+    BatchCertificate certificate = candidate.block.certificates().get(index);
     List<Integer> ordererIds =
-        candidate.fetchCount < certificate.getReceiptsCount()
-            ? certificate.getReceiptsList().stream().map(StorageReceipt::getOrdererId).toList()
-            : context.getOrdererIds();
-    return ordererIds.get(
-        Math.floorMod(candidate.getHeight() + candidate.fetchCount, ordererIds.size()));
+        certificate.getReceiptsList().stream()
+            .map(StorageReceipt::getOrdererId)
+            .filter(id -> nowMs >= penaltyEndTimesMs.getOrDefault(id, Long.MIN_VALUE))
+            .toList();
+    if (ordererIds.isEmpty()) {
+      ordererIds = context.getOrdererIds();
+    }
+    int holderId =
+        ordererIds.get(
+            Math.floorMod(candidate.getHeight() + candidate.fetchCount, ordererIds.size()));
+    candidate.askedHolderIdsByIndex.put(index, holderId);
+    return holderId;
   }
 }

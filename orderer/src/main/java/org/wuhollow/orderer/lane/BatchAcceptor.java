@@ -2,9 +2,12 @@ package org.wuhollow.orderer.lane;
 
 import com.google.protobuf.ByteString;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.wuhollow.orderer.admission.LaneThrottle;
 import org.wuhollow.orderer.chain.BatchId;
+import org.wuhollow.orderer.runtime.CoalescingTimer;
 import org.wuhollow.orderer.runtime.EpochContext;
 import org.wuhollow.orderer.runtime.TokenBucket;
 import org.wuhollow.orderer.store.BlockStore;
@@ -22,6 +25,9 @@ public final class BatchAcceptor {
 
   private static final long ACTIVITY_TIMEOUT_MS = 200;
 
+  /** A deferred receipt is checked this often, because the limit can rise meanwhile. */
+  private static final long MAX_DEFERRAL_STEP_MS = 100;
+
   /** The orderer around the acceptor. */
   public interface Host {
     /** Returns whether the rejoin and catch-up are complete. */
@@ -31,7 +37,13 @@ public final class BatchAcceptor {
     long getNetworkTimeMs();
   }
 
-  private static final class Lane {
+  private final class Lane {
+    /** Stored batches whose receipts wait for the lane throttle. The lane's budget bounds them. */
+    final NavigableMap<BatchId, BatchDescriptor> deferredBatches = new TreeMap<>();
+
+    final CoalescingTimer deferralTimer =
+        new CoalescingTimer(context.getScheduler(), () -> acknowledgeDeferredBatches(this));
+
     final TokenBucket batchRate;
     long lastBatchTimeMs;
 
@@ -45,10 +57,12 @@ public final class BatchAcceptor {
   private final EpochContext context;
   private final Certificates certificates;
   private final BlockStore store;
+  private final LaneThrottle throttle;
   private final Host host;
   private final Map<Integer, Lane> lanes = new TreeMap<>();
 
-  public BatchAcceptor(EpochContext context, BlockStore store, Host host) {
+  public BatchAcceptor(EpochContext context, BlockStore store, LaneThrottle throttle, Host host) {
+    this.throttle = throttle;
     this.context = context;
     this.certificates = new Certificates(context);
     this.store = store;
@@ -78,15 +92,43 @@ public final class BatchAcceptor {
     } else if (!stored.descriptor().equals(batch)) {
       return false;
     }
+    Lane lane = getLane(senderId);
+    if (lane.deferredBatches.put(id, batch) == null) {
+      acknowledgeDeferredBatches(lane);
+    }
+    return true;
+  }
+
+  private void acknowledgeDeferredBatches(Lane lane) {
+    while (!lane.deferredBatches.isEmpty()) {
+      BatchDescriptor batch = lane.deferredBatches.firstEntry().getValue();
+      // The others can certify a batch without this orderer, and then its payload is not kept here.
+      boolean isStored = store.getPayloads().findPayload(batch) != null;
+      long delayMs =
+          isStored && context.getConfiguration().isByzantine()
+              ? throttle.getDelayMs(batch.getLaneId(), context.getTimeMs())
+              : 0;
+      if (delayMs > 0) {
+        context.getMetrics().countEvent("receipt_deferred");
+        lane.deferralTimer.scheduleWithin(Math.min(delayMs, MAX_DEFERRAL_STEP_MS));
+        return;
+      }
+      lane.deferredBatches.pollFirstEntry();
+      if (isStored) {
+        sendReceipt(batch);
+      }
+    }
+  }
+
+  private void sendReceipt(BatchDescriptor batch) {
     acknowledgeWhenDurable(
         batch,
         receipt ->
             context.send(
-                senderId,
+                batch.getLaneId(),
                 OrdererMessage.newBuilder()
                     .setAcknowledgement(
                         BatchAcknowledgement.newBuilder().setBatch(batch).setReceipt(receipt))));
-    return true;
   }
 
   void acceptOwnBatch(
@@ -105,6 +147,7 @@ public final class BatchAcceptor {
   }
 
   private void acknowledgeWhenDurable(BatchDescriptor batch, Consumer<StorageReceipt> onReceipt) {
+    throttle.chargeBatch(batch, context.getTimeMs());
     store
         .getPayloads()
         .requestSync(

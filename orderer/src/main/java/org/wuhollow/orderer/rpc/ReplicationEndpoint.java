@@ -1,7 +1,11 @@
 package org.wuhollow.orderer.rpc;
 
 import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.Orderer;
@@ -16,11 +20,10 @@ import org.wuhollow.transport.StreamWriter;
 
 /** Receives the other orderers' messages and the operator's commands. */
 public final class ReplicationEndpoint extends ReplicationServiceGrpc.ReplicationServiceImplBase {
-  private static final long MAX_WAITING_BYTES = 16 << 20;
+  private static final long MAX_WAITING_BYTES = 16 << 10;
 
-  /** Charged per message, so that an envelope of empty messages is not free. */
-  private static final int MESSAGE_OVERHEAD_BYTES = 64;
-
+  private final Scheduler scheduler;
+  private final Map<Integer, InboundLink> links = new ConcurrentHashMap<>();
   private final int selfId;
   private final Orderer orderer;
   private final Supplier<NetworkConfiguration> configurationSupplier;
@@ -32,6 +35,7 @@ public final class ReplicationEndpoint extends ReplicationServiceGrpc.Replicatio
       Scheduler scheduler,
       Supplier<NetworkConfiguration> configurationSupplier) {
     this.selfId = selfId;
+    this.scheduler = scheduler;
     this.orderer = orderer;
     this.configurationSupplier = configurationSupplier;
     this.inbox = new LoopInbox(scheduler, MAX_WAITING_BYTES);
@@ -41,26 +45,22 @@ public final class ReplicationEndpoint extends ReplicationServiceGrpc.Replicatio
   public StreamObserver<OrdererEnvelope> replicate(StreamObserver<ReplicateResponse> responses) {
     int senderId = CallerIdentity.getCurrent().nodeId();
     StreamWriter<ReplicateResponse> writer = StreamWriter.forServer(responses, 1, () -> {});
-    if (configurationSupplier.get().findOrderer(senderId) == null) {
+    var call = (ServerCallStreamObserver<ReplicateResponse>) responses;
+    call.disableAutoRequest();
+    var stream = new ReplicationStream(call, writer);
+    InboundLink link =
+        configurationSupplier.get().findOrderer(senderId) == null ? null : getLink(senderId);
+    if (link == null) {
       writer.fail(
           Status.PERMISSION_DENIED.withDescription(
               "only an orderer of the configuration may call Replicate"));
+    } else {
+      link.replaceStream(stream);
     }
     return new StreamObserver<>() {
       @Override
       public void onNext(OrdererEnvelope envelope) {
-        if (!writer.isClosed()) {
-          // A refused envelope counts as lost, which every sender tolerates.
-          var _ =
-              inbox.offer(
-                  senderId,
-                  envelope.getSerializedSize()
-                      + envelope.getMessagesCount() * MESSAGE_OVERHEAD_BYTES,
-                  () ->
-                      envelope
-                          .getMessagesList()
-                          .forEach(message -> orderer.handleMessage(senderId, message)));
-        }
+        Objects.requireNonNull(link).acceptEnvelope(stream, envelope);
       }
 
       @Override
@@ -74,6 +74,26 @@ public final class ReplicationEndpoint extends ReplicationServiceGrpc.Replicatio
         writer.complete();
       }
     };
+  }
+
+  private InboundLink getLink(int senderId) {
+    return links.computeIfAbsent(
+        senderId,
+        _ -> new InboundLink(scheduler, message -> orderer.handleMessage(senderId, message)));
+  }
+
+  private record ReplicationStream(
+      ServerCallStreamObserver<ReplicateResponse> call, StreamWriter<ReplicateResponse> writer)
+      implements InboundLink.EnvelopeStream {
+    @Override
+    public void requestEnvelope() {
+      call.request(1);
+    }
+
+    @Override
+    public void cancel() {
+      writer.fail(Status.ABORTED.withDescription("the caller has opened another stream"));
+    }
   }
 
   @Override

@@ -13,7 +13,7 @@ import java.util.List;
  * pair {@code kill} kills both, and must be last.
  */
 public final class PairBenchmark {
-  private static final long WARMUP_MS = 20_000;
+  private static final long WARMUP_MS = 12_000;
   private static final long PAUSE_MS = 1_000;
   private static final int RECOVERED_WINDOW_COUNT = 3;
 
@@ -24,7 +24,7 @@ public final class PairBenchmark {
   public static void main(String[] arguments) throws Exception {
     int durationS = Integer.parseInt(arguments[2]);
     try (var cluster = new FaultyCluster(Files.createDirectories(Path.of(arguments[0])))) {
-      cluster.start(7, Integer.parseInt(arguments[1]));
+      cluster.start(4, Integer.parseInt(arguments[1]));
       Thread.sleep(WARMUP_MS);
       List<Run> runs = new ArrayList<>();
       for (String pair : List.of(arguments).subList(3, arguments.length)) {
@@ -34,7 +34,8 @@ public final class PairBenchmark {
       }
       Thread.sleep(2 * PAUSE_MS);
       JsonNode report = cluster.stopLoadAndAudit();
-      System.out.println("audit passed; refused " + report.path("refused"));
+      System.out.println(
+          "audit passed; refused " + report.path("refused") + " " + report.path("failure_reasons"));
       runs.forEach(run -> printRun(run, report, durationS));
     }
   }
