@@ -230,7 +230,16 @@ final class Replica {
   }
 
   private List<EntryId> listFetchTargets() {
-    return List.of(chain.getNextCommitId(), viewState.getTipId(), rejoiner.getTargetId());
+    // One commit per round trip would fall behind a leader that withholds its proposals.
+    EntryId highestId = chain.getHighestCommit().getEntryId();
+    boolean fitsOneResponse =
+        highestId.sequence() - chain.getDecidedSequence()
+            <= environment.settings().fetchEntryCount();
+    return List.of(
+        fitsOneResponse ? highestId : EntryId.ORIGIN,
+        chain.getNextCommitId(),
+        viewState.getTipId(),
+        rejoiner.getTargetId());
   }
 
   private Role getRole() {
