@@ -51,6 +51,8 @@ final class LeaderMonitor {
     hasTimedOut = false;
     viewAgeMs = 0;
     undecidedMs = 0;
+    // A total from a time of backoff must not count against a leader for many minutes.
+    slownessMsByLeader.replaceAll((_, totalMs) -> Math.min(totalMs, Timeouts.PROGRESS_TIMEOUT_MS));
   }
 
   /** Returns a suspicion that needs no waiting, so that a known bad leader costs no timeout. */

@@ -40,6 +40,8 @@ final class RaftState implements AutoCloseable {
       RatisServer.deleteSegments(fileSystem, storageDirectory);
       base.save(base.getPosition(), /* isObsolete= */ false);
     }
+    SegmentRepair.deleteDamagedSuffix(
+        fileSystem, RatisServer.getSegmentDirectory(storageDirectory));
     server = serverStarter.startServer(base);
     raiseTerm(base.getPosition().term());
   }

@@ -72,9 +72,13 @@ final class RatisServer implements AutoCloseable {
     roleChanges = new RatisRoleChanges(division);
   }
 
+  static Path getSegmentDirectory(Path storageDirectory) {
+    return storageDirectory.resolve(GROUP_ID.getUuid().toString()).resolve("current");
+  }
+
   /** Deletes the log of a stopped server, and keeps its term and vote. */
   static void deleteSegments(FileSystem fileSystem, Path storageDirectory) throws IOException {
-    Path directory = storageDirectory.resolve(GROUP_ID.getUuid().toString()).resolve("current");
+    Path directory = getSegmentDirectory(storageDirectory);
     for (String name : fileSystem.listNames(directory)) {
       if (name.startsWith("log_")) {
         fileSystem.deleteIfExists(directory.resolve(name));

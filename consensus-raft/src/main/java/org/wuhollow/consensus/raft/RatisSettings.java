@@ -14,7 +14,7 @@ import org.wuhollow.orderer.consensus.ConsensusApplication;
 final class RatisSettings {
   // Election starts every election, so Ratis's own timers must never fire.
   private static final TimeDuration NEVER = TimeDuration.valueOf(20, TimeUnit.DAYS);
-  private static final int MAX_ENTRY_BYTES = ConsensusApplication.MAX_VALUE_BYTES + 1024;
+  static final int MAX_ENTRY_BYTES = ConsensusApplication.MAX_VALUE_BYTES + 1024;
   private static final int EXPECTED_ENTRY_BYTES = 1024;
   private static final int CACHED_SEGMENT_COUNT = 2;
 

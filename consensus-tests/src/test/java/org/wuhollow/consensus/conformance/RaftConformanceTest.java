@@ -74,7 +74,11 @@ final class RaftConformanceTest extends ConformanceSuite {
   @Test
   void restartsWithADamagedClosedSegment() throws IOException {
     List<Integer> allIds = startCluster(3);
-    List<String> values = cluster.decideValues(allIds, getPruningDistance());
+    List<String> values = cluster.decideValues(allIds, 3);
+    // A new term closes the open segment.
+    cluster.stopOrderers(allIds);
+    cluster.startOrderers(allIds);
+    cluster.decideValues(allIds, 3);
     cluster.stopOrderers(List.of(1));
     Path closedSegment =
         listSegments(1).stream()

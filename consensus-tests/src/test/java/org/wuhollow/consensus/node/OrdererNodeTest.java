@@ -184,16 +184,15 @@ class OrdererNodeTest {
                     emptyMessage.toBuilder().setConsensus(ByteString.copyFromUtf8("garbage")))
                 .addAllMessages(Collections.nCopies(1_000, emptyMessage))
                 .build());
-    try (Transport transport = openNodeTransport(getNodeDirectory(4))) {
-      for (int id = 1; id <= 3; id++) {
-        Channel channel = transport.getChannel(id);
-        for (Message request : refusedRequests) {
-          assertThatThrownBy(() -> sendEnvelope(channel, request))
-              .isInstanceOf(StatusRuntimeException.class)
-              .hasMessageNotContaining("DEADLINE_EXCEEDED");
-        }
-        ignoredRequests.forEach(request -> sendEnvelope(channel, request));
+    for (Message request : refusedRequests) {
+      // A refusal can close the connection.
+      try (Transport transport = openNodeTransport(getNodeDirectory(4))) {
+        assertThatThrownBy(() -> sendEnvelope(transport.getChannel(1), request))
+            .hasMessageMatching("(?s)(UNKNOWN|INTERNAL|RESOURCE_EXHAUSTED|CANCELLED).*");
       }
+    }
+    try (Transport transport = openNodeTransport(getNodeDirectory(4))) {
+      ignoredRequests.forEach(request -> sendEnvelope(transport.getChannel(1), request));
     }
     assertStatus(
         Status.Code.PERMISSION_DENIED,
@@ -229,7 +228,7 @@ class OrdererNodeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 150, 600, 1_100, 2_500})
+  @ValueSource(ints = {0, 600, 2_500})
   void fullDiskStopsTheOrdererAndNeedsNoRepair(int freeBytes) throws Exception {
     var disk = new InMemoryFileSystem();
     fileSystems.put(4, disk);

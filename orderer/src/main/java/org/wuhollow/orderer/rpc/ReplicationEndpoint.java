@@ -47,6 +47,8 @@ public final class ReplicationEndpoint extends ReplicationServiceGrpc.Replicatio
     StreamWriter<ReplicateResponse> writer = StreamWriter.forServer(responses, 1, () -> {});
     var call = (ServerCallStreamObserver<ReplicateResponse>) responses;
     call.disableAutoRequest();
+    // gRPC ends the call itself after a malformed request, and a second end closes the connection.
+    call.setOnCloseHandler(writer::discard);
     var stream = new ReplicationStream(call, writer);
     InboundLink link =
         configurationSupplier.get().findOrderer(senderId) == null ? null : getLink(senderId);

@@ -121,7 +121,7 @@ final class FaultyCluster implements AutoCloseable {
   void assertCommitsContinue() throws Exception {
     long height = getPeerHeight();
     cluster
-        .invokeGrain("warehouse1", "register_site location=Ames license=IA-1 site=s" + ++siteCount)
+        .invokeGrain("warehouse1", "register_site location=Ames license=IA-1 site=x" + ++siteCount)
         .assertSuccess();
     waitUntil("every peer to commit 40 blocks", () -> getPeerHeight() > height + 40);
   }

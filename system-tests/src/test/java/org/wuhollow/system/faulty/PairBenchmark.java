@@ -64,7 +64,7 @@ public final class PairBenchmark {
             .map(window -> window.at("/p99_ms").asLong(99_999))
             .toList();
     System.out.printf(
-        "%s: replaced=%b worst_p99_ms=%d final_p99_ms=%d %s%n",
+        "%s: correct_leader=%b worst_p99_ms=%d final_p99_ms=%d %s%n",
         run.pair(),
         run.isLeaderReplaced(),
         Collections.max(p99Ms),
