@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
@@ -188,7 +190,7 @@ class ReportEventProofTest {
   }
 
   @Test
-  void findsReferenceAndExplainsFlags() throws IOException {
+  void findsReferenceBlockAndTransaction() throws Exception {
     Outcome.Committed committed =
         commit(
             TRADER,
@@ -211,6 +213,10 @@ class ReportEventProofTest {
         reader.findBlock(committed.height()).orElseThrow().transactions().get(committed.index());
     assertThat(transaction.explanation()).isEqualTo("the transaction is valid");
     assertThat(transaction.content().orElseThrow().arguments()).containsEntry("site", "referenced");
+    cluster
+        .getProcesses()
+        .waitUntilCaughtUp(cluster.getProcesses().listNodeNames(), TestCluster.TIMEOUT);
+    assertThat(reader.findTransaction(committed.transactionId())).contains(transaction);
     assertThat(reader.findBlock(height + 1_000)).isEmpty();
     assertThat(reader.fetchHeads())
         .hasSize(7)
@@ -282,9 +288,10 @@ class ReportEventProofTest {
         .assertFailure("unknown function \"issue\"");
   }
 
-  @Test
-  void streamsEachValidTransactionOnceAcrossFailover() throws Exception {
-    commit(BANK, "open_account owner=trader1 account=stream");
+  @ParameterizedTest
+  @ValueSource(strings = {"KILL", "STOP"})
+  void streamsEachValidTransactionOnceAcrossFailover(String signal) throws Exception {
+    commit(BANK, "open_account owner=trader1 account=" + signal);
     List<Hash> expectedIds = new ArrayList<>();
     List<Hash> ids = new ArrayList<>();
     var filter =
@@ -292,12 +299,12 @@ class ReportEventProofTest {
     try (EventStream stream = reader.openEvents(EventCursor.atEndOfBlock(height), filter)) {
       for (int i = 0; i < 6; i++) {
         if (i == 3) {
-          cluster.signalNode("trader1-peer1", "KILL");
+          cluster.signalNode("trader1-peer1", signal);
         }
         expectedIds.add(
             commit(
                     BANK,
-                    createOperation(BANK, "deposit_cash owner=trader1 account=stream amount=1")
+                    createOperation(BANK, "deposit_cash owner=trader1 amount=1 account=" + signal)
                         .withDuplicateSubmission())
                 .transactionId());
         long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
@@ -307,6 +314,9 @@ class ReportEventProofTest {
         }
       }
     } finally {
+      if (signal.equals("STOP")) {
+        cluster.signalNode("trader1-peer1", "CONT");
+      }
       cluster.startCluster().assertSuccess();
     }
     assertThat(ids).isEqualTo(expectedIds);

@@ -142,7 +142,7 @@ final class Generation {
             environment.ledger().getConfiguration().findContract(definition.contractId()));
     for (StoredTransaction stored : StoredTransaction.decodeAll(block)) {
       BundleEntry.Transaction entry = stored.findValidEntry();
-      if (entry != null) {
+      if (entry != null && buffer.mayCover(entry.result())) {
         Proposal proposal = Proposal.decode(entry.proposal());
         if (proposal.contractId() == contract.getId()) {
           String function =

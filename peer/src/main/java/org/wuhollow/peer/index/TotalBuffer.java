@@ -1,6 +1,9 @@
 package org.wuhollow.peer.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Iterators;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -26,10 +29,13 @@ final class TotalBuffer implements IndexBuffer {
   private final Indexer indexer;
   private final List<ByteString> keyPrefixes;
   private final NavigableMap<String, NavigableMap<Long, BigInteger>> sumsByName = new TreeMap<>();
+  private final List<byte[]> encodedPrefixes;
   private int postingCount;
 
   TotalBuffer(int contractId, Indexer indexer) {
     this.indexer = indexer;
+    encodedPrefixes =
+        indexer.getTotalKeyPrefixes().stream().map(prefix -> prefix.getBytes(UTF_8)).toList();
     keyPrefixes =
         indexer.getTotalKeyPrefixes().stream()
             .map(prefix -> StateKeys.create(contractId, prefix))
@@ -42,6 +48,18 @@ final class TotalBuffer implements IndexBuffer {
 
   static BigInteger decodeSum(byte[] posting) {
     return new BigInteger(posting, Long.BYTES, posting.length - Long.BYTES);
+  }
+
+  /** Few transactions change a total, and searching for a prefix costs less than decoding. */
+  @Override
+  public boolean mayCover(ByteString encodedResult) {
+    byte[] bytes = encodedResult.toByteArray();
+    for (byte[] prefix : encodedPrefixes) {
+      if (Bytes.indexOf(bytes, prefix) >= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

@@ -66,6 +66,11 @@ final class HistoricalState implements StateReader {
     return height;
   }
 
+  /** Returns true once a page should end, so that its next row stays within the limit. */
+  boolean hasReadManyBlocks() {
+    return blockReadCount > MAX_BLOCK_READS / 2;
+  }
+
   boolean isCurrent() {
     return height == snapshot.getHeight();
   }

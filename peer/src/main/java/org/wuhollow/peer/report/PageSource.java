@@ -116,7 +116,9 @@ final class PageSource implements ReportSource {
   }
 
   private boolean isBudgetSpent() {
-    return valueBytes > MAX_PAGE_VALUE_BYTES || System.nanoTime() - startNanos > MAX_PAGE_NANOS;
+    return valueBytes > MAX_PAGE_VALUE_BYTES
+        || state.hasReadManyBlocks()
+        || System.nanoTime() - startNanos > MAX_PAGE_NANOS;
   }
 
   /** Keeps the candidates that have their term at the page's height. */

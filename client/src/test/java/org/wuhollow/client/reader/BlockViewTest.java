@@ -1,0 +1,101 @@
+package org.wuhollow.client.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.client.TestConfigurations;
+import org.wuhollow.core.block.Batches;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.VerifyingKey;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.protocol.ValidityFlag;
+
+class BlockViewTest {
+  @Test
+  void explainsInvalidTransactionsAfterMalformedBundle() {
+    ByteString proposal =
+        new Proposal(
+                1,
+                "admin",
+                1,
+                0,
+                List.of(Optional.of(ByteString.copyFromUtf8("a"))),
+                ByteString.EMPTY,
+                0,
+                9)
+            .encode();
+    ByteString result =
+        new TransactionResult(
+                1,
+                0,
+                OrganizationSet.of(1),
+                List.of(new KeyEntry(StateKeys.create(1, "counter/a"), 1, null)),
+                List.of(),
+                List.of(),
+                ByteString.EMPTY)
+            .encode();
+    ByteString malformedBundle = ByteString.copyFrom(new byte[] {2, 99});
+    ByteString bundle =
+        new Bundle(
+                List.of(
+                    new BundleEntry.BareHash(new Hash(0, 0, 0, 0)),
+                    createEntry(proposal, result),
+                    createEntry(proposal, ByteString.EMPTY),
+                    createEntry(ByteString.EMPTY, result)),
+                List.of())
+            .encode();
+    Hash hash = TestConfigurations.GENESIS.getHash();
+    StoredBlock.Builder block =
+        StoredBlock.newBuilder()
+            .setCommitHash(hash.toByteString())
+            .setFlags(
+                ByteString.copyFrom(
+                    new byte[] {
+                      ValidityFlag.MALFORMED_VALUE,
+                      ValidityFlag.MALFORMED_VALUE,
+                      ValidityFlag.READ_CONFLICT_VALUE,
+                      ValidityFlag.CANCELLED_VALUE,
+                      ValidityFlag.MALFORMED_VALUE
+                    }));
+    block
+        .getBlockBuilder()
+        .addPayloads(Batches.encode(List.of(malformedBundle, bundle)))
+        .getSignedHeaderBuilder()
+        .setHeader(
+            new BlockHeader(
+                    BlockHeader.Kind.BATCHES, 1, 0, 0, hash, List.of(hash), ByteString.EMPTY)
+                .encode());
+
+    List<TransactionView> transactions =
+        BlockView.decode(TestConfigurations.GENESIS, block.build()).transactions();
+
+    assertThat(transactions)
+        .extracting(view -> view.content().isPresent())
+        .containsExactly(false, false, true, true, false);
+    assertThat(transactions.get(2).index()).isEqualTo(2);
+    assertThat(transactions.get(2).explanation()).contains("changed key counter/a");
+    assertThat(transactions.get(2).content().orElseThrow().arguments())
+        .isEqualTo(Map.of("key", "a"));
+    assertThat(transactions.get(3).explanation()).contains("cancelled");
+  }
+
+  private static BundleEntry createEntry(ByteString proposal, ByteString result) {
+    return new BundleEntry.Transaction(
+        ByteString.copyFrom(new byte[Proposal.SALT_BYTES]),
+        proposal,
+        ByteString.copyFrom(new byte[VerifyingKey.SIGNATURE_BYTES]),
+        result);
+  }
+}
