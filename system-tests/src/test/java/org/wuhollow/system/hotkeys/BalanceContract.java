@@ -23,8 +23,9 @@ public final class BalanceContract implements Contract {
         "AnyOf(3)",
         List.of(GuardRule.of("guarded", 1), GuardRule.of("unguarded")),
         List.of(
-            ContractFunction.ofTransaction("read_and_write", BalanceContract::readAndWrite, "key"),
-            ContractFunction.ofTransaction("add_delta", BalanceContract::addDelta, "key")));
+            ContractFunction.ofTransaction(
+                "read_and_write", BalanceContract::readAndWrite, "key", "id"),
+            ContractFunction.ofTransaction("add_delta", BalanceContract::addDelta, "key", "id")));
   }
 
   private static void readAndWrite(ContractContext context) {

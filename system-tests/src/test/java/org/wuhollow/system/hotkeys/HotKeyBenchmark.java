@@ -108,7 +108,9 @@ public final class HotKeyBenchmark {
   }
 
   private Operation createOperation(String function, String key) {
-    return Operation.of(identity, BalanceContract.NAME, function, Map.of("key", key));
+    // An endorser takes an operation with equal arguments for a retry, and lets it pass its claim.
+    String id = Long.toString(random.nextLong());
+    return Operation.of(identity, BalanceContract.NAME, function, Map.of("key", key, "id", id));
   }
 
   private static void printFigures(Variant variant, List<Sample> hot, List<Sample> cold) {

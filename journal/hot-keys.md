@@ -1,0 +1,24 @@
+# Hot keys: turns for exact reads
+
+All figures are single runs on a 32-core AMD EPYC VM, with 4 organizations and `bft`.
+
+## Problem
+
+An exact read under constant deltas needs one commit latency to drain them and one for itself. With
+one drain per reader, one adjustment a second saturates a key once blocks are slow.
+
+4,000 tx/s for 45 s with `--block-timeout-ms 500`, so about 2,000 transactions a block; 360 hot
+operations a second on 300 shifting Zipf keys, and one adjustment a second on the hottest:
+
+| Design | Hot: committed, ordered attempts, p99 | Exact: ordered attempts, p99 | Overall p99 |
+|---|---|---|---|
+| `baseline`: readers and deltas alternate, and any reader's retry wins | 100%, 1.00, 1.6 s | 1.37, 6.9 s | 755 ms |
+| Readers queue and share one drain; stale snapshots are refused; claims time out by each block's oldest transaction (chosen) | 100%, 1.00, 2.2 s | 1.00, 1.4 s | 920 ms |
+
+Deltas pay for it, as they wait for several readers. They are 9% of this load, so the overall p99 shows it.
+
+The timeout was the surprise. It followed the mean age of the last 16 committed transactions, which are
+those that arrived just before the cut, so the claims of the others expired in flight. With only the queue,
+adjustments still took 1.22 ordered attempts (at 2,000 tx/s, on a busy machine).
+
+A key without deltas has no queue: it would idle until the head's next retry, about 40 ms per commit.
