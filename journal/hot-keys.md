@@ -22,3 +22,25 @@ those that arrived just before the cut, so the claims of the others expired in f
 adjustments still took 1.22 ordered attempts (at 2,000 tx/s, on a busy machine).
 
 A key without deltas has no queue: it would idle until the head's next retry, about 40 ms per commit.
+
+## What deltas, early abort and retry each gain
+
+`bench/scripts/compare-hot-keys 4000 8`, on 16 cores per cut: 4,000 tx/s, 3% of them on 300 Zipf keys,
+about 950 hot operations per row, with a timeout of 5 s. The script checks the balances against the commits.
+The audit passed at the default cut, and was stopped by the run's time limit at the other.
+
+| Block timeout | Update | Committed | By the first ordered attempt | Ordered attempts per commit | p99 of commits |
+|---|---|---|---|---|---|
+| 25 ms | read and write, retry | 96.8% | 77.1% | 1.95 | 2,098 ms |
+| 25 ms | plus key claims | 98.7% | 98.6% | 1.00 | 4,317 ms |
+| 25 ms | deltas | 100% | 100% | 1.00 | 89 ms |
+| 500 ms | read and write, retry | 76.0% | 52.7% | 4.82 | 4,773 ms |
+| 500 ms | plus key claims | 73.7% | 73.7% | 1.00 | 5,204 ms |
+| 500 ms | deltas | 100% | 100% | 1.00 | 563 ms |
+
+Retry adds 20 to 23 points to the first attempt's share; a run without retries would have less
+contention, and was not made. Claims remove the wasted ordering but add no capacity. Only deltas do.
+
+In the first run, claims still cost 4.95 attempts per commit. All operations on a key had equal
+arguments, so the endorser took each for a retry of the one in flight. The benchmark now adds an ID; the
+limit remains for callers whose operations are identical and have no reference.
