@@ -28,6 +28,7 @@ import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.RpcServer;
 import org.wuhollow.transport.Transport;
+import org.wuhollow.transport.UpdatesFile;
 
 /**
  * Everything that a peer or orderer takes from its process and directory. An open context holds the
@@ -61,7 +62,7 @@ public final class NodeContext implements AutoCloseable {
     this.settings = directory.loadSettings();
     this.genesisConfiguration = directory.loadGenesisConfiguration();
     this.signingKey = directory.loadSigningKey();
-    this.configuration = genesisConfiguration;
+    this.configuration = directory.loadApprovedConfiguration(genesisConfiguration);
     this.transport = new Transport(directory.getCredentialFile(), this::getConfiguration, clock);
   }
 
@@ -98,7 +99,11 @@ public final class NodeContext implements AutoCloseable {
     Files.createDirectories(directory.getDataDirectory());
     resources.push(registry::close);
     registerMetrics();
-    resources.push(new MonitoringServer(settings, registry, this::getStatus));
+    var certificateMonitor = new CertificateMonitor(transport);
+    resources.push(certificateMonitor);
+    certificateMonitor.start();
+    resources.push(
+        new MonitoringServer(settings, registry, () -> certificateMonitor.addDetails(getStatus())));
     resources.push(transport);
   }
 
@@ -174,14 +179,17 @@ public final class NodeContext implements AutoCloseable {
     return transport;
   }
 
-  /** Returns the genesis configuration, or the one last passed to {@link #setConfiguration}. */
+  /** Returns the latest known configuration. While the node catches up, its ledger is behind it. */
   public NetworkConfiguration getConfiguration() {
     return configuration;
   }
 
-  /** Changes whom the transport trusts and where it finds nodes. */
-  public void setConfiguration(NetworkConfiguration configuration) {
-    this.configuration = configuration;
+  /** Changes whom the transport trusts and where it finds nodes, unless a later one is known. */
+  public synchronized void setConfiguration(NetworkConfiguration ordered) {
+    if (ordered.getNumber() >= configuration.getNumber()) {
+      configuration = ordered;
+      UpdatesFile.recordUpdates(directory.path(), ordered);
+    }
   }
 
   /** Opens the node's gRPC port. */

@@ -4,10 +4,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.wuhollow.core.config.GenesisApprovals;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.transport.ApprovalFiles;
 import org.wuhollow.transport.GenesisFile;
 import org.wuhollow.transport.SigningKeyFiles;
+import org.wuhollow.transport.TlsCredential;
+import org.wuhollow.transport.UpdatesFile;
 
 /** The layout of one node's self-contained directory. */
 public record NodeDirectory(Path path) {
@@ -47,7 +51,7 @@ public record NodeDirectory(Path path) {
     if (!Files.exists(getSettingsFile())) {
       throw new IOException(
           path
-              + " is not a node directory: it has no node.yaml; 'wuhollow cluster init' creates one");
+              + " is not a node directory: it has no node.yaml; 'wuhollow member init' and 'wuhollow cluster init' create one");
     }
     return NodeSettingsFile.read(getSettingsFile());
   }
@@ -57,8 +61,31 @@ public record NodeDirectory(Path path) {
     NodeSettingsFile.write(getSettingsFile(), values);
   }
 
+  /** Changes {@code values} in {@code node.yaml}, and keeps its other lines. */
+  public void updateSettings(Map<String, Object> values) throws IOException {
+    NodeSettingsFile.update(getSettingsFile(), values);
+  }
+
   public NetworkConfiguration loadGenesisConfiguration() throws IOException {
     return GenesisFile.readConfiguration(path);
+  }
+
+  public Path getGenesisApprovalFile() {
+    return path.resolve(ApprovalFiles.OWN_GENESIS_APPROVAL);
+  }
+
+  /** Returns the latest known configuration, if the node's organization has signed the genesis. */
+  NetworkConfiguration loadApprovedConfiguration(NetworkConfiguration genesis) throws IOException {
+    NetworkConfiguration latest = UpdatesFile.applyUpdates(path, genesis);
+    String organization = TlsCredential.read(getCredentialFile()).getOrganizationName();
+    Path file = getGenesisApprovalFile();
+    if (!Files.exists(file)
+        || !GenesisApprovals.isApprovedBy(latest, organization, ApprovalFiles.readApproval(file))) {
+      throw new IOException(
+          "%s holds no signature of %s for the genesis of network %s; 'wuhollow member join' installs the genesis that the organization signed"
+              .formatted(file, organization, genesis.getNetworkId()));
+    }
+    return latest;
   }
 
   public SigningKey loadSigningKey() throws IOException {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.wuhollow.transport.PublicFiles;
 
 /** Reads and writes {@code node.yaml}. */
 final class NodeSettingsFile {
@@ -49,7 +50,15 @@ final class NodeSettingsFile {
 
   /** Writes the commented template, with {@code values} in place of the defaults. */
   static void write(Path file, Map<String, Object> values) throws IOException {
-    String text = readTemplate();
+    Files.writeString(file, replaceValues(readTemplate(), values));
+  }
+
+  static void update(Path file, Map<String, Object> values) throws IOException {
+    PublicFiles.writeFile(file, replaceValues(Files.readString(file), values).getBytes(UTF_8));
+  }
+
+  private static String replaceValues(String original, Map<String, Object> values) {
+    String text = original;
     for (Map.Entry<String, Object> entry : values.entrySet()) {
       Matcher line =
           Pattern.compile("(?m)^" + Pattern.quote(entry.getKey()) + ":.*$").matcher(text);
@@ -60,7 +69,7 @@ final class NodeSettingsFile {
       JsonNode value = MAPPER.valueToTree(entry.getValue());
       text = line.replaceFirst(Matcher.quoteReplacement(entry.getKey() + ": " + value));
     }
-    Files.writeString(file, text);
+    return text;
   }
 
   private static ObjectNode mergeWithDefaults(JsonNode values, Path file) throws IOException {

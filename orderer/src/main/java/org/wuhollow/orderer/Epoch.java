@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.SignatureDomain;
@@ -226,13 +227,11 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
     return Objects.requireNonNull(consensus, "the epoch has not been started");
   }
 
-  void close() throws IOException {
+  CompletableFuture<Void> closeAsync() throws IOException {
     context.close();
     finalityCallbacks.forEach(callback -> callback.accept(null));
     finalityCallbacks.clear();
-    if (consensus != null) {
-      consensus.close();
-    }
+    return consensus == null ? CompletableFuture.completedFuture(null) : consensus.closeAsync();
   }
 
   @Override

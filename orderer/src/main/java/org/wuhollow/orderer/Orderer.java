@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,6 +65,15 @@ public final class Orderer implements AutoCloseable {
   /** Null while this node is not an orderer of the configuration, and between two epochs. */
   private @Nullable Epoch epoch;
 
+  /** Completes when the plugins of all ended epochs have released their directories. */
+  private CompletableFuture<Void> pluginClosure = CompletableFuture.completedFuture(null);
+
+  /** The directories of the epochs below this one have been deleted. */
+  private long firstStoredEpoch;
+
+  /** A configuration that the stored chain may not have reached. Its orderers can supply blocks. */
+  private NetworkConfiguration latestKnownConfiguration;
+
   private boolean isContinuation;
 
   /** From then on bundles are admitted, and wait in the queue during a change of epoch. */
@@ -75,6 +85,7 @@ public final class Orderer implements AutoCloseable {
   public Orderer(OrdererEnvironment environment, OrdererListener listener) {
     this.environment = environment;
     this.listener = listener;
+    latestKnownConfiguration = environment.genesisConfiguration();
     store = new BlockStore(environment, new StoreListener());
     admission = new Admission(environment.metrics());
     statusExchange = new StatusExchange(environment, store);
@@ -90,6 +101,11 @@ public final class Orderer implements AutoCloseable {
     listener.onConfiguration(getConfiguration());
     startEpoch();
     tick();
+  }
+
+  /** Lets an orderer catch up although all orderers of its stored chain have been replaced. */
+  public void setLatestKnownConfiguration(NetworkConfiguration configuration) {
+    latestKnownConfiguration = configuration;
   }
 
   public OrdererStatus getStatus() {
@@ -162,7 +178,7 @@ public final class Orderer implements AutoCloseable {
   /** Handles a message from the authenticated node {@code senderId}. */
   public void handleMessage(int senderId, OrdererMessage message) {
     if (senderId == environment.selfId()
-        || getConfiguration().findOrderer(senderId) == null
+        || !isAcceptedSender(senderId, message)
         || (!message.hasConsensus()
             && getTimeMs() < penaltyEndTimesMs.getOrDefault(senderId, Long.MIN_VALUE))) {
       return;
@@ -178,6 +194,13 @@ public final class Orderer implements AutoCloseable {
       case PAYLOAD_REQUEST -> server.servePayload(senderId, message.getPayloadRequest());
       default -> handleEpochMessage(senderId, message);
     }
+  }
+
+  private boolean isAcceptedSender(int senderId, OrdererMessage message) {
+    return getConfiguration().findOrderer(senderId) != null
+        || ((message.hasChainStatus() || message.hasBlockResponse())
+            && latestKnownConfiguration.getNumber() > getConfiguration().getNumber()
+            && latestKnownConfiguration.findOrderer(senderId) != null);
   }
 
   private void handleEpochMessage(int senderId, OrdererMessage message) {
@@ -240,8 +263,8 @@ public final class Orderer implements AutoCloseable {
   private void startEpoch() {
     NetworkConfiguration configuration = getConfiguration();
     EpochDirectories directories = new EpochDirectories(environment);
+    deleteEndedEpochs();
     try {
-      directories.deleteEpochsBefore(configuration.getNumber());
       if (configuration.findOrderer(environment.selfId()) != null) {
         store.flushNow();
         Epoch started =
@@ -264,15 +287,29 @@ public final class Orderer implements AutoCloseable {
     earlyMessages.drainTo(this::handleMessage);
   }
 
-  private static void closeEpoch(Epoch closed) {
+  private void deleteEndedEpochs() {
+    long currentEpoch = getConfiguration().getNumber();
+    if (firstStoredEpoch < currentEpoch && pluginClosure.isDone()) {
+      pluginClosure.join();
+      try {
+        new EpochDirectories(environment).deleteEpochsBefore(currentEpoch);
+      } catch (IOException e) {
+        throw new UncheckedIOException("Cannot delete an ended epoch: " + e.getMessage(), e);
+      }
+      firstStoredEpoch = currentEpoch;
+    }
+  }
+
+  private void closeEpoch(Epoch closed) {
     try {
-      closed.close();
+      pluginClosure = CompletableFuture.allOf(pluginClosure, closed.closeAsync());
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot close the consensus plugin: " + e.getMessage(), e);
     }
   }
 
   private void tick() {
+    deleteEndedEpochs();
     statusExchange.broadcastIfDue();
     fetcher.fetchIfBehind(!status.isCurrent());
     admission.updateThrottle(getConfiguration(), getTimeMs());
@@ -331,6 +368,7 @@ public final class Orderer implements AutoCloseable {
       if (epoch != null) {
         closeEpoch(epoch);
       }
+      pluginClosure.join();
     }
   }
 

@@ -146,6 +146,7 @@ public final class OrdererNode implements AutoCloseable {
   /** Runs as one task of the event loop, so that no request precedes the core's start. */
   private void startServing() {
     context.setConfiguration(orderer.getConfiguration());
+    orderer.setLatestKnownConfiguration(context.getConfiguration());
     try {
       server =
           context.startServer(

@@ -213,9 +213,11 @@ public final class PeerNode implements AutoCloseable {
   }
 
   private NodeStatus createStatus(Synchronizer.SyncStatus sync) {
-    boolean isReady = isServing && ledger.isReady();
     ChainHead head = ledger.getHead();
+    boolean isMember = head.configuration().findPeer(context.getNodeId()) != null;
+    boolean isReady = isServing && isMember && ledger.isReady();
     Map<String, Object> details = new LinkedHashMap<>(recovery.getProgress().describe());
+    details.put("is_in_configuration", isMember);
     details.put("configuration_number", head.configuration().getNumber());
     details.put("first_height", ledger.getFirstHeight());
     details.put("received_height", sync.receivedHeight());

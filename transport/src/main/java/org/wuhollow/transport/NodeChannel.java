@@ -6,8 +6,12 @@ import com.google.protobuf.Empty;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
@@ -92,12 +96,38 @@ final class NodeChannel extends ManagedChannel {
 
   @Override
   public <I, O> ClientCall<I, O> newCall(MethodDescriptor<I, O> method, CallOptions options) {
-    return delegate.newCall(
-        method.toBuilder(
-                method.getRequestMarshaller(),
-                BoundedMarshaller.wrap(method.getResponseMarshaller()))
-            .build(),
-        options.withOnReadyThreshold(TransportLimits.READY_THRESHOLD_BYTES));
+    return new ReconnectingCall<>(
+        delegate.newCall(
+            method.toBuilder(
+                    method.getRequestMarshaller(),
+                    BoundedMarshaller.wrap(method.getResponseMarshaller()))
+                .build(),
+            options.withOnReadyThreshold(TransportLimits.READY_THRESHOLD_BYTES)));
+  }
+
+  /**
+   * A connection keeps the certificate of its handshake. Once the server refuses that one, only a
+   * new connection presents the renewed certificate.
+   */
+  private final class ReconnectingCall<I, O> extends SimpleForwardingClientCall<I, O> {
+    ReconnectingCall(ClientCall<I, O> call) {
+      super(call);
+    }
+
+    @Override
+    public void start(Listener<O> listener, Metadata headers) {
+      super.start(
+          new SimpleForwardingClientCallListener<>(listener) {
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+              if (status.getCode() == Status.Code.UNAUTHENTICATED) {
+                delegate.enterIdle();
+              }
+              super.onClose(status, trailers);
+            }
+          },
+          headers);
+    }
   }
 
   @Override

@@ -23,9 +23,9 @@ public final class OrganizationDirectory {
 
   private static final Pattern IDENTITY_NAME = Pattern.compile("[A-Za-z0-9._@-]{1,64}");
   private static final String KEY_SUFFIX = ".key";
-  private static final String ADMIN_KEY_FILE = "keys/admin.key";
-  private static final String RECOVERY_KEY_FILE = "keys/recovery.key";
-  private static final String AUTHORITY_FILE = "keys/tls-ca.pem";
+  public static final String ADMIN_KEY_FILE = "keys/admin.key";
+  public static final String RECOVERY_KEY_FILE = "keys/recovery.key";
+  public static final String AUTHORITY_FILE = "keys/tls-ca.pem";
   private static final String CREDENTIAL_FILE = "keys/tls.pem";
 
   private final Path path;

@@ -71,7 +71,7 @@ final class PemFiles {
     forceToDisk(directory);
   }
 
-  private static void forceToDisk(Path path) throws IOException {
+  static void forceToDisk(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }

@@ -11,11 +11,13 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -30,6 +32,9 @@ import org.wuhollow.protocol.NodeDefinition;
  * block.
  */
 public final class Transport implements AutoCloseable {
+  private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(60);
+
+  private final Clock clock;
   private final CertificateVerifier verifier;
   private final ReloadingKeyManager keyManager;
   private final Map<Integer, NodeChannel> sharedChannels = new HashMap<>();
@@ -47,6 +52,7 @@ public final class Transport implements AutoCloseable {
   public Transport(
       Path credentialFile, Supplier<NetworkConfiguration> configurationSupplier, Clock clock)
       throws IOException {
+    this.clock = clock;
     this.keyManager = new ReloadingKeyManager(credentialFile);
     this.verifier = new CertificateVerifier(configurationSupplier, clock);
   }
@@ -87,6 +93,22 @@ public final class Transport implements AutoCloseable {
   /** Opens a separate connection, for traffic that must not queue behind the shared channel's. */
   public ManagedChannel createChannel(int nodeId) {
     return openChannel(getNode(nodeId));
+  }
+
+  /** Returns the configuration that decides whom this transport trusts and can reach. */
+  public NetworkConfiguration getConfiguration() {
+    return verifier.getConfiguration();
+  }
+
+  /** Returns a warning if the own certificate has expired or will soon. */
+  public Optional<String> findExpiryWarning() {
+    Instant expiry = getCertificateExpiry();
+    Instant now = clock.instant();
+    return now.plus(EXPIRY_WARNING_PERIOD).isBefore(expiry)
+        ? Optional.empty()
+        : Optional.of(
+            "the TLS certificate %s at %s; run 'wuhollow member renew'"
+                .formatted(now.isAfter(expiry) ? "expired" : "expires", expiry));
   }
 
   public Instant getCertificateExpiry() {

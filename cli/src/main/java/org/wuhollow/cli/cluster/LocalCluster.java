@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.DirectoryLock;
+import org.wuhollow.transport.UpdatesFile;
 
 /**
  * Starts, observes and stops the nodes of a cluster directory. The directory locks say which nodes
@@ -34,12 +35,13 @@ public final class LocalCluster {
   private static final int MAX_NODES_IN_MESSAGE = 4;
 
   private final ClusterDirectory directory;
-  private final NetworkConfiguration genesis;
+  private final NetworkConfiguration configuration;
   private final Map<String, NodeProcess> launchedProcesses = new ConcurrentHashMap<>();
 
   public LocalCluster(ClusterDirectory directory) throws IOException {
     this.directory = directory;
-    this.genesis = directory.loadGenesisConfiguration();
+    this.configuration =
+        UpdatesFile.applyUpdates(directory.path(), directory.loadGenesisConfiguration());
   }
 
   public ClusterDirectory getDirectory() {
@@ -139,7 +141,7 @@ public final class LocalCluster {
     checkNames(names);
     List<Callable<NodeReport>> probes = new ArrayList<>();
     for (String name : names) {
-      probes.add(() -> new StatusProbe(directory.getNode(name), genesis).fetchReport());
+      probes.add(() -> new StatusProbe(directory.getNode(name), configuration).fetchReport());
     }
     List<NodeReport> reports = new ArrayList<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -30,11 +30,11 @@ final class StatusProbe {
   private final String organization;
   private final String monitoringHost;
 
-  StatusProbe(NodeDirectory directory, NetworkConfiguration genesis) throws IOException {
+  StatusProbe(NodeDirectory directory, NetworkConfiguration configuration) throws IOException {
     this.directory = directory;
     this.settings = directory.loadSettings();
     this.organization = TlsCredential.read(directory.getCredentialFile()).getOrganizationName();
-    NodeDefinition definition = genesis.findNode(settings.name());
+    NodeDefinition definition = configuration.findNode(settings.name());
     String publicHost = definition == null ? LOOPBACK_HOST : definition.getHost();
     this.monitoringHost =
         settings.monitoringHost().equals(WILDCARD_HOST) ? publicHost : settings.monitoringHost();

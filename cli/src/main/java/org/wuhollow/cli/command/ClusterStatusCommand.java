@@ -46,6 +46,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
     if (report.state() == NodeReport.State.RECOVERING) {
       return report.height() == null ? "does not respond" : report.details().toString();
     }
-    return report.leader() ? "leader" : "";
+    return ((report.leader() ? "leader " : "")
+            + report.details().path("certificate_warning").asText())
+        .strip();
   }
 }

@@ -14,6 +14,7 @@ import org.wuhollow.node.NodeSettings;
 import org.wuhollow.protocol.replication.ReplicationServiceGrpc;
 import org.wuhollow.protocol.replication.VouchRequest;
 import org.wuhollow.transport.Transport;
+import org.wuhollow.transport.UpdatesFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,11 +47,11 @@ final class VouchCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "%s has role %s, and only an orderer needs a vouch".formatted(path, settings.role()));
     }
-    NetworkConfiguration genesis = directory.loadGenesisConfiguration();
+    NetworkConfiguration configuration = UpdatesFile.readConfiguration(path);
     // The orderer accepts the call only with its own credential, so only from who can read its
     // keys.
     try (Transport transport =
-        new Transport(directory.getCredentialFile(), () -> genesis, Clock.systemUTC())) {
+        new Transport(directory.getCredentialFile(), () -> configuration, Clock.systemUTC())) {
       var _ =
           ReplicationServiceGrpc.newBlockingStub(transport.getChannel(settings.nodeId()))
               .withDeadlineAfter(TIMEOUT)

@@ -15,6 +15,7 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.transport.GenesisFile;
 import org.wuhollow.transport.OrganizationDirectory;
+import org.wuhollow.transport.UpdatesFile;
 
 /** Opens clients from organization directories. */
 public final class ClientFactory {
@@ -25,12 +26,13 @@ public final class ClientFactory {
 
   public static LedgerClient openClient(Path organizationDirectory) throws IOException {
     OrganizationDirectory directory = OrganizationDirectory.load(organizationDirectory);
-    NetworkConfiguration genesis = loadGenesis(directory);
+    NetworkConfiguration configuration =
+        UpdatesFile.applyUpdates(organizationDirectory, loadGenesis(directory));
     LedgerClient client =
         new DefaultLedgerClient(
             SharedEventLoop.selectNext(),
-            new GrpcConnector(directory, genesis),
-            genesis,
+            new GrpcConnector(directory, configuration),
+            configuration,
             directory.getName(),
             new SplittableRandom());
     if (client.getOrganizationId() == 0) {

@@ -3,9 +3,11 @@ package org.wuhollow.client.grpc;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.LoggerFactory;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.connection.Connector;
@@ -21,15 +23,19 @@ import org.wuhollow.protocol.SubmitRequest;
 import org.wuhollow.protocol.SubmitResponse;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.Transport;
+import org.wuhollow.transport.UpdatesFile;
 
 /** Reaches nodes over gRPC with mutual TLS, on one connection per node. */
 final class GrpcConnector implements Connector {
   private final AtomicReference<NetworkConfiguration> configuration;
   private final Transport transport;
+  private final Path directoryPath;
 
-  GrpcConnector(OrganizationDirectory directory, NetworkConfiguration genesis) throws IOException {
-    this.configuration = new AtomicReference<>(genesis);
+  GrpcConnector(OrganizationDirectory directory, NetworkConfiguration initial) throws IOException {
+    this.configuration = new AtomicReference<>(initial);
+    this.directoryPath = directory.getPath();
     this.transport = directory.openTransport(configuration::get);
+    transport.findExpiryWarning().ifPresent(LoggerFactory.getLogger(GrpcConnector.class)::warn);
   }
 
   @Override
@@ -75,7 +81,10 @@ final class GrpcConnector implements Connector {
 
   @Override
   public void updateConfiguration(NetworkConfiguration next) {
-    configuration.set(next);
+    if (configuration.getAndSet(next).getNumber() < next.getNumber()) {
+      // The next start then finds the network even if all nodes known so far are replaced.
+      UpdatesFile.recordUpdates(directoryPath, next);
+    }
   }
 
   @Override

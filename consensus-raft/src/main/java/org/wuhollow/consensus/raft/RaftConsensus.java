@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ final class RaftConsensus implements Consensus {
   private boolean isLeaderSuspected;
   private long lastPurgeRequestIndex;
   private boolean isClosed;
+  private CompletableFuture<Void> closure = CompletableFuture.completedFuture(null);
 
   RaftConsensus(
       ConsensusContext context, ConsensusApplication application, int retainedEntryCount) {
@@ -127,10 +130,21 @@ final class RaftConsensus implements Consensus {
 
   @Override
   public void close() throws IOException {
+    try {
+      closeAsync().join();
+    } catch (CompletionException e) {
+      throw new IOException("Cannot stop the Raft replica", e);
+    }
+  }
+
+  /** Ratis takes up to a second to close, for which the next epoch must not wait. */
+  @Override
+  public CompletableFuture<Void> closeAsync() {
     if (!isClosed && replica != null) {
       isClosed = true;
-      thread.stopAfter(replica::close);
+      closure = thread.stopAfter(replica::close);
     }
+    return closure;
   }
 
   private Replica getReplica() {

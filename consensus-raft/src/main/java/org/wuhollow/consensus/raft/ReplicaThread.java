@@ -1,8 +1,8 @@
 package org.wuhollow.consensus.raft;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.util.concurrent.ExecutionException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -47,25 +47,20 @@ final class ReplicaThread {
     executor.schedule(() -> runTask(task), delayMs, TimeUnit.MILLISECONDS);
   }
 
-  /** Drops all queued tasks, and returns after {@code lastTask} has run on the thread. */
-  void stopAfter(Task lastTask) throws IOException {
+  /** Drops all queued tasks. The result completes after {@code lastTask} has run on the thread. */
+  CompletableFuture<Void> stopAfter(Task lastTask) {
     isStopped = true;
-    try {
-      executor
-          .submit(
-              () -> {
-                lastTask.run();
-                return null;
-              })
-          .get();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("Interrupted while stopping the Raft replica");
-    } catch (ExecutionException e) {
-      throw new IOException("Cannot stop the Raft replica", e);
-    } finally {
-      executor.shutdownNow();
-    }
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            lastTask.run();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          } finally {
+            executor.shutdownNow();
+          }
+        },
+        executor);
   }
 
   private void runTask(Task task) {

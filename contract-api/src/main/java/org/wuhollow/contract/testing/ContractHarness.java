@@ -96,6 +96,13 @@ public final class ContractHarness {
     state.apply(entry.key().getBytes(UTF_8), new Change.Write(entry.value(), entry.guards()));
   }
 
+  /** Returns the whole state in key order. */
+  public List<StateEntry> listEntries() {
+    return state.scan(new byte[0], new byte[0], Integer.MAX_VALUE).stream()
+        .map(row -> new StateEntry(new String(row.key(), UTF_8), row.value(), row.guards()))
+        .toList();
+  }
+
   public Optional<StateEntry> findEntry(String key) {
     return Optional.ofNullable(state.get(key.getBytes(UTF_8)))
         .map(row -> new StateEntry(key, row.value(), row.guards()));

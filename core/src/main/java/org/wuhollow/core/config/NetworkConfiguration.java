@@ -2,6 +2,7 @@ package org.wuhollow.core.config;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,11 @@ public final class NetworkConfiguration {
   public static final String RAFT = "raft";
   public static final String BFT = "bft";
 
+  /** The updates since the genesis, latest first. Successive configurations share the list. */
+  private record UpdateLink(SignedConfigurationUpdate update, @Nullable UpdateLink previous) {}
+
   private final Genesis genesis;
+  private final @Nullable UpdateLink lastUpdate;
   private final Hash networkId;
   private final Hash hash;
   private final Configuration message;
@@ -42,7 +47,13 @@ public final class NetworkConfiguration {
   private final Map<String, ContractDefinition> contractsByName = new HashMap<>();
   private final Map<Integer, GuardRules> guardRules = new HashMap<>();
 
-  private NetworkConfiguration(Genesis genesis, Hash networkId, Hash hash, Configuration message) {
+  private NetworkConfiguration(
+      Genesis genesis,
+      Hash networkId,
+      Hash hash,
+      Configuration message,
+      @Nullable UpdateLink lastUpdate) {
+    this.lastUpdate = lastUpdate;
     this.genesis = genesis;
     this.networkId = networkId;
     this.hash = hash;
@@ -88,7 +99,7 @@ public final class NetworkConfiguration {
         configuration.getNumber());
     ConfigurationValidator.validate(configuration);
     Hash networkId = Hash.compute(HashDomain.GENESIS, genesisBytes);
-    return new NetworkConfiguration(genesis, networkId, networkId, configuration);
+    return new NetworkConfiguration(genesis, networkId, networkId, configuration, null);
   }
 
   /**
@@ -101,7 +112,38 @@ public final class NetworkConfiguration {
   public NetworkConfiguration applyUpdate(SignedConfigurationUpdate update) {
     Configuration next = UpdateRules.check(this, update);
     return new NetworkConfiguration(
-        genesis, networkId, Hash.compute(HashDomain.CONFIGURATION, update.getUpdate()), next);
+        genesis,
+        networkId,
+        Hash.compute(HashDomain.CONFIGURATION, update.getUpdate()),
+        next,
+        new UpdateLink(update, lastUpdate));
+  }
+
+  public NetworkConfiguration applyUpdates(List<SignedConfigurationUpdate> updates) {
+    NetworkConfiguration result = this;
+    for (SignedConfigurationUpdate update : updates) {
+      result = result.applyUpdate(update);
+    }
+    return result;
+  }
+
+  /** Returns the updates that lead from the genesis to this configuration. */
+  public List<SignedConfigurationUpdate> listUpdates() {
+    List<SignedConfigurationUpdate> updates = new ArrayList<>();
+    for (UpdateLink link = lastUpdate; link != null; link = link.previous()) {
+      updates.add(link.update());
+    }
+    return updates.reversed();
+  }
+
+  /** Returns whether {@code updates}, which start at the genesis, end at or pass through here. */
+  public boolean isReachedBy(List<SignedConfigurationUpdate> updates) {
+    return lastUpdate == null
+        || (updates.size() >= getNumber()
+            && updates
+                .get((int) getNumber() - 1)
+                .getUpdate()
+                .equals(lastUpdate.update().getUpdate()));
   }
 
   /** As {@link #applyUpdate(SignedConfigurationUpdate)}, for a configuration block's payload. */

@@ -90,13 +90,16 @@ public final class UpdateRules {
     current.getContractsList().forEach(contract -> checkContract(contract, next));
   }
 
-  static Configuration check(NetworkConfiguration current, SignedConfigurationUpdate signed) {
-    ConfigurationUpdate update;
+  public static ConfigurationUpdate parseUpdate(ByteString updateBytes) {
     try {
-      update = ConfigurationUpdate.parseFrom(signed.getUpdate());
+      return ConfigurationUpdate.parseFrom(updateBytes);
     } catch (InvalidProtocolBufferException e) {
       throw new ConfigurationException("the update is malformed: " + e.getMessage());
     }
+  }
+
+  static Configuration check(NetworkConfiguration current, SignedConfigurationUpdate signed) {
+    ConfigurationUpdate update = parseUpdate(signed.getUpdate());
     require(
         update.getPreviousConfigurationHash().equals(current.getHash().toByteString()),
         "the update is stale or for another network: it does not replace configuration %d (%s); propose it again",

@@ -15,16 +15,19 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.wuhollow.core.config.ConfigurationDefaults;
+import org.wuhollow.core.config.GenesisApprovals;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeRole;
 import org.wuhollow.node.NodeSettings;
+import org.wuhollow.protocol.Approval;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.transport.ApprovalFiles;
 import org.wuhollow.transport.CertificateAuthority;
 import org.wuhollow.transport.GenesisFile;
 import org.wuhollow.transport.OrganizationDirectory;
@@ -215,12 +218,32 @@ public final class NetworkGenerator {
       Files.write(
           cluster.getOrganizationPath(organization.name()).resolve(GenesisFile.FILE_NAME), bytes);
     }
+    writeApprovals(NetworkConfiguration.fromGenesis(genesis.toByteString()));
     // A node must find its files after a power loss, also soon after its first commit.
     for (Path path : listTree(cluster.path().toRealPath())) {
       forceToDisk(path);
     }
     forceToDisk(Files.write(cluster.path().resolve(GenesisFile.FILE_NAME), bytes));
     forceToDisk(cluster.path());
+  }
+
+  private void writeApprovals(NetworkConfiguration genesis) throws IOException {
+    List<Approval> approvals = new ArrayList<>();
+    for (Organization organization : genesis.getOrganizations()) {
+      Path path = cluster.getOrganizationPath(organization.getName());
+      approvals.add(
+          GenesisApprovals.createApproval(
+              genesis.getNetworkId(),
+              organization.getId(),
+              OrganizationDirectory.load(path).loadAdminKey()));
+      ApprovalFiles.writeApproval(
+          path.resolve(ApprovalFiles.OWN_GENESIS_APPROVAL), approvals.getLast());
+    }
+    for (int index = 0; index < nodeNames.size(); index++) {
+      ApprovalFiles.writeApproval(
+          cluster.getNode(nodeNames.get(index)).getGenesisApprovalFile(),
+          approvals.get(specification.getOrganizationIndex(index)));
+    }
   }
 
   private static ByteString getPublicKey(SigningKey key) {

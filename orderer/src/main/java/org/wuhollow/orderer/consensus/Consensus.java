@@ -2,6 +2,7 @@ package org.wuhollow.orderer.consensus;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -57,4 +58,10 @@ public interface Consensus extends AutoCloseable {
   /** Releases files and threads. Timers and completions of its scheduler no longer run. */
   @Override
   void close() throws IOException;
+
+  /** Like {@link #close}, but files and threads may be released after this method has returned. */
+  default CompletableFuture<Void> closeAsync() throws IOException {
+    close();
+    return CompletableFuture.completedFuture(null);
+  }
 }

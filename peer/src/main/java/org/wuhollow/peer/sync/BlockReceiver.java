@@ -200,7 +200,8 @@ final class BlockReceiver {
     }
   }
 
-  private void updateSources(NetworkConfiguration configuration) {
+  private void updateSources(NetworkConfiguration verified) {
+    NetworkConfiguration configuration = client.getReachableConfiguration(verified);
     var tree = new DeliveryTree(configuration.getOrderers(), configuration.getPeers());
     treeDepth = Math.max(0, tree.getAncestors(peerId).size() - 1);
     selector.setSources(tree.listSources(peerId).stream().map(NodeDefinition::getId).toList());

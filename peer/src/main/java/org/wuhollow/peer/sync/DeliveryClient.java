@@ -1,12 +1,20 @@
 package org.wuhollow.peer.sync;
 
 import java.util.concurrent.CompletableFuture;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 
 /** Calls the delivery service of other nodes. No method blocks, and no callback may. */
 public interface DeliveryClient {
+  /**
+   * Returns the configuration whose nodes are reachable, which can be later than {@code verified}.
+   */
+  default NetworkConfiguration getReachableConfiguration(NetworkConfiguration verified) {
+    return verified;
+  }
+
   /** Receives a stream's blocks, and then its end. */
   interface BlockObserver {
     void onBlock(Block block);

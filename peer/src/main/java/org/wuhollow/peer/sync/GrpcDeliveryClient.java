@@ -8,6 +8,7 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
@@ -23,6 +24,11 @@ public final class GrpcDeliveryClient implements DeliveryClient {
 
   public GrpcDeliveryClient(Transport transport) {
     this.transport = transport;
+  }
+
+  @Override
+  public NetworkConfiguration getReachableConfiguration(NetworkConfiguration verified) {
+    return transport.getConfiguration();
   }
 
   @Override

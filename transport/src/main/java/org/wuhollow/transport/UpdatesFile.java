@@ -1,0 +1,83 @@
+package org.wuhollow.transport;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.config.ConfigurationException;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UnsupportedVersionException;
+import org.wuhollow.protocol.NetworkHistory;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+
+/**
+ * The {@code updates.bin} beside a genesis: the configuration updates known so far. It tells a node
+ * or client whom to contact and trust when the nodes of the genesis are gone. Each update is
+ * verified against its predecessor, so the file may come from anyone.
+ */
+public final class UpdatesFile {
+  public static final String FILE_NAME = "updates.bin";
+  private static final int FORMAT_VERSION = 1;
+  private static final Logger LOG = LoggerFactory.getLogger(UpdatesFile.class);
+
+  private UpdatesFile() {}
+
+  /** Returns the latest configuration that the files in {@code directory} prove. */
+  public static NetworkConfiguration readConfiguration(Path directory) throws IOException {
+    return applyUpdates(directory, GenesisFile.readConfiguration(directory));
+  }
+
+  /** Returns {@code genesis} itself if the file is absent. */
+  public static NetworkConfiguration applyUpdates(Path directory, NetworkConfiguration genesis)
+      throws IOException {
+    try {
+      return genesis.applyUpdates(readUpdates(directory));
+    } catch (ConfigurationException | InvalidProtocolBufferException e) {
+      throw new IOException(
+          "%s is damaged or belongs to another network (%s); delete it, or copy it from another member"
+              .formatted(directory.resolve(FILE_NAME), e.getMessage()),
+          e);
+    }
+  }
+
+  public static void writeUpdates(Path directory, NetworkConfiguration configuration)
+      throws IOException {
+    PublicFiles.writeFile(
+        directory.resolve(FILE_NAME),
+        NetworkHistory.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .addAllUpdates(configuration.listUpdates())
+            .build()
+            .toByteArray());
+  }
+
+  /**
+   * Writes the updates of {@code configuration} unless the file has them. A failure is only logged,
+   * because the directory may be read-only and the updates can be fetched again.
+   */
+  public static void recordUpdates(Path directory, NetworkConfiguration configuration) {
+    try {
+      if (!configuration.isReachedBy(readUpdates(directory))) {
+        writeUpdates(directory, configuration);
+      }
+    } catch (IOException e) {
+      LOG.info("Cannot update {}: {}", directory.resolve(FILE_NAME), e.toString());
+    }
+  }
+
+  private static List<SignedConfigurationUpdate> readUpdates(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      return List.of();
+    }
+    NetworkHistory history = NetworkHistory.parseFrom(Files.readAllBytes(file));
+    if (history.getFormatVersion() > FORMAT_VERSION) {
+      throw new UnsupportedVersionException(
+          "format_version of " + file, history.getFormatVersion(), FORMAT_VERSION);
+    }
+    return history.getUpdatesList();
+  }
+}
