@@ -33,8 +33,12 @@ public record ClusterDirectory(Path path) {
     return path.resolve(NodeDirectory.INITIAL_STATE_FILE_NAME);
   }
 
+  public Path getNodesDirectory() {
+    return path.resolve(NODES);
+  }
+
   public NodeDirectory getNode(String name) {
-    return new NodeDirectory(path.resolve(NODES).resolve(name));
+    return new NodeDirectory(getNodesDirectory().resolve(name));
   }
 
   public Path getOrganizationPath(String name) {

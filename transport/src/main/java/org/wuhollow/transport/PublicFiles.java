@@ -1,6 +1,7 @@
 package org.wuhollow.transport;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -8,10 +9,19 @@ import java.nio.file.attribute.PosixFilePermissions;
 
 /** Writes files that hold no secret. */
 public final class PublicFiles {
+  /** Supplies the contents of a file. */
+  public interface Contents {
+    void writeTo(OutputStream output) throws IOException;
+  }
+
   private PublicFiles() {}
 
+  public static void writeFile(Path file, byte[] bytes) throws IOException {
+    writeFile(file, output -> output.write(bytes));
+  }
+
   /** Creates or replaces {@code file} atomically and durably. */
-  public static void writeFile(Path file, byte[] contents) throws IOException {
+  public static void writeFile(Path file, Contents contents) throws IOException {
     Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
     Path temporaryFile =
         Files.createTempFile(
@@ -20,7 +30,10 @@ public final class PublicFiles {
             ".tmp",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r--r--")));
     try {
-      PemFiles.forceToDisk(Files.write(temporaryFile, contents));
+      try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+        contents.writeTo(output);
+      }
+      PemFiles.forceToDisk(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);

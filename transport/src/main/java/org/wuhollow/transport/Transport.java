@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
@@ -109,6 +110,15 @@ public final class Transport implements AutoCloseable {
         : Optional.of(
             "the TLS certificate %s at %s; run 'wuhollow member renew'"
                 .formatted(now.isAfter(expiry) ? "expired" : "expires", expiry));
+  }
+
+  public boolean isOwnCertificateAccepted() {
+    try {
+      var _ = verifier.verifyCertificate(keyManager.reloadCredential().certificate());
+      return true;
+    } catch (CertificateException e) {
+      return false;
+    }
   }
 
   public Instant getCertificateExpiry() {

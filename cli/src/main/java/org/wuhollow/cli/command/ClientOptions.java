@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.cli.governance.Member;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.LedgerReader;
@@ -43,6 +44,10 @@ final class ClientOptions {
           "--as must name one of " + String.join(", ", cluster.listOrganizationNames()));
     }
     return cluster.loadOrganization(organizationName);
+  }
+
+  Member loadMember() throws IOException {
+    return new Member(loadOrganization(), new ClusterDirectory(path));
   }
 
   LedgerClient openClient() throws IOException {

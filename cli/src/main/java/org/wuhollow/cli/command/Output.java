@@ -33,6 +33,11 @@ final class Output {
     }
   }
 
+  /** Prints one row of a result that is too large to hold. */
+  void printLine(String line) {
+    specification.commandLine().getOut().println(line);
+  }
+
   void printProgress(String text) {
     specification.commandLine().getErr().println(text);
   }

@@ -204,15 +204,12 @@ public final class ConfigurationValidator {
     }
   }
 
+  public static void requireName(String kind, String name) {
+    require(NAME.matcher(name).matches(), "%s name '%s' does not match %s", kind, name, NAME);
+  }
+
   private static <T> void requireNames(String kind, List<T> items, Function<T, String> getName) {
-    for (T item : items) {
-      require(
-          NAME.matcher(getName.apply(item)).matches(),
-          "%s name '%s' does not match %s",
-          kind,
-          getName.apply(item),
-          NAME);
-    }
+    items.forEach(item -> requireName(kind, getName.apply(item)));
     requireDistinct(kind + " name", items, getName);
   }
 

@@ -33,6 +33,7 @@ public final class NetworkConfiguration {
 
   private final Genesis genesis;
   private final @Nullable UpdateLink lastUpdate;
+  private final ByteString genesisBytes;
   private final Hash networkId;
   private final Hash hash;
   private final Configuration message;
@@ -49,12 +50,14 @@ public final class NetworkConfiguration {
 
   private NetworkConfiguration(
       Genesis genesis,
+      ByteString genesisBytes,
       Hash networkId,
       Hash hash,
       Configuration message,
       @Nullable UpdateLink lastUpdate) {
     this.lastUpdate = lastUpdate;
     this.genesis = genesis;
+    this.genesisBytes = genesisBytes;
     this.networkId = networkId;
     this.hash = hash;
     this.message = message;
@@ -99,7 +102,8 @@ public final class NetworkConfiguration {
         configuration.getNumber());
     ConfigurationValidator.validate(configuration);
     Hash networkId = Hash.compute(HashDomain.GENESIS, genesisBytes);
-    return new NetworkConfiguration(genesis, networkId, networkId, configuration, null);
+    return new NetworkConfiguration(
+        genesis, genesisBytes, networkId, networkId, configuration, null);
   }
 
   /**
@@ -113,6 +117,7 @@ public final class NetworkConfiguration {
     Configuration next = UpdateRules.check(this, update);
     return new NetworkConfiguration(
         genesis,
+        genesisBytes,
         networkId,
         Hash.compute(HashDomain.CONFIGURATION, update.getUpdate()),
         next,
@@ -155,7 +160,7 @@ public final class NetworkConfiguration {
     }
   }
 
-  static void requireSupportedRules(Configuration configuration) {
+  public static void requireSupportedRules(Configuration configuration) {
     if (configuration.getRulesVersion() != RULES_VERSION) {
       throw new UnsupportedVersionException(
           "rules_version of configuration " + configuration.getNumber(),
@@ -166,6 +171,11 @@ public final class NetworkConfiguration {
 
   public Genesis getGenesis() {
     return genesis;
+  }
+
+  /** Returns the bytes whose hash is the network ID. */
+  public ByteString getGenesisBytes() {
+    return genesisBytes;
   }
 
   public Hash getNetworkId() {

@@ -1,0 +1,147 @@
+package org.wuhollow.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.cli.governance.ConfigurationText;
+import org.wuhollow.cli.governance.Member;
+import org.wuhollow.cli.governance.NetworkInstaller;
+import org.wuhollow.cli.governance.ProposalFile;
+import org.wuhollow.cli.governance.UpdateSubmitter;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.PolicyText;
+import org.wuhollow.transport.SigningKeyFiles;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "config",
+    description = "Shows and changes the network configuration.",
+    subcommands = ProposeCommand.class)
+final class ConfigCommand {
+  @Command(name = "show", description = "Shows the configuration in force.")
+  void showConfiguration(@Mixin ClientOptions clientOptions, @Mixin Output output)
+      throws IOException, InterruptedException {
+    printConfiguration(output, clientOptions.loadMember().fetchConfiguration(0));
+  }
+
+  @Command(
+      name = "diff",
+      description = "Shows what a proposal changes, and who has signed it. Works offline.")
+  void showProposal(
+      @Parameters(paramLabel = "F", description = "The proposal.") Path file, @Mixin Output output)
+      throws IOException {
+    printProposal(output, ProposalFile.read(file));
+  }
+
+  @Command(
+      name = "sign",
+      description = "Approves a proposal, in the file F.ORG.approval. Works offline.")
+  void signProposal(
+      @Parameters(paramLabel = "F", description = "The proposal.") Path file,
+      @Mixin ClientOptions clientOptions,
+      @Option(
+              names = "--key",
+              paramLabel = "K",
+              description = "The admin or recovery key (default: keys/admin.key).")
+          @Nullable Path keyFile,
+      @Mixin Output output)
+      throws IOException {
+    ProposalFile proposal = ProposalFile.read(file);
+    Member member = clientOptions.loadMember();
+    member.checkNetwork(proposal.base());
+    Path approvalFile =
+        proposal.writeApproval(
+            member.getName(),
+            keyFile == null
+                ? member.organization().loadAdminKey()
+                : SigningKeyFiles.readKey(keyFile));
+    printProposal(output, proposal);
+    output.printProgress("Wrote " + approvalFile + "; send it to the submitter");
+  }
+
+  @Command(
+      name = "submit",
+      description =
+          "Orders a proposal with the approvals beside it, and then acts as 'member sync'.")
+  void submitProposal(
+      @Parameters(paramLabel = "F", description = "The proposal.") Path file,
+      @Mixin ClientOptions clientOptions,
+      @Mixin Output output)
+      throws IOException, InterruptedException {
+    ProposalFile proposal = ProposalFile.read(file);
+    Member member = clientOptions.loadMember();
+    UpdateSubmitter.Result result = new UpdateSubmitter(member).submitProposal(proposal);
+    List<String> effects =
+        new NetworkInstaller(member).installConfiguration(result.configuration());
+    long number = proposal.getNext().getNumber();
+    output.printResult(
+        Map.of("configuration", number, "height", result.height(), "effects", effects),
+        "Configuration %d is in force after block %d\n%s"
+            .formatted(number, result.height(), String.join("\n", effects))
+            .strip());
+  }
+
+  static void printConfiguration(Output output, NetworkConfiguration configuration)
+      throws IOException {
+    List<String> lines = ConfigurationText.formatConfiguration(configuration);
+    output.printResult(
+        Map.of(
+            "network_id",
+            configuration.getNetworkId().toHex(),
+            "configuration",
+            configuration.getNumber(),
+            "lines",
+            lines),
+        String.join("\n", lines));
+  }
+
+  static void printProposal(Output output, ProposalFile proposal) throws IOException {
+    NetworkConfiguration base = proposal.base();
+    List<String> difference =
+        ConfigurationText.formatDifference(base.getMessage(), proposal.getNext());
+    String policy =
+        PolicyText.format(base.getMessage().getGovernancePolicy(), base.getOrganizations());
+    List<String> signerNames = proposal.listSignerNames();
+    Optional<String> refusal = proposal.findRefusal();
+    output.printResult(
+        Map.of(
+            "network_id",
+            base.getNetworkId().toHex(),
+            "proposal_hash",
+            proposal.getHash().toHex(),
+            "configuration",
+            proposal.getNext().getNumber(),
+            "difference",
+            difference,
+            "governance_policy",
+            policy,
+            "required",
+            proposal.listRequiredNames(),
+            "signed",
+            signerNames,
+            "is_approved",
+            refusal.isEmpty()),
+        String.join(
+            "\n",
+            "Network  " + base.getNetworkId().toHex(),
+            "Proposal "
+                + proposal.getHash().toHex()
+                + " replaces configuration "
+                + base.getNumber(),
+            String.join("\n", difference),
+            "Needs: "
+                + String.join(
+                    " and ",
+                    Stream.concat(Stream.of(policy), proposal.listRequiredNames().stream())
+                        .toList()),
+            "Signed: " + signerNames,
+            refusal.map(reason -> "Not ready: " + reason).orElse("Ready to submit")));
+  }
+}

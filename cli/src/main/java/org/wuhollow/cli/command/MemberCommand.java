@@ -1,0 +1,173 @@
+package org.wuhollow.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.cli.governance.Member;
+import org.wuhollow.cli.governance.NetworkInstaller;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.transport.CertificateAuthority;
+import org.wuhollow.transport.TlsCredential;
+import org.wuhollow.transport.UpdatesFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "member", description = "Manages one organization's keys and node directories.")
+final class MemberCommand {
+  private static final int MAX_VALIDITY_DAYS = 3650;
+
+  @Command(
+      name = "init",
+      description = "Generates an organization's keys, and publishes its bundle.")
+  void createMember(
+      @Parameters(paramLabel = "NAME", description = "Name of the organization.") String name,
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "M",
+              description = "New directory for its private files.")
+          Path path,
+      @Option(
+              names = "--public",
+              required = true,
+              paramLabel = "P",
+              description = "Directory of the files that members exchange.")
+          Path publicDirectory,
+      @Option(
+              names = "--roles",
+              split = ",",
+              required = true,
+              paramLabel = "ROLE",
+              description = "Its roles, such as trader, warehouse, shipper or bank.")
+          List<String> roles,
+      @Mixin NewNodeOptions nodeOptions,
+      @Mixin Output output)
+      throws IOException {
+    Path bundleFile =
+        Member.create(path, name, roles, nodeOptions.createRequests(), publicDirectory);
+    output.printResult(
+        Map.of("bundle", bundleFile.toString()),
+        "Wrote " + bundleFile + "; send it to the other members");
+  }
+
+  @Command(
+      name = "join",
+      description =
+          "Installs a network from its public files, and creates the directories of the admitted nodes.")
+  void joinNetwork(
+      @Mixin ClientOptions clientOptions,
+      @Option(
+              names = "--public",
+              required = true,
+              paramLabel = "P",
+              description = "Directory of the files that members exchange.")
+          Path publicDirectory,
+      @Option(
+              names = "--network-id",
+              paramLabel = "HASH",
+              description = "Signs this genesis. For an organization that joins a running network.")
+          @Nullable String networkId,
+      @Mixin Output output)
+      throws IOException {
+    Member member = clientOptions.loadMember();
+    List<String> effects =
+        new NetworkInstaller(member)
+            .joinNetwork(publicDirectory, networkId == null ? null : Hash.fromHex(networkId));
+    printEffects(output, UpdatesFile.readConfiguration(member.organization().getPath()), effects);
+  }
+
+  @Command(
+      name = "sync",
+      description = "Fetches the configuration, and activates the nodes and keys that it admits.")
+  void syncMember(@Mixin ClientOptions clientOptions, @Mixin Output output)
+      throws IOException, InterruptedException {
+    Member member = clientOptions.loadMember();
+    NetworkConfiguration configuration = member.fetchConfiguration(0);
+    printEffects(
+        output, configuration, new NetworkInstaller(member).installConfiguration(configuration));
+  }
+
+  @Command(
+      name = "export",
+      description = "Writes the public files with which others find the network.")
+  void exportNetwork(
+      @Mixin ClientOptions clientOptions,
+      @Option(
+              names = "--public",
+              required = true,
+              paramLabel = "P",
+              description = "Directory to write to.")
+          Path publicDirectory,
+      @Mixin Output output)
+      throws IOException, InterruptedException {
+    Member member = clientOptions.loadMember();
+    NetworkConfiguration configuration = member.fetchConfiguration(0);
+    new NetworkInstaller(member).exportNetwork(configuration, publicDirectory);
+    printEffects(output, configuration, List.of("Wrote the public files to " + publicDirectory));
+  }
+
+  @Command(
+      name = "renew",
+      description =
+          "Replaces the TLS certificates of the organization's clients and nodes. Needs no network and no restart.")
+  void renewCertificates(
+      @Mixin ClientOptions clientOptions,
+      @Option(names = "--days", paramLabel = "N", description = "Validity (default: 730).")
+          @Nullable Integer days,
+      @Option(
+              names = "--node",
+              paramLabel = "N",
+              description = "A further node directory, outside --dir. Repeatable.")
+          @Nullable List<Path> nodePaths,
+      @Mixin Output output)
+      throws IOException {
+    if (days != null && (days < 1 || days > MAX_VALIDITY_DAYS)) {
+      throw new IllegalArgumentException(
+          "--days is %d, but must be from 1 to %d".formatted(days, MAX_VALIDITY_DAYS));
+    }
+    Duration validity =
+        days == null ? CertificateAuthority.DEFAULT_VALIDITY : Duration.ofDays(days);
+    Member member = clientOptions.loadMember();
+    CertificateAuthority authority = member.organization().loadCertificateAuthority();
+    List<Path> files = new ArrayList<>(member.renewCertificates(authority, validity));
+    for (Path path : Objects.requireNonNullElse(nodePaths, List.<Path>of())) {
+      var node = new NodeDirectory(path);
+      if (!TlsCredential.read(node.getCredentialFile())
+          .getOrganizationName()
+          .equals(member.getName())) {
+        throw new IllegalArgumentException(path + " is not a node of " + member.getName());
+      }
+      Member.renewNodeCertificate(authority, validity, node);
+      files.add(node.getCredentialFile());
+    }
+    output.printResult(
+        Map.of("renewed", files.stream().map(Path::toString).toList()),
+        files.stream().map(file -> "Renewed " + file).collect(Collectors.joining("\n")));
+  }
+
+  private static void printEffects(
+      Output output, NetworkConfiguration configuration, List<String> effects) throws IOException {
+    String networkId = configuration.getNetworkId().toHex();
+    output.printResult(
+        Map.of(
+            "network_id",
+            networkId,
+            "configuration",
+            configuration.getNumber(),
+            "effects",
+            effects),
+        "Network %s, configuration %d\n%s"
+            .formatted(networkId, configuration.getNumber(), String.join("\n", effects))
+            .strip());
+  }
+}

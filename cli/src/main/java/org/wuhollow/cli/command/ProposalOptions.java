@@ -1,0 +1,48 @@
+package org.wuhollow.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.wuhollow.cli.governance.ConfigurationDraft;
+import org.wuhollow.cli.governance.Member;
+import org.wuhollow.cli.governance.ProposalFile;
+import org.wuhollow.core.config.NetworkConfiguration;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of every kind of change, and the steps that all kinds share. */
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class ProposalOptions {
+  /** One kind of change. */
+  interface Change {
+    void applyTo(ConfigurationDraft draft, Member proposer) throws IOException;
+  }
+
+  @Mixin private ClientOptions clientOptions;
+  @Mixin private Output output;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "F",
+      description = "File to write the proposal to.")
+  private Path file;
+
+  @Option(
+      names = "--amend",
+      description = "Add this change to the proposal in F, and discard its approvals.")
+  private boolean isAmendment;
+
+  void proposeChange(Change change) throws IOException, InterruptedException {
+    Member member = clientOptions.loadMember();
+    if (!isAmendment && Files.exists(file)) {
+      throw new IOException(file + " already exists; choose a new file, or pass --amend");
+    }
+    ProposalFile earlier = isAmendment ? ProposalFile.read(file) : null;
+    NetworkConfiguration base = earlier == null ? member.fetchConfiguration(0) : earlier.base();
+    member.checkNetwork(base);
+    var draft = new ConfigurationDraft(earlier == null ? base.getMessage() : earlier.getNext());
+    change.applyTo(draft, member);
+    ConfigCommand.printProposal(output, ProposalFile.create(file, base, draft.build()));
+  }
+}

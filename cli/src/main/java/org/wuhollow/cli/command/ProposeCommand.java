@@ -1,0 +1,205 @@
+package org.wuhollow.cli.command;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.cli.governance.Endpoint;
+import org.wuhollow.cli.governance.KeyRotation;
+import org.wuhollow.cli.governance.MemberBundle;
+import org.wuhollow.cli.governance.NodeRequest;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Each method is one kind of change. The difference, the signatures and the rules are shared. */
+@Command(name = "propose", description = "Writes a proposal to change the configuration.")
+final class ProposeCommand {
+  @Command(name = "add-organization", description = "Admits an organization with its nodes.")
+  void addOrganization(
+      @Parameters(paramLabel = "BUNDLE", description = "Its file from 'member init'.")
+          Path bundleFile,
+      @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    MemberBundle bundle = MemberBundle.read(bundleFile);
+    options.proposeChange((draft, _) -> draft.addOrganization(bundle));
+  }
+
+  @Command(
+      name = "remove-organization",
+      description =
+          "Removes an organization with its nodes. Records that it guards can then never change.")
+  void removeOrganization(
+      @Parameters(paramLabel = "ORG") String name, @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    options.proposeChange((draft, _) -> draft.removeOrganization(name));
+  }
+
+  @Command(name = "roles", description = "Sets an organization's roles.")
+  void setRoles(
+      @Parameters(index = "0", paramLabel = "ORG") String name,
+      @Parameters(index = "1..*", arity = "1..*", split = ",", paramLabel = "ROLE")
+          List<String> roles,
+      @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    options.proposeChange(
+        (draft, _) -> draft.getOrganization(name).clearRoles().addAllRoles(roles));
+  }
+
+  @Command(
+      name = "add-node",
+      description = "Generates and admits nodes of the proposing organization.")
+  void addNodes(
+      @Mixin NewNodeOptions nodeOptions,
+      @Option(
+              names = "--replace",
+              paramLabel = "NODE",
+              description = "Remove this node in the same update.")
+          @Nullable String replacedName,
+      @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    List<NodeRequest> requests = nodeOptions.createRequests();
+    if (requests.isEmpty()) {
+      throw new IllegalArgumentException("add-node needs --peer or --orderer");
+    }
+    options.proposeChange(
+        (draft, proposer) -> {
+          if (replacedName != null) {
+            draft.removeNode(replacedName);
+          }
+          for (NodeRequest request : requests) {
+            draft.addNode(proposer.getName(), proposer.createPendingNode(request));
+          }
+        });
+  }
+
+  @Command(name = "remove-node", description = "Removes peers or orderers.")
+  void removeNodes(
+      @Parameters(paramLabel = "NODE", arity = "1..*") List<String> names,
+      @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    options.proposeChange((draft, _) -> names.forEach(draft::removeNode));
+  }
+
+  @Command(name = "move-node", description = "Changes the address of a node.")
+  void moveNode(
+      @Parameters(index = "0", paramLabel = "NODE") String name,
+      @Parameters(index = "1", paramLabel = "HOST:PORT") String address,
+      @Option(names = "--site", paramLabel = "S", description = "Its new site.")
+          @Nullable String site,
+      @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    Endpoint endpoint = Endpoint.parse(address);
+    options.proposeChange(
+        (draft, _) -> {
+          NodeDefinition.Builder node = draft.getNode(name);
+          node.setHost(endpoint.host())
+              .setPort(endpoint.port())
+              .setSite(Objects.requireNonNullElse(site, node.getSite()));
+        });
+  }
+
+  @Command(
+      name = "rotate-keys",
+      description = "Generates and lists new keys of the proposing organization.")
+  void rotateKeys(
+      @Option(names = "--admin", description = "Replace the admin key.") boolean isAdminRotated,
+      @Option(names = "--recovery", description = "Replace the recovery key.")
+          boolean isRecoveryRotated,
+      @Option(
+              names = "--tls-root",
+              description = "Add a TLS root. The old one stays until retire-tls-roots.")
+          boolean isRootRotated,
+      @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    if (!isAdminRotated && !isRecoveryRotated && !isRootRotated) {
+      throw new IllegalArgumentException("rotate-keys needs --admin, --recovery or --tls-root");
+    }
+    options.proposeChange(
+        (draft, proposer) -> {
+          var rotation = new KeyRotation(proposer);
+          Organization.Builder entry = draft.getOrganization(proposer.getName());
+          if (isAdminRotated) {
+            entry.clearAdminKeys().addAdminKeys(rotation.prepareAdminKey());
+          }
+          if (isRecoveryRotated) {
+            entry.setRecoveryKey(rotation.prepareRecoveryKey());
+          }
+          if (isRootRotated) {
+            entry.addTlsRoots(rotation.prepareTlsRoot());
+          }
+        });
+  }
+
+  @Command(
+      name = "retire-tls-roots",
+      description = "Removes all of an organization's TLS roots but the newest.")
+  void retireTlsRoots(@Parameters(paramLabel = "ORG") String name, @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    options.proposeChange(
+        (draft, _) -> {
+          Organization.Builder entry = draft.getOrganization(name);
+          List<ByteString> newest = entry.getTlsRootsList().reversed().stream().limit(1).toList();
+          entry.clearTlsRoots().addAllTlsRoots(newest);
+        });
+  }
+
+  @Command(
+      name = "replace-keys",
+      description =
+          "Replaces all keys of an organization that has lost them, and adds the bundle's nodes.")
+  void replaceKeys(
+      @Parameters(
+              paramLabel = "BUNDLE",
+              description = "Its file from a new 'member init' with the same name.")
+          Path bundleFile,
+      @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    MemberBundle bundle = MemberBundle.read(bundleFile);
+    options.proposeChange(
+        (draft, _) -> {
+          draft.replaceKeys(bundle);
+          bundle.nodes().forEach(node -> draft.addNode(bundle.name(), node));
+        });
+  }
+
+  @Command(name = "limits", description = "Sets limits, such as max_block_transactions.")
+  void setLimits(
+      @Parameters(paramLabel = "NAME=VALUE", arity = "1..*") Map<String, String> limits,
+      @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    options.proposeChange((draft, _) -> limits.forEach(draft::setLimit));
+  }
+
+  @Command(name = "governance-policy", description = "Sets who must approve later updates.")
+  void setGovernancePolicy(
+      @Parameters(paramLabel = "POLICY") String policy, @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    options.proposeChange((draft, _) -> draft.setGovernancePolicy(policy));
+  }
+
+  @Command(
+      name = "contract-policy",
+      description = "Sets who must endorse a contract's transactions.")
+  void setContractPolicy(
+      @Parameters(index = "0", paramLabel = "CONTRACT") String name,
+      @Parameters(index = "1", paramLabel = "POLICY") String policy,
+      @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    options.proposeChange((draft, _) -> draft.setContractPolicy(name, policy));
+  }
+
+  @Command(
+      name = "rules-version",
+      description = "Activates a version of the validation rules. A node that lacks it halts.")
+  void setRulesVersion(@Parameters(paramLabel = "N") int version, @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    options.proposeChange((draft, _) -> draft.getBuilder().setRulesVersion(version));
+  }
+}

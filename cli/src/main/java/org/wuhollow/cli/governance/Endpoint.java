@@ -1,0 +1,19 @@
+package org.wuhollow.cli.governance;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The address at which other members reach a node. */
+public record Endpoint(String host, int port) {
+  /** The next port is the node's monitoring port. */
+  private static final int MAX_PORT = 65_534;
+
+  public static Endpoint parse(String text) {
+    Matcher matcher = Pattern.compile("([A-Za-z0-9._-]+):([1-9][0-9]{0,4})").matcher(text);
+    if (!matcher.matches() || Integer.parseInt(matcher.group(2)) > MAX_PORT) {
+      throw new IllegalArgumentException(
+          "address '%s' must be HOST:PORT, with a port from 1 to %d".formatted(text, MAX_PORT));
+    }
+    return new Endpoint(matcher.group(1), Integer.parseInt(matcher.group(2)));
+  }
+}
