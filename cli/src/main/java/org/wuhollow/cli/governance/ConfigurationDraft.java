@@ -44,7 +44,7 @@ public final class ConfigurationDraft {
     int id = getOrganization(name).getId();
     removeNodes(node -> node.getOrganizationId() == id);
     builder.removeOrganizations(
-        builder.getOrganizationsBuilderList().indexOf(getOrganization(name)));
+        builder.getOrganizationsList().stream().map(Organization::getId).toList().indexOf(id));
   }
 
   /** Replaces all keys of the bundle's organization, and keeps its roles and nodes. */
