@@ -42,6 +42,7 @@ final class NodeChannel extends ManagedChannel {
   private final NodeDefinition node;
   private final ManagedChannel delegate;
   private final Consumer<NodeChannel> onShutdown;
+  private volatile boolean isCertificateRefused;
 
   NodeChannel(NodeDefinition node, SslContext sslContext, Consumer<NodeChannel> onShutdown) {
     this.node = node;
@@ -62,6 +63,14 @@ final class NodeChannel extends ManagedChannel {
             .maxInboundMessageSize(TransportLimits.MAX_RESPONSE_BYTES)
             .build();
     watchState(TransportLimits.MIN_RECONNECT_DELAY.toMillis());
+  }
+
+  /**
+   * A connection keeps the certificate of its handshake, and so does one that resumes its TLS
+   * session. Once the server refuses it, only a new channel presents the renewed certificate.
+   */
+  boolean isCertificateRefused() {
+    return isCertificateRefused;
   }
 
   boolean hasAddressOf(NodeDefinition other) {
@@ -96,7 +105,7 @@ final class NodeChannel extends ManagedChannel {
 
   @Override
   public <I, O> ClientCall<I, O> newCall(MethodDescriptor<I, O> method, CallOptions options) {
-    return new ReconnectingCall<>(
+    return new RefusalDetector<>(
         delegate.newCall(
             method.toBuilder(
                     method.getRequestMarshaller(),
@@ -105,12 +114,8 @@ final class NodeChannel extends ManagedChannel {
             options.withOnReadyThreshold(TransportLimits.READY_THRESHOLD_BYTES)));
   }
 
-  /**
-   * A connection keeps the certificate of its handshake. Once the server refuses that one, only a
-   * new connection presents the renewed certificate.
-   */
-  private final class ReconnectingCall<I, O> extends SimpleForwardingClientCall<I, O> {
-    ReconnectingCall(ClientCall<I, O> call) {
+  private final class RefusalDetector<I, O> extends SimpleForwardingClientCall<I, O> {
+    RefusalDetector(ClientCall<I, O> call) {
       super(call);
     }
 
@@ -121,7 +126,7 @@ final class NodeChannel extends ManagedChannel {
             @Override
             public void onClose(Status status, Metadata trailers) {
               if (status.getCode() == Status.Code.UNAUTHENTICATED) {
-                delegate.enterIdle();
+                isCertificateRefused = true;
               }
               super.onClose(status, trailers);
             }

@@ -69,7 +69,7 @@ public final class Transport implements AutoCloseable {
 
   /**
    * Returns the channel to {@code nodeId} that all callers share. Ask again for each new call or
-   * stream: the channel is replaced when the node's address changes.
+   * stream: the channel is replaced when the node's address changes, or it refuses the certificate.
    *
    * @throws IllegalArgumentException if the current configuration has no such node
    */
@@ -79,7 +79,7 @@ public final class Transport implements AutoCloseable {
     NodeChannel channel;
     synchronized (this) {
       replaced = sharedChannels.get(nodeId);
-      if (replaced != null && replaced.hasAddressOf(node) && !replaced.isShutdown()) {
+      if (replaced != null && replaced.hasAddressOf(node) && !replaced.isShutdown() && !replaced.isCertificateRefused()) {
         return replaced;
       }
       channel = openChannel(node);
