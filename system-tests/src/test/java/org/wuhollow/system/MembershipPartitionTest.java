@@ -1,56 +1,58 @@
 package org.wuhollow.system;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.wuhollow.core.block.BlockHeader;
-import java.util.function.BooleanSupplier;
-import com.google.protobuf.ByteString;
-import org.wuhollow.core.codec.ByteWriter;
-import io.grpc.CallOptions;
-import org.wuhollow.peer.validate.ChainVerifier;
-import io.grpc.stub.ClientCalls;
-import java.time.Clock;
-import org.wuhollow.node.ClusterDirectory;
-import java.util.stream.Collectors;
-import org.wuhollow.cli.governance.ConfigurationDraft;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.wuhollow.cli.governance.Endpoint;
-import org.wuhollow.node.generator.FreePorts;
-import org.wuhollow.core.crypto.Hash;
-import java.util.HashMap;
-import java.io.IOException;
-import org.wuhollow.peer.validate.InvalidBlockException;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.wuhollow.cli.governance.Member;
-import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.node.generator.NetworkGenerator;
-import org.wuhollow.cli.governance.NetworkInstaller;
-import org.wuhollow.node.generator.NetworkSpecification;
-import org.wuhollow.node.NodeContext;
-import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.node.NodeDirectory;
-import org.wuhollow.cli.governance.NodeRequest;
-import org.wuhollow.node.NodeRole;
-import java.util.Objects;
-import org.wuhollow.orderer.runtime.OrdererEnvironment;
-import org.wuhollow.orderer.OrdererNode;
-import org.wuhollow.protocol.OrderingServiceGrpc;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.wuhollow.cli.governance.ProposalFile;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.wuhollow.protocol.SubmitRequest;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.concurrent.TimeUnit;
-import org.wuhollow.transport.Transport;
-import java.util.TreeMap;
-import java.util.function.UnaryOperator;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.stub.ClientCalls;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.cli.governance.ConfigurationDraft;
+import org.wuhollow.cli.governance.Endpoint;
+import org.wuhollow.cli.governance.Member;
+import org.wuhollow.cli.governance.NetworkInstaller;
+import org.wuhollow.cli.governance.NodeRequest;
+import org.wuhollow.cli.governance.ProposalFile;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.node.NodeRole;
+import org.wuhollow.node.generator.FreePorts;
+import org.wuhollow.node.generator.NetworkGenerator;
+import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.orderer.OrdererNode;
+import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockSource;
+import org.wuhollow.peer.validate.ChainVerifier;
+import org.wuhollow.peer.validate.InvalidBlockException;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.OrderingServiceGrpc;
+import org.wuhollow.protocol.SubmitRequest;
+import org.wuhollow.transport.Transport;
+
 /** Separates the leaving orderer from the joining one in the middle of a replacement. */
 class MembershipPartitionTest {
   private static final int ORGANIZATION_COUNT = 5;
@@ -75,10 +77,30 @@ class MembershipPartitionTest {
    * message of an orderer that has installed the update.
    */
   @ParameterizedTest
-  @CsvSource({"raft, 3, 1 3, true", "raft, 3, 1 3, false", "bft, 4, 1 2 4, true", "bft, 4, 1 2 4, false", "bft, 4, 1 4, false"})
-  void atMostOneSideDecides(String plugin, int ordererCount, String oldSideText, boolean startsPartitioned, @TempDir Path root) throws Exception {
-    Set<Integer> oldSide = Stream.of(oldSideText.split(" ", -1)).map(Integer::valueOf).collect(Collectors.toSet());
-    ClusterDirectory cluster = NetworkGenerator.generate(root, new NetworkSpecification().setOrganizationCount(ORGANIZATION_COUNT).setPeersPerOrganization(1).setOrdererCount(ordererCount).setOrderingPlugin(plugin));
+  @CsvSource({
+    "raft, 3, 1 3, true",
+    "raft, 3, 1 3, false",
+    "bft, 4, 1 2 4, true",
+    "bft, 4, 1 2 4, false",
+    "bft, 4, 1 4, false"
+  })
+  void atMostOneSideDecides(
+      String plugin,
+      int ordererCount,
+      String oldSideText,
+      boolean startsPartitioned,
+      @TempDir Path root)
+      throws Exception {
+    Set<Integer> oldSide =
+        Stream.of(oldSideText.split(" ", -1)).map(Integer::valueOf).collect(Collectors.toSet());
+    ClusterDirectory cluster =
+        NetworkGenerator.generate(
+            root,
+            new NetworkSpecification()
+                .setOrganizationCount(ORGANIZATION_COUNT)
+                .setPeersPerOrganization(1)
+                .setOrdererCount(ordererCount)
+                .setOrderingPlugin(plugin));
     NetworkConfiguration genesis = cluster.loadGenesisConfiguration();
     NetworkConfiguration next = prepareReplacement(cluster, genesis);
     for (NodeDefinition orderer : genesis.getOrderers()) {
@@ -91,7 +113,10 @@ class MembershipPartitionTest {
 
     isPartitioned = startsPartitioned;
     isTriggerArmed = true;
-    var update = OrderingServiceGrpc.newFutureStub(oldClient.getChannel(1)).withWaitForReady().submitConfigurationUpdate(next.listUpdates().getFirst());
+    var update =
+        OrderingServiceGrpc.newFutureStub(oldClient.getChannel(1))
+            .withWaitForReady()
+            .submitConfigurationUpdate(next.listUpdates().getFirst());
     waitUntil(() -> isPartitioned);
     for (int round = 0; round < SUBMISSION_ROUND_COUNT; round++) {
       for (int id : nodes.keySet()) {
@@ -99,25 +124,53 @@ class MembershipPartitionTest {
       }
       Thread.sleep(200);
     }
-    assertThat(nodes.keySet().stream().filter(id -> hasOrderedBundle(nodes.get(id))).map(oldSide::contains).distinct()).hasSizeLessThan(2);
+    assertThat(
+            nodes.keySet().stream()
+                .filter(id -> hasOrderedBundle(nodes.get(id)))
+                .map(oldSide::contains)
+                .distinct())
+        .hasSizeLessThan(2);
 
     isTriggerArmed = false;
     isPartitioned = false;
-    assertThat(update.get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS).getHeight()).isPositive();
-    List<OrdererNode> members = next.getOrderers().stream().map(orderer -> Objects.requireNonNull(nodes.get(orderer.getId()))).toList();
-    waitUntil(() -> members.stream().allMatch(node -> node.getStatus().isCurrent() && node.getStatus().epoch() == 1));
-    long height = nodes.values().stream().mapToLong(node -> node.getBlockSource().getHeight()).max().orElseThrow();
+    assertThat(update.get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS).getHeight())
+        .isPositive();
+    List<OrdererNode> members =
+        next.getOrderers().stream()
+            .map(orderer -> Objects.requireNonNull(nodes.get(orderer.getId())))
+            .toList();
+    waitUntil(
+        () ->
+            members.stream()
+                .allMatch(node -> node.getStatus().isCurrent() && node.getStatus().epoch() == 1));
+    long height =
+        nodes.values().stream()
+            .mapToLong(node -> node.getBlockSource().getHeight())
+            .max()
+            .orElseThrow();
     submitBundle(newClient, next.getOrderers().getLast().getId(), SUBMISSION_ROUND_COUNT);
     waitUntil(() -> members.stream().allMatch(node -> node.getBlockSource().getHeight() > height));
     assertOneChain(genesis);
   }
 
-  private static NetworkConfiguration prepareReplacement(ClusterDirectory cluster, NetworkConfiguration genesis) throws IOException {
-    var member = new Member(cluster.loadOrganization(genesis.getOrganizationName(ORGANIZATION_COUNT)), cluster);
+  private static NetworkConfiguration prepareReplacement(
+      ClusterDirectory cluster, NetworkConfiguration genesis) throws IOException {
+    var member =
+        new Member(
+            cluster.loadOrganization(genesis.getOrganizationName(ORGANIZATION_COUNT)), cluster);
     var draft = new ConfigurationDraft(genesis.getMessage());
     draft.removeNode(genesis.getOrderers().getLast().getName());
-    draft.addNode(member.getName(), member.createPendingNode(new NodeRequest("replacement", NodeRole.ORDERER, new Endpoint("127.0.0.1", FreePorts.findRange(2)), "", Map.of())));
-    ProposalFile proposal = ProposalFile.create(cluster.path().resolve("change"), genesis, draft.build());
+    draft.addNode(
+        member.getName(),
+        member.createPendingNode(
+            new NodeRequest(
+                "replacement",
+                NodeRole.ORDERER,
+                new Endpoint("127.0.0.1", FreePorts.findRange(2)),
+                "",
+                Map.of())));
+    ProposalFile proposal =
+        ProposalFile.create(cluster.path().resolve("change"), genesis, draft.build());
     for (String name : cluster.listOrganizationNames()) {
       var _ = proposal.writeApproval(name, cluster.loadOrganization(name).loadAdminKey());
     }
@@ -130,35 +183,72 @@ class MembershipPartitionTest {
     NodeContext context = NodeContext.open(directory, Clock.systemUTC(), fatalErrors::add);
     resources.add(context);
     boolean isFounder = context.getConfiguration().getNumber() == 0;
-    UnaryOperator<OrdererEnvironment> addPartition = base -> new OrdererEnvironment(base.selfId(), base.genesisConfiguration(), base.settings(), base.consensusFactories(), base.signer(), base.scheduler(),
-        (receiverId, message) -> {
-          if (isTriggerArmed && isFounder && context.getConfiguration().getNumber() == 1) {
-            isPartitioned = true;
-          }
-          if (!isTriggerArmed || !isPartitioned || oldSide.contains(base.selfId()) == oldSide.contains(receiverId)) {
-            base.sender().send(receiverId, message);
-          }
-        }, base.fileSystem(), base.dataDirectory(), base.random(), base.metrics());
-    OrdererNode node = OrdererNode.start(context, new OrdererNode.Wiring(addPartition, UnaryOperator.identity(), UnaryOperator.identity()));
+    UnaryOperator<OrdererEnvironment> addPartition =
+        base ->
+            new OrdererEnvironment(
+                base.selfId(),
+                base.genesisConfiguration(),
+                base.settings(),
+                base.consensusFactories(),
+                base.signer(),
+                base.scheduler(),
+                (receiverId, message) -> {
+                  if (isTriggerArmed && isFounder && context.getConfiguration().getNumber() == 1) {
+                    isPartitioned = true;
+                  }
+                  if (!isTriggerArmed
+                      || !isPartitioned
+                      || oldSide.contains(base.selfId()) == oldSide.contains(receiverId)) {
+                    base.sender().send(receiverId, message);
+                  }
+                },
+                base.fileSystem(),
+                base.dataDirectory(),
+                base.random(),
+                base.metrics());
+    OrdererNode node =
+        OrdererNode.start(
+            context,
+            new OrdererNode.Wiring(
+                addPartition, UnaryOperator.identity(), UnaryOperator.identity()));
     resources.add(node);
     nodes.put(context.getNodeId(), node);
   }
 
-  private Transport openClient(ClusterDirectory cluster, NetworkConfiguration configuration) throws IOException {
-    Transport transport = cluster.loadOrganization(configuration.getOrganizationName(1)).openTransport(() -> configuration);
+  private Transport openClient(ClusterDirectory cluster, NetworkConfiguration configuration)
+      throws IOException {
+    Transport transport =
+        cluster
+            .loadOrganization(configuration.getOrganizationName(1))
+            .openTransport(() -> configuration);
     resources.add(transport);
     return transport;
   }
 
   /** The orderer may refuse the bundle, so the response is not read. */
   private static void submitBundle(Transport client, int ordererId, int round) {
-    ByteString bundle = new ByteWriter().writeUvarint(1).writeUvarint(ordererId).writeUvarint(round).toByteString();
-    var _ = ClientCalls.futureUnaryCall(client.getChannel(ordererId).newCall(OrderingServiceGrpc.getSubmitMethod(), CallOptions.DEFAULT.withWaitForReady()), SubmitRequest.newBuilder().setRequestId(1).setBundle(bundle).build());
+    ByteString bundle =
+        new ByteWriter().writeUvarint(1).writeUvarint(ordererId).writeUvarint(round).toByteString();
+    var _ =
+        ClientCalls.futureUnaryCall(
+            client
+                .getChannel(ordererId)
+                .newCall(
+                    OrderingServiceGrpc.getSubmitMethod(), CallOptions.DEFAULT.withWaitForReady()),
+            SubmitRequest.newBuilder().setRequestId(1).setBundle(bundle).build());
   }
 
   private static boolean hasOrderedBundle(OrdererNode node) {
     BlockSource source = node.getBlockSource();
-    return LongStream.rangeClosed(1, source.getHeight()).anyMatch(height -> BlockHeader.decode(Objects.requireNonNull(source.readBlock(height)).getSignedHeader().getHeader()).kind() == BlockHeader.Kind.BATCHES);
+    return LongStream.rangeClosed(1, source.getHeight())
+        .anyMatch(
+            height ->
+                BlockHeader.decode(
+                            Objects.requireNonNull(source.readBlock(height))
+                                .getSignedHeader()
+                                .getHeader())
+                        .kind()
+                    == BlockHeader.Kind.BATCHES);
   }
 
   /** Replays each orderer's blocks from the genesis as a peer does. */
@@ -167,7 +257,10 @@ class MembershipPartitionTest {
     for (OrdererNode node : nodes.values()) {
       var verifier = new ChainVerifier(0, genesis.getNetworkId(), genesis);
       for (long height = 1; height <= node.getBlockSource().getHeight(); height++) {
-        Hash hash = verifier.verifyNextBlock(Objects.requireNonNull(node.getBlockSource().readBlock(height))).blockHash();
+        Hash hash =
+            verifier
+                .verifyNextBlock(Objects.requireNonNull(node.getBlockSource().readBlock(height)))
+                .blockHash();
         assertThat(hash).isEqualTo(hashesByHeight.computeIfAbsent(height, _ -> hash));
       }
     }
@@ -177,7 +270,9 @@ class MembershipPartitionTest {
     long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
       assertThat(fatalErrors).isEmpty();
-      assertThat(deadlineNanos - System.nanoTime()).as(() -> "timeout at " + nodes.values().stream().map(OrdererNode::getStatus).toList()).isPositive();
+      assertThat(deadlineNanos - System.nanoTime())
+          .as(() -> "timeout at " + nodes.values().stream().map(OrdererNode::getStatus).toList())
+          .isPositive();
       Thread.sleep(10);
     }
   }

@@ -79,7 +79,10 @@ public final class Transport implements AutoCloseable {
     NodeChannel channel;
     synchronized (this) {
       replaced = sharedChannels.get(nodeId);
-      if (replaced != null && replaced.hasAddressOf(node) && !replaced.isShutdown() && !replaced.isCertificateRefused()) {
+      if (replaced != null
+          && replaced.hasAddressOf(node)
+          && !replaced.isShutdown()
+          && !replaced.isCertificateRefused()) {
         return replaced;
       }
       channel = openChannel(node);

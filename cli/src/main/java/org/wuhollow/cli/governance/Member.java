@@ -1,4 +1,7 @@
 package org.wuhollow.cli.governance;
+import java.util.concurrent.CompletionException;
+import java.util.Objects;
+import org.wuhollow.transport.UpdatesFile;
 
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -136,9 +139,9 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
       throw new IOException(
           getPath() + " has joined no network; run 'wuhollow member join --public P'");
     }
-    long deadlineNanos = System.nanoTime() + REFRESH_TIMEOUT.toNanos();
+    adoptUpdatesOfNodes(); long deadlineNanos = System.nanoTime() + REFRESH_TIMEOUT.toNanos();
     try (LedgerClient client = LedgerClient.open(getPath())) {
-      while (client.refreshConfiguration().join().getNumber() < minNumber) {
+      while (refreshConfiguration(client).getNumber() < minNumber) {
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new IOException(
               "no peer has reported configuration %d; run 'wuhollow member sync' later"
@@ -150,7 +153,18 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
     }
   }
 
-  /** Creates a node that waits for its admission. A repeated call keeps its signing key. */
+  /** The member's nodes follow the updates, so they know peers that this directory may not. */
+private void adoptUpdatesOfNodes() throws IOException {
+long knownNumber = UpdatesFile.readConfiguration(getPath()).getNumber();
+for (NodeDirectory node : listAdmittedNodes()) {
+NetworkConfiguration configuration = UpdatesFile.applyUpdates(node.path(), organization.loadGenesisConfiguration());
+if (configuration.getNumber() > knownNumber) { knownNumber = configuration.getNumber(); UpdatesFile.writeUpdates(getPath(), configuration); } } }
+
+private static NetworkConfiguration refreshConfiguration(LedgerClient client) throws IOException {
+try { return client.refreshConfiguration().join(); } catch (CompletionException e) {
+throw new IOException("cannot fetch the configuration (%s); if the peers of configuration %d have been replaced, ask a member for 'wuhollow member export' and run 'wuhollow member join'".formatted(Objects.requireNonNullElse(e.getCause(), e).getMessage(), client.getConfiguration().getNumber()), e); } }
+
+/** Creates a node that waits for its admission. A repeated call keeps its signing key. */
   public MemberBundle.Node createPendingNode(NodeRequest request) throws IOException {
     String name = request.name();
     if (Files.exists(nodes.getNode(name).path())) {

@@ -36,7 +36,8 @@ public final class UpdateSubmitter {
     member.checkNetwork(proposal.base());
     SignedConfigurationUpdate update = proposal.collectApprovals();
     NetworkConfiguration next = proposal.base().applyUpdate(update);
-    NetworkConfiguration current = member.fetchConfiguration(proposal.base().getNumber());
+    if (!canConnect(next)) { throw new IOException("the certificate of %s is not valid under this update, so no answer could reach it; another member must submit it".formatted(member.getName())); }
+NetworkConfiguration current = member.fetchConfiguration(proposal.base().getNumber());
     if (!next.isReachedBy(current.listUpdates())) {
       checkRunningOrderers(current, current.applyUpdate(update));
     }
@@ -44,9 +45,7 @@ public final class UpdateSubmitter {
     try (LedgerClient client = LedgerClient.open(member.getPath())) {
       height = client.submitConfigurationUpdate(update).join();
     }
-    if (!canConnect(next)) {
-      return new Result(height, next);
-    }
+    
     // One orderer's answer does not justify retiring a key.
     NetworkConfiguration confirmed = member.fetchConfiguration(next.getNumber());
     if (!next.isReachedBy(confirmed.listUpdates())) {

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -52,9 +51,6 @@ public final class Recovery {
   private final Throttle backfillThrottle =
       new Throttle(
           0.5, BACKFILL_BYTES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors());
-
-  /** The updates that lead from the genesis to the context's configuration. */
-  private final List<ByteString> learnedUpdates = new ArrayList<>();
 
   private String lastFailure = "";
 
@@ -113,8 +109,6 @@ public final class Recovery {
           if (ledger.isReady()) {
             maintainHistory(keeper);
           } else if (tryToStageSnapshot(ledger)) {
-            learnedUpdates.clear();
-            learnedUpdates.addAll(ledger.getConfigurationUpdates(0, Integer.MAX_VALUE));
             return;
           } else if (!keeper.repairSegment()) {
             Thread.sleep(STEP_INTERVAL);
@@ -250,7 +244,8 @@ public final class Recovery {
     progress.setPhase(RecoveryProgress.Phase.REPAIRING);
     try (BlockLog log = new BlockLog(environment)) {
       var repairer =
-          new LogRepairer(log, survey, () -> createBlockDownload(learnedUpdates), backfillThrottle);
+          new LogRepairer(
+              log, survey, () -> createBlockDownload(listKnownUpdates()), backfillThrottle);
       if (height < 1 || height > log.getLastHeight() || !repairer.isDamaged(height)) {
         throw failure;
       }
@@ -268,8 +263,6 @@ public final class Recovery {
    * current peers. Each update carries its approvals.
    */
   private void learnConfiguration() throws InterruptedException {
-    context.setConfiguration(
-        new ConfigurationChain(environment.genesisConfiguration(), learnedUpdates).getLatest());
     long knownNumber;
     do {
       knownNumber = context.getConfiguration().getNumber();
@@ -285,11 +278,16 @@ public final class Recovery {
     try {
       for (ByteString update : updates) {
         context.setConfiguration(context.getConfiguration().applyUpdate(update));
-        learnedUpdates.add(update);
       }
     } catch (MalformedDataException | ConfigurationException e) {
       LOG.warn("A peer served a wrong configuration update: {}", e.getMessage());
     }
+  }
+
+  private List<ByteString> listKnownUpdates() {
+    return context.getConfiguration().listUpdates().stream()
+        .map(update -> update.toByteString())
+        .toList();
   }
 
   private BlockDownload createBlockDownload(List<ByteString> updates) {
