@@ -28,7 +28,6 @@ import org.wuhollow.protocol.Genesis;
 import org.wuhollow.transport.ApprovalFiles;
 
 /** The steps that need no running node. */
-@SuppressWarnings("NullAway.Init") // createMembers sets the fields.
 class FormationTest {
   @TempDir Path root;
   private Consortium consortium;

@@ -215,8 +215,11 @@ class GovernanceTest {
       throws Exception {
     consortium.applyChange("remove-node cedar-orderer2", "alder", "birch");
     load.assertProgress("removal of an orderer");
-    String change = consortium.proposeChange("alder", "remove-organization cedar"); consortium.collectSignatures("alder", change, "alder", "cedar");
-consortium.sendFiles("alder", "cedar", change + "*"); consortium.submitProposal("cedar", change).assertFailure("another member must submit it"); consortium.submitProposal("alder", change).assertSuccess();
+    String change = consortium.proposeChange("alder", "remove-organization cedar");
+    consortium.collectSignatures("alder", change, "alder", "cedar");
+    consortium.sendFiles("alder", "cedar", change + "*");
+    consortium.submitProposal("cedar", change).assertFailure("another member must submit it");
+    consortium.submitProposal("alder", change).assertSuccess();
     load.assertProgress("removal of an organization");
   }
 }

@@ -1,7 +1,4 @@
 package org.wuhollow.cli.governance;
-import java.util.concurrent.CompletionException;
-import java.util.Objects;
-import org.wuhollow.transport.UpdatesFile;
 
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -13,6 +10,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.core.config.ConfigurationValidator;
@@ -28,6 +27,7 @@ import org.wuhollow.transport.GenesisFile;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.SigningKeyFiles;
 import org.wuhollow.transport.TlsCredential;
+import org.wuhollow.transport.UpdatesFile;
 
 /**
  * One organization's private files.
@@ -139,7 +139,8 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
       throw new IOException(
           getPath() + " has joined no network; run 'wuhollow member join --public P'");
     }
-    adoptUpdatesOfNodes(); long deadlineNanos = System.nanoTime() + REFRESH_TIMEOUT.toNanos();
+    adoptUpdatesOfNodes();
+    long deadlineNanos = System.nanoTime() + REFRESH_TIMEOUT.toNanos();
     try (LedgerClient client = LedgerClient.open(getPath())) {
       while (refreshConfiguration(client).getNumber() < minNumber) {
         if (System.nanoTime() - deadlineNanos > 0) {
@@ -154,17 +155,32 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
   }
 
   /** The member's nodes follow the updates, so they know peers that this directory may not. */
-private void adoptUpdatesOfNodes() throws IOException {
-long knownNumber = UpdatesFile.readConfiguration(getPath()).getNumber();
-for (NodeDirectory node : listAdmittedNodes()) {
-NetworkConfiguration configuration = UpdatesFile.applyUpdates(node.path(), organization.loadGenesisConfiguration());
-if (configuration.getNumber() > knownNumber) { knownNumber = configuration.getNumber(); UpdatesFile.writeUpdates(getPath(), configuration); } } }
+  private void adoptUpdatesOfNodes() throws IOException {
+    long knownNumber = UpdatesFile.readConfiguration(getPath()).getNumber();
+    for (NodeDirectory node : listAdmittedNodes()) {
+      NetworkConfiguration configuration =
+          UpdatesFile.applyUpdates(node.path(), organization.loadGenesisConfiguration());
+      if (configuration.getNumber() > knownNumber) {
+        knownNumber = configuration.getNumber();
+        UpdatesFile.writeUpdates(getPath(), configuration);
+      }
+    }
+  }
 
-private static NetworkConfiguration refreshConfiguration(LedgerClient client) throws IOException {
-try { return client.refreshConfiguration().join(); } catch (CompletionException e) {
-throw new IOException("cannot fetch the configuration (%s); if the peers of configuration %d have been replaced, ask a member for 'wuhollow member export' and run 'wuhollow member join'".formatted(Objects.requireNonNullElse(e.getCause(), e).getMessage(), client.getConfiguration().getNumber()), e); } }
+  private static NetworkConfiguration refreshConfiguration(LedgerClient client) throws IOException {
+    try {
+      return client.refreshConfiguration().join();
+    } catch (CompletionException e) {
+      throw new IOException(
+          "cannot fetch the configuration (%s); if the peers of configuration %d have been replaced, ask a member for 'wuhollow member export' and run 'wuhollow member join'"
+              .formatted(
+                  Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+                  client.getConfiguration().getNumber()),
+          e);
+    }
+  }
 
-/** Creates a node that waits for its admission. A repeated call keeps its signing key. */
+  /** Creates a node that waits for its admission. A repeated call keeps its signing key. */
   public MemberBundle.Node createPendingNode(NodeRequest request) throws IOException {
     String name = request.name();
     if (Files.exists(nodes.getNode(name).path())) {

@@ -36,8 +36,12 @@ public final class UpdateSubmitter {
     member.checkNetwork(proposal.base());
     SignedConfigurationUpdate update = proposal.collectApprovals();
     NetworkConfiguration next = proposal.base().applyUpdate(update);
-    if (!canConnect(next)) { throw new IOException("the certificate of %s is not valid under this update, so no answer could reach it; another member must submit it".formatted(member.getName())); }
-NetworkConfiguration current = member.fetchConfiguration(proposal.base().getNumber());
+    if (!canConnect(next)) {
+      throw new IOException(
+          "the certificate of %s is not valid under this update, so no answer could reach it; another member must submit it"
+              .formatted(member.getName()));
+    }
+    NetworkConfiguration current = member.fetchConfiguration(proposal.base().getNumber());
     if (!next.isReachedBy(current.listUpdates())) {
       checkRunningOrderers(current, current.applyUpdate(update));
     }
@@ -45,7 +49,7 @@ NetworkConfiguration current = member.fetchConfiguration(proposal.base().getNumb
     try (LedgerClient client = LedgerClient.open(member.getPath())) {
       height = client.submitConfigurationUpdate(update).join();
     }
-    
+
     // One orderer's answer does not justify retiring a key.
     NetworkConfiguration confirmed = member.fetchConfiguration(next.getNumber());
     if (!next.isReachedBy(confirmed.listUpdates())) {
