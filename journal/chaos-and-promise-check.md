@@ -51,4 +51,25 @@ Two failed runs (seeds 2 and 3) were the tool's own fault: it did not recognize 
 advice to move `data/` away. Its generator also put one peer into both a partition and a restart of
 all, which its unit test found.
 
-No run showed a fork, a lost commit, a wrong read or a changed status.
+The first `StorageFaultTest` chose each directory by seed, and failed its own coverage assertion when
+`payloads/` was never drawn; it now names the directories. It then failed the audit once: a peer had
+repaired a deleted segment by extending the previous one, and the tool restored the deleted file
+beside it. Without that file the same ledger passed.
+
+## Runs
+
+On 32 shared cores, with a load average of 35 to 230. The runs saw successive builds.
+
+| Plugin, orderers | Seed | Faults | Rounds | Operations | Result |
+|---|---|---|---|---|---|
+| raft, 3 | 1 | all | 13 | 14,294 | passed; finding 3 |
+| bft, 4 | 2 | all | 5 of 13 | 7,479 | the tool's fault; finding 3 |
+| raft, 3 | 3 | damaged file, full disk | 6 of 20 | 9,299 | findings 2 and 3, then the tool's fault |
+| bft, 4 | 2 | all | 13 | 8,217 | passed |
+| raft, 3 | 4 | damaged file | 25 | 10,482 | passed |
+| bft, 4 | 5 | damaged file | 25 | 10,275 | finding 4 |
+| raft, 5 | 6 | all | 13 | 10,786 | passed |
+| bft, 4 | 7 | power loss, damaged file, full or old disk, restart | 16 | 14,745 | passed |
+| raft, 3 | 8 | power loss, damaged file, old or empty disk | 8 | 4,085 | passed |
+
+Recovery after a round took 0.2 to 14.4 s, JVM starts included. No run showed a fork, a lost commit, a wrong read or a changed status.
