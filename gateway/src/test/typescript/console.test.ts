@@ -5,6 +5,7 @@ import { createGatewayClient, expectSuccess, gateways, type UserName } from "./g
 
 // The tests are the steps of one working day, and run in order.
 
+const VIEWPORT = { width: 1360, height: 820 };
 const TIMEOUT_MS = 90_000;
 const MARKUP = '<img src="x" onerror="alert(1)"> & <b>Sons</b>';
 const browser = await chromium.launch({
@@ -16,7 +17,7 @@ after(() => browser.close());
 afterEach(() => assert.deepEqual(browserErrors.splice(0), []));
 
 async function signIn(name: UserName, token = gateways[name].token) {
-  const page = await browser.newPage({ viewport: { width: 1360, height: 820 } });
+  const page = await browser.newPage({ viewport: VIEWPORT });
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => browserErrors.push(error.message));
   page.on("console", (message) => {
@@ -250,6 +251,8 @@ test("an auditor traces a delivered receipt to its lots", async () => {
   await waitForText(auditor, MARKUP);
   assert.equal(await auditor.locator(".provenance .node").count(), 8);
   assert.equal(await auditor.locator(".provenance .edge").count(), 7);
+  const subject = await auditor.locator(".provenance .subject").boundingBox();
+  assert.ok(subject && subject.x + subject.width < VIEWPORT.width, "the receipt itself is visible");
   await saveScreenshot(auditor, "receipt");
   await auditor.locator(".provenance .receipt", { hasText: "warehouse1/3" }).click();
   await waitForText(auditor, "Present documents");

@@ -32,13 +32,26 @@ export function drawChart(series) {
       index === 2 ? "now" : `${secondCount * (1 - index / 2)} s ago`,
     ),
   );
-  const lines = series.map(({ values }, seriesIndex) => {
-    const segments = values.map((value, index) => {
-      const command = typeof values[index - 1] === "number" ? "L" : "M";
-      // The segment of length 0 makes a lone value visible as a dot.
-      return value === null ? "" : `${command}${getX(index / (secondCount - 1))},${getY(value)} h0`;
-    });
-    return createSvgElement("path", { class: `line series-${seriesIndex}`, d: segments.join("") });
+  const lines = series.flatMap(({ values }, seriesIndex) => {
+    const points = values.map((value, index) =>
+      value === null ? undefined : { cx: getX(index / (secondCount - 1)), cy: getY(value) },
+    );
+    const segments = points.map(
+      (point, index) => point && `${points[index - 1] ? "L" : "M"}${point.cx},${point.cy}`,
+    );
+    const isolatedPoints = points.filter(
+      (point, index) => point && !points[index - 1] && !points[index + 1],
+    );
+    return [
+      createSvgElement("path", { class: `line series-${seriesIndex}`, d: segments.join("") }),
+      ...isolatedPoints.map((point) =>
+        createSvgElement("circle", {
+          ...point,
+          class: `dot series-${seriesIndex}`,
+          r: seriesIndex ? 2.2 : 3.5,
+        }),
+      ),
+    ];
   });
   const labels = series.map(({ label }) => label);
   return createElement(

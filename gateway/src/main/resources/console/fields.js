@@ -3,8 +3,8 @@ import { formatLabel } from "./format.js";
 
 /** @typedef {{name: string, schema: FieldSchema, isRequired: boolean, value: string | undefined}} Field */
 
-/** @param {Field} field @param {Schemas["Session"]} session @param {boolean} hasHint */
-export function createField({ name, schema, isRequired, value }, session, hasHint) {
+/** @param {Field} field @param {Schemas["Session"]} session @param {boolean} isFilter */
+export function createField({ name, schema, isRequired, value }, session, isFilter) {
   const choices = schema.enum ?? listMembers(session, schema["x-member"]);
   const attributes = { name, required: isRequired };
   const type = schema.format === "date-time" ? "datetime-local" : (schema.format ?? "text");
@@ -19,9 +19,9 @@ export function createField({ name, schema, isRequired, value }, session, hasHin
   return createElement(
     "label",
     {},
-    createElement("span", { class: hasHint && !isRequired && "optional" }, formatLabel(name)),
+    createElement("span", { class: !isFilter && !isRequired && "optional" }, formatLabel(name)),
     control,
-    hasHint && schema.description && createElement("small", {}, schema.description),
+    !isFilter && schema.description && createElement("small", {}, schema.description),
   );
 }
 

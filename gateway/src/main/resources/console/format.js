@@ -20,7 +20,12 @@ export function formatMoney(amount, currency) {
 /** @param {string | undefined} time */
 export function formatTime(time) {
   return (
-    time && new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium" })
+    time &&
+    new Date(time).toLocaleString(undefined, {
+      dateStyle: "medium",
+      timeStyle: "medium",
+      hourCycle: "h23",
+    })
   );
 }
 

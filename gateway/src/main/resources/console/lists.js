@@ -53,7 +53,7 @@ export async function createFilteredList(context, source, columns, emptyText) {
       isRequired: parameter?.required ?? false,
       value: filters[name],
     };
-    return createField(field, context.session, false);
+    return createField(field, context.session, true);
   });
   const form = createElement(
     "form",

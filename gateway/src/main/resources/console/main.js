@@ -28,6 +28,12 @@ const PAGES = [
   { name: "receipt", render: renderReceipt },
 ];
 
+/**
+ * The navigation returns to each page with its last filters.
+ * @type {Map<string, TextValues>}
+ */
+const filtersByPage = new Map();
+
 function createBrand() {
   return createElement(
     "div",
@@ -122,7 +128,7 @@ function listNavigationItems(currentName) {
     if (!label) {
       return [];
     }
-    const link = createLink(label, name);
+    const link = createLink(label, name, filtersByPage.get(name));
     link.ariaCurrent = name === currentName ? "page" : null;
     return section ? [createElement("h2", {}, section), link] : [link];
   });
@@ -158,6 +164,8 @@ function showConsole(session, openApi) {
     const url = new URL(location.hash.slice(1) || "network", "https://console.invalid/");
     const name = url.pathname.slice(1);
     const page = PAGES.find((candidate) => candidate.name === name);
+    const parameters = Object.fromEntries(url.searchParams);
+    filtersByPage.set(name, parameters);
     navigation.replaceChildren(createBrand(), ...listNavigationItems(name));
     status.replaceChildren(confirmation);
     main.replaceChildren(createElement("p", { class: "empty" }, "Loading…"));
@@ -165,7 +173,7 @@ function showConsole(session, openApi) {
       session,
       operations,
       signal,
-      parameters: Object.fromEntries(url.searchParams),
+      parameters,
     };
     const content = page
       ? await page.render(context).catch((error) => [createAlert(error)])

@@ -73,7 +73,7 @@ export class Operations {
         value: values[name],
       }))
       .sort((first, second) => Number(second.isRequired) - Number(first.isRequired))
-      .map((field) => createField(field, this.session, true));
+      .map((field) => createField(field, this.session, false));
     const messages = createElement("div");
     const controls = createElement(
       "fieldset",

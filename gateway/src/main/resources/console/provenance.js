@@ -6,6 +6,8 @@ const NODE_HEIGHT = 78;
 const COLUMN_STEP = NODE_WIDTH + 34;
 const ROW_STEP = NODE_HEIGHT + 16;
 const MAX_LINE_LENGTH = 26;
+/** A drawing that would have to shrink further scrolls instead. */
+const MIN_SCALE = 0.78;
 
 /** @typedef {Schemas["ProvenanceRecord"]} ProvenanceRecord */
 /** @typedef {{x: number, y: number}} Point */
@@ -34,12 +36,15 @@ export function drawProvenance(records) {
   );
   const width = (columns.length - 1) * COLUMN_STEP + NODE_WIDTH + 4;
   const height = (rowCount - 1) * ROW_STEP + NODE_HEIGHT + 4;
-  return createSvgElement(
-    "svg",
-    { class: "provenance", width, height, "aria-label": "Provenance" },
-    ...edges,
-    ...nodes,
-  );
+  const attributes = {
+    class: "provenance",
+    viewBox: `0 0 ${width} ${height}`,
+    "aria-label": "Provenance",
+  };
+  const drawing = createSvgElement("svg", attributes, ...edges, ...nodes);
+  drawing.style.maxWidth = `${width}px`;
+  drawing.style.minWidth = `${width * MIN_SCALE}px`;
+  return drawing;
 }
 
 /**
@@ -84,7 +89,7 @@ function drawRecord(record, { x, y }, isSubject) {
       shipment: [`Shipment · ${record.status}`, `${record.shipper}/${record.shipment}`],
     }[kind],
     `${formatWeight(record.quantity, record.unit)} ${record.commodity}`,
-    record.holder ? `Held by ${record.holder}` : `Delivered for ${record.owner}`,
+    record.holder ? `Holder: ${record.holder}` : `First owner: ${record.owner}`,
   ];
   return createSvgElement(
     "a",

@@ -97,7 +97,7 @@ async function createProvenance(filters, signal) {
   const { rows, next } = await loadPage(undefined);
   return createElement(
     "div",
-    { class: "scroll" },
+    { class: "scroll from-end" },
     next &&
       createElement(
         "p",

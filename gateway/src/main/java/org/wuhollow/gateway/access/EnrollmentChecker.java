@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
@@ -24,16 +25,16 @@ import org.wuhollow.protocol.Organization;
  */
 public final class EnrollmentChecker {
   private static final Duration CACHE_DURATION = Duration.ofSeconds(2);
-  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(3);
 
-  private static final class Enrollment {
-    final ReentrantLock lock = new ReentrantLock();
-    long checkedNanos;
-    @Nullable List<String> roles;
-  }
+  /** An answer, with the time at which it arrived or a refresh last failed. */
+  private record Enrollment(List<String> roles, long checkedNanos) {}
 
   private final LedgerClient client;
-  private final Map<ClientIdentity, Enrollment> enrollments = new ConcurrentHashMap<>();
+
+  /** Concurrent requests of one identity share a query. */
+  private final Map<ClientIdentity, CompletableFuture<Enrollment>> enrollments = new ConcurrentHashMap<>();
 
   public EnrollmentChecker(LedgerClient client) {
     this.client = client;
@@ -41,42 +42,45 @@ public final class EnrollmentChecker {
 
   /**
    * Returns the identity's roles, or throws if it is not enrolled. While no peer answers, the last
-   * answer stands: the network's health must stay visible, and no ledger data can be read then.
+   * answer stands, so that the network's health stays visible and event streams stay open.
    */
   public List<String> checkEnrollment(ClientIdentity identity) {
-    Enrollment enrollment = enrollments.computeIfAbsent(identity, _ -> new Enrollment());
-    enrollment.lock.lock();
     try {
-      List<String> roles = enrollment.roles;
-      if (roles != null && System.nanoTime() - enrollment.checkedNanos < CACHE_DURATION.toNanos()) {
-        return roles;
-      }
-      try {
-        roles = fetchRoles(identity);
-      } catch (CompletionException e) {
-        Problem problem = ProblemResponses.toProblem(e);
-        if (roles == null
-            || problem.getCode().getStatus() != HttpStatus.SERVICE_UNAVAILABLE.getCode()) {
-          enrollment.roles = null;
-          throw problem;
-        }
-      }
-      enrollment.roles = roles;
-      enrollment.checkedNanos = System.nanoTime();
-      return roles;
-    } finally {
-      enrollment.lock.unlock();
+      return enrollments.compute(identity, this::refreshEnrollment).join().roles();
+    } catch (CompletionException e) {
+      throw ProblemResponses.toProblem(e);
     }
   }
 
+  private CompletableFuture<Enrollment> refreshEnrollment(ClientIdentity identity, @Nullable CompletableFuture<Enrollment> known) {
+    if (known == null || known.isCompletedExceptionally()) {
+      return fetchEnrollment(identity, FIRST_TIMEOUT);
+    }
+    if (known.state() != Future.State.SUCCESS || System.nanoTime() - known.resultNow().checkedNanos() < CACHE_DURATION.toNanos()) {
+      return known;
+    }
+    return fetchEnrollment(identity, REFRESH_TIMEOUT)
+        .exceptionally(
+            failure -> {
+              Problem problem = ProblemResponses.toProblem(failure);
+              if (problem.getCode().getStatus() != HttpStatus.SERVICE_UNAVAILABLE.getCode()) {
+                throw problem;
+              }
+              return new Enrollment(known.resultNow().roles(), System.nanoTime());
+            });
+  }
+
   /** The identity signs the query itself, so a peer refuses it after a revocation. */
-  private List<String> fetchRoles(ClientIdentity identity) {
+  private CompletableFuture<Enrollment> fetchEnrollment(ClientIdentity identity, Duration timeout) {
     boolean isAdmin = identity.name().equals(ClientIdentity.ADMIN_NAME);
     Query query =
         isAdmin
             ? Query.of(identity, "identity", "list_identities", Map.of("limit", "1"))
             : Query.of(identity, "identity", "get_identity", Map.of("name", identity.name()));
-    QueryResult result = client.evaluate(query.withTimeout(QUERY_TIMEOUT)).join();
+    return client.evaluate(query.withTimeout(timeout)).thenApply(result -> new Enrollment(parseRoles(isAdmin, result), System.nanoTime()));
+  }
+
+  private List<String> parseRoles(boolean isAdmin, QueryResult result) {
     Organization organization =
         client.getConfiguration().findOrganization(client.getOrganizationId());
     List<String> organizationRoles = organization == null ? List.of() : organization.getRolesList();

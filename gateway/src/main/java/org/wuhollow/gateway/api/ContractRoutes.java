@@ -6,6 +6,7 @@ import io.javalin.http.Context;
 import java.time.Duration;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.Query;
@@ -140,7 +141,7 @@ final class ContractRoutes {
 
   /** The SDK does not compare arguments, and success for another request would lose this one. */
   private ObjectNode describeReplay(Operation operation, Outcome.AlreadyCommitted earlier) {
-    TransactionContent content = ledger.fetchContent(earlier.height(), earlier.index());
+    TransactionContent content = fetchEarlierContent(earlier);
     if (!content.contract().equals(operation.contract())
         || !content.function().equals(operation.function())
         || !content.arguments().equals(operation.arguments())) {
@@ -154,5 +155,20 @@ final class ContractRoutes {
         LedgerDocuments.describePosition(earlier.transactionId(), earlier.height(), earlier.index())
             .put("replayed", true),
         content.returnValue());
+  }
+
+  /** The failure must not suggest that the operation was never applied. */
+  private TransactionContent fetchEarlierContent(Outcome.AlreadyCommitted earlier) {
+    try {
+      return ledger.fetchContent(earlier.height(), earlier.index());
+    } catch (Problem | LedgerException e) {
+      throw new Problem(
+              ProblemCode.UNAVAILABLE,
+              "an earlier transaction has committed with this Idempotency-Key, but it cannot be"
+                  + " compared with this request now: "
+                  + e.getMessage())
+          .addExtension("transaction_id", earlier.transactionId().toHex())
+          .addExtension("height", earlier.height());
+    }
   }
 }

@@ -50,8 +50,7 @@ public final class ProblemResponses {
     return switch (failure) {
       case Problem problem -> problem;
       case LedgerException e -> Problem.fromLedgerException(e);
-      case CompletionException e when e.getCause() instanceof LedgerException cause ->
-          Problem.fromLedgerException(cause);
+      case CompletionException e when e.getCause() instanceof RuntimeException cause -> toProblem(cause);
       default -> {
         LOGGER.error("A request failed", failure);
         yield new Problem(ProblemCode.INTERNAL_ERROR, "the gateway's log names the cause");

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -118,22 +119,28 @@ class GatewayScenarioTest {
     openAccount(bank, "trader1", "loan", "");
     issueReceipt(20);
     issueReceipt(21);
-    openLoan(20, Instant.now().plus(Duration.ofDays(30)));
-    Instant maturity = Instant.now().plusSeconds(30);
-    openLoan(21, maturity);
+    openLoan(20, "long", Duration.ofDays(30)).orElseThrow();
+    // A loan that has matured cannot be opened, and a loaded machine needs a longer term.
+    Duration term = Duration.ofSeconds(2);
+    Optional<Instant> maturity = Optional.empty();
+    while (maturity.isEmpty() && term.compareTo(TestCluster.TIMEOUT) < 0) {
+      term = term.multipliedBy(2);
+      maturity = openLoan(21, "short" + term.toSeconds(), term);
+    }
+    String shortLoan = "loan=short" + term.toSeconds();
     List<String> borrowerPeers = List.of("trader1-peer1", "trader1-peer2");
     cluster.getProcesses().killNodes(borrowerPeers);
     try {
-      bank.submitCall("enforce_loan loan=E20").join().assertProblem(422, "rejected", "matur");
-      Thread.sleep(Math.max(0, Duration.between(Instant.now(), maturity).toMillis() + 1));
-      bank.commitCall("enforce_loan loan=E21");
+      bank.submitCall("enforce_loan loan=long").join().assertProblem(422, "rejected", "matur");
+      Thread.sleep(Math.max(0, Duration.between(Instant.now(), maturity.orElseThrow()).toMillis() + 1));
+      bank.commitCall("enforce_loan " + shortLoan);
       assertReceipt(20, "trader1", "pledged");
       assertReceipt(21, "bank1", "live");
     } finally {
       cluster.startCluster().assertSuccess();
     }
     assertThat(
-            trader.readGrain("queries/get_loan?bank=bank1&loan=E21").at("/result/status").asText())
+            trader.readGrain("queries/get_loan?bank=bank1&" + shortLoan).at("/result/status").asText())
         .isEqualTo("enforced");
   }
 
@@ -208,6 +215,26 @@ class GatewayScenarioTest {
             commits.stream().map(commit -> commit.path("transaction_id")).toList());
   }
 
+  @Test
+  void requestThatTimedOutIsAppliedOnceWhenRepeatedAtAnotherGateway() throws IOException, InterruptedException {
+    openAccount(bank, "warehouse1", "timeout", "");
+    String deposit = "deposit_cash owner=warehouse1 account=timeout amount=7";
+    cluster.signalNode("orderer1", "STOP");
+    try {
+      TestGateway.Answer answer = bank.submitCall(deposit, "Idempotency-Key", "wire-1", "Timeout-Seconds", "3").join();
+      // A loaded machine may not get as far as sending it for ordering.
+      assertThat(answer.status()).as("%s", answer).isIn(503, 504);
+      assertThat(answer.body().has("expiry_height")).isEqualTo(answer.status() == 504);
+    } finally {
+      cluster.signalNode("orderer1", "CONT");
+    }
+    try (TestGateway other = new TestGateway(cluster, "bank1", maxHeight)) {
+      other.submitCall(deposit, "Idempotency-Key", "wire-1").join().assertSuccess();
+    }
+    assertThat(bank.submitCall(deposit, "Idempotency-Key", "wire-1").join().assertSuccess().path("replayed").asBoolean()).isTrue();
+    assertThat(getBalance("bank1", "warehouse1", "timeout")).isEqualTo("7.00");
+  }
+
   /** Reads {@code count} events with curl, and then kills it. */
   private static List<JsonNode> consumeEvents(TestGateway gateway, String lastEventId, int count)
       throws IOException {
@@ -246,11 +273,19 @@ class GatewayScenarioTest {
     return answers.stream().map(answer -> answer.join().assertSuccess()).toList();
   }
 
-  private void openLoan(int serial, Instant maturity) {
-    trader.commitCall(
-        "request_loan bank=bank1 loan=E%d receipts=warehouse1/%d principal=15000 account=loan maturity=%d"
-            .formatted(serial, serial, maturity.toEpochMilli()));
-    bank.commitCall("open_loan borrower=trader1 bank_account=lending loan=E" + serial);
+  /** Returns the maturity, or empty if it passed before the loan was opened. */
+  private Optional<Instant> openLoan(int serial, String name, Duration term) {
+    Instant maturity = Instant.now().plus(term);
+    for (TestGateway.Answer answer :
+        List.of(
+            trader.submitCall("request_loan bank=bank1 loan=%s receipts=warehouse1/%d principal=15000 account=loan maturity=%d".formatted(name, serial, maturity.toEpochMilli())).join(),
+            bank.submitCall("open_loan borrower=trader1 bank_account=lending loan=" + name).join())) {
+      if (answer.status() == 422 && Instant.now().isAfter(maturity)) {
+        return Optional.empty();
+      }
+      answer.assertSuccess();
+    }
+    return Optional.of(maturity);
   }
 
   private void issueReceipt(int serial) {

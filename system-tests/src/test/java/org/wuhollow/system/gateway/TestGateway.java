@@ -65,17 +65,20 @@ final class TestGateway implements AutoCloseable {
   }
 
   /** {@code call} is a function name and {@code name=value} pairs, separated by spaces. */
-  CompletableFuture<Answer> submitCall(String call) {
+  CompletableFuture<Answer> submitCall(String call, String... headerNamesAndValues) {
     String[] words = call.split(" ", -1);
     ObjectNode body = Json.createObject();
     Arrays.stream(words)
         .skip(1)
         .map(word -> word.split("=", 2))
         .forEach(pair -> body.put(pair[0], pair[1]));
-    return sendRequest(
-        createRequest(GRAIN_PATH + "transactions/" + words[0])
+    HttpRequest.Builder request = createRequest(GRAIN_PATH + "transactions/" + words[0])
             .header("Content-Type", "application/json")
-            .POST(HttpRequest.BodyPublishers.ofString(body.toString())));
+            .POST(HttpRequest.BodyPublishers.ofString(body.toString()));
+for (int i = 0; i < headerNamesAndValues.length; i += 2) {
+request.setHeader(headerNamesAndValues[i], headerNamesAndValues[i + 1]);
+}
+return sendRequest(request);
   }
 
   JsonNode commitCall(String call) {
