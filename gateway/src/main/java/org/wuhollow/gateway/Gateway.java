@@ -29,6 +29,7 @@ import org.wuhollow.transport.OrganizationDirectory;
 /** A running gateway. All callers share one SDK client, and so its bundles and signatures. */
 public final class Gateway implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 8_192;
+  private static final int COPY_BUFFER_BYTES = 1_024;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
@@ -116,6 +117,8 @@ public final class Gateway implements AutoCloseable {
     config.startup.showOldJavalinVersionWarning = false;
     config.startup.startupWatcherEnabled = false;
     config.concurrency.useVirtualThreads = true;
+    // Javalin allocates a buffer of this size for every response: 32 KiB by default.
+    config.http.responseBufferSize = COPY_BUFFER_BYTES;
     config.http.prefer405over404 = true;
     config.http.compressionStrategy = CompressionStrategy.NONE;
     config.jetty.modifyServer(

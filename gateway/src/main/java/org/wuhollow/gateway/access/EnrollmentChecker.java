@@ -5,9 +5,9 @@ import io.javalin.http.HttpStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
@@ -34,7 +34,8 @@ public final class EnrollmentChecker {
   private final LedgerClient client;
 
   /** Concurrent requests of one identity share a query. */
-  private final Map<ClientIdentity, CompletableFuture<Enrollment>> enrollments = new ConcurrentHashMap<>();
+  private final Map<ClientIdentity, CompletableFuture<Enrollment>> enrollments =
+      new ConcurrentHashMap<>();
 
   public EnrollmentChecker(LedgerClient client) {
     this.client = client;
@@ -52,11 +53,13 @@ public final class EnrollmentChecker {
     }
   }
 
-  private CompletableFuture<Enrollment> refreshEnrollment(ClientIdentity identity, @Nullable CompletableFuture<Enrollment> known) {
+  private CompletableFuture<Enrollment> refreshEnrollment(
+      ClientIdentity identity, @Nullable CompletableFuture<Enrollment> known) {
     if (known == null || known.isCompletedExceptionally()) {
       return fetchEnrollment(identity, FIRST_TIMEOUT);
     }
-    if (known.state() != Future.State.SUCCESS || System.nanoTime() - known.resultNow().checkedNanos() < CACHE_DURATION.toNanos()) {
+    if (known.state() != Future.State.SUCCESS
+        || System.nanoTime() - known.resultNow().checkedNanos() < CACHE_DURATION.toNanos()) {
       return known;
     }
     return fetchEnrollment(identity, REFRESH_TIMEOUT)
@@ -77,7 +80,9 @@ public final class EnrollmentChecker {
         isAdmin
             ? Query.of(identity, "identity", "list_identities", Map.of("limit", "1"))
             : Query.of(identity, "identity", "get_identity", Map.of("name", identity.name()));
-    return client.evaluate(query.withTimeout(timeout)).thenApply(result -> new Enrollment(parseRoles(isAdmin, result), System.nanoTime()));
+    return client
+        .evaluate(query.withTimeout(timeout))
+        .thenApply(result -> new Enrollment(parseRoles(isAdmin, result), System.nanoTime()));
   }
 
   private List<String> parseRoles(boolean isAdmin, QueryResult result) {

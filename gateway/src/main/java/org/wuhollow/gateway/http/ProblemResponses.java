@@ -50,7 +50,8 @@ public final class ProblemResponses {
     return switch (failure) {
       case Problem problem -> problem;
       case LedgerException e -> Problem.fromLedgerException(e);
-      case CompletionException e when e.getCause() instanceof RuntimeException cause -> toProblem(cause);
+      case CompletionException e when e.getCause() instanceof RuntimeException cause ->
+          toProblem(cause);
       default -> {
         LOGGER.error("A request failed", failure);
         yield new Problem(ProblemCode.INTERNAL_ERROR, "the gateway's log names the cause");

@@ -119,7 +119,7 @@ class GatewayScenarioTest {
     openAccount(bank, "trader1", "loan", "");
     issueReceipt(20);
     issueReceipt(21);
-    openLoan(20, "long", Duration.ofDays(30)).orElseThrow();
+    assertThat(openLoan(20, "long", Duration.ofDays(30))).isPresent();
     // A loan that has matured cannot be opened, and a loaded machine needs a longer term.
     Duration term = Duration.ofSeconds(2);
     Optional<Instant> maturity = Optional.empty();
@@ -132,7 +132,8 @@ class GatewayScenarioTest {
     cluster.getProcesses().killNodes(borrowerPeers);
     try {
       bank.submitCall("enforce_loan loan=long").join().assertProblem(422, "rejected", "matur");
-      Thread.sleep(Math.max(0, Duration.between(Instant.now(), maturity.orElseThrow()).toMillis() + 1));
+      Thread.sleep(
+          Math.max(0, Duration.between(Instant.now(), maturity.orElseThrow()).toMillis() + 1));
       bank.commitCall("enforce_loan " + shortLoan);
       assertReceipt(20, "trader1", "pledged");
       assertReceipt(21, "bank1", "live");
@@ -140,7 +141,10 @@ class GatewayScenarioTest {
       cluster.startCluster().assertSuccess();
     }
     assertThat(
-            trader.readGrain("queries/get_loan?bank=bank1&" + shortLoan).at("/result/status").asText())
+            trader
+                .readGrain("queries/get_loan?bank=bank1&" + shortLoan)
+                .at("/result/status")
+                .asText())
         .isEqualTo("enforced");
   }
 
@@ -216,12 +220,14 @@ class GatewayScenarioTest {
   }
 
   @Test
-  void requestThatTimedOutIsAppliedOnceWhenRepeatedAtAnotherGateway() throws IOException, InterruptedException {
+  void requestThatTimedOutIsAppliedOnceWhenRepeatedAtAnotherGateway()
+      throws IOException, InterruptedException {
     openAccount(bank, "warehouse1", "timeout", "");
     String deposit = "deposit_cash owner=warehouse1 account=timeout amount=7";
     cluster.signalNode("orderer1", "STOP");
     try {
-      TestGateway.Answer answer = bank.submitCall(deposit, "Idempotency-Key", "wire-1", "Timeout-Seconds", "3").join();
+      TestGateway.Answer answer =
+          bank.submitCall(deposit, "Idempotency-Key", "wire-1", "Timeout-Seconds", "3").join();
       // A loaded machine may not get as far as sending it for ordering.
       assertThat(answer.status()).as("%s", answer).isIn(503, 504);
       assertThat(answer.body().has("expiry_height")).isEqualTo(answer.status() == 504);
@@ -231,7 +237,13 @@ class GatewayScenarioTest {
     try (TestGateway other = new TestGateway(cluster, "bank1", maxHeight)) {
       other.submitCall(deposit, "Idempotency-Key", "wire-1").join().assertSuccess();
     }
-    assertThat(bank.submitCall(deposit, "Idempotency-Key", "wire-1").join().assertSuccess().path("replayed").asBoolean()).isTrue();
+    assertThat(
+            bank.submitCall(deposit, "Idempotency-Key", "wire-1")
+                .join()
+                .assertSuccess()
+                .path("replayed")
+                .asBoolean())
+        .isTrue();
     assertThat(getBalance("bank1", "warehouse1", "timeout")).isEqualTo("7.00");
   }
 
@@ -278,8 +290,13 @@ class GatewayScenarioTest {
     Instant maturity = Instant.now().plus(term);
     for (TestGateway.Answer answer :
         List.of(
-            trader.submitCall("request_loan bank=bank1 loan=%s receipts=warehouse1/%d principal=15000 account=loan maturity=%d".formatted(name, serial, maturity.toEpochMilli())).join(),
-            bank.submitCall("open_loan borrower=trader1 bank_account=lending loan=" + name).join())) {
+            trader
+                .submitCall(
+                    "request_loan bank=bank1 loan=%s receipts=warehouse1/%d principal=15000 account=loan maturity=%d"
+                        .formatted(name, serial, maturity.toEpochMilli()))
+                .join(),
+            bank.submitCall("open_loan borrower=trader1 bank_account=lending loan=" + name)
+                .join())) {
       if (answer.status() == 422 && Instant.now().isAfter(maturity)) {
         return Optional.empty();
       }

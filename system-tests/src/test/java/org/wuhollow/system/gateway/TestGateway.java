@@ -72,13 +72,14 @@ final class TestGateway implements AutoCloseable {
         .skip(1)
         .map(word -> word.split("=", 2))
         .forEach(pair -> body.put(pair[0], pair[1]));
-    HttpRequest.Builder request = createRequest(GRAIN_PATH + "transactions/" + words[0])
+    HttpRequest.Builder request =
+        createRequest(GRAIN_PATH + "transactions/" + words[0])
             .header("Content-Type", "application/json")
             .POST(HttpRequest.BodyPublishers.ofString(body.toString()));
-for (int i = 0; i < headerNamesAndValues.length; i += 2) {
-request.setHeader(headerNamesAndValues[i], headerNamesAndValues[i + 1]);
-}
-return sendRequest(request);
+    for (int i = 0; i < headerNamesAndValues.length; i += 2) {
+      request.setHeader(headerNamesAndValues[i], headerNamesAndValues[i + 1]);
+    }
+    return sendRequest(request);
   }
 
   JsonNode commitCall(String call) {
