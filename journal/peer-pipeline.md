@@ -51,6 +51,8 @@ mmap reads are within the noise, and turn a disk error into a crash without a me
 
 ## What is left
 
+[state-store.md](state-store.md) continues from here.
+
 The target is missed. In the profile, RocksDB was a third of the CPU and the kernel a quarter;
 memtable insertion was the largest function. Validation needs only versions, guards and integers, so
 an in-memory index of those behind `StateStore` should remove most of both. Batched reads were not
