@@ -33,6 +33,7 @@ import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.peer.recovery.Recovery;
+import org.wuhollow.peer.recovery.StripedReplay;
 import org.wuhollow.peer.report.InspectionService;
 import org.wuhollow.peer.session.SessionService;
 import org.wuhollow.peer.snapshot.RecoveryService;
@@ -168,7 +169,7 @@ public final class PeerNode implements AutoCloseable {
     startServerIfMember(synchronizer);
     ledger.addCommitListener(_ -> startServerIfMember(synchronizer));
     context.setStatusSupplier(() -> createStatus(synchronizer.getStatus()));
-    synchronizer.start();
+    synchronizer.start(new StripedReplay(context));
   }
 
   /** A peer that joins later learns its organization only from the update that adds it. */

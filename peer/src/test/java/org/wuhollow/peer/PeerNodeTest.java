@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -44,6 +49,7 @@ class PeerNodeTest {
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final Map<NodeDefinition, RunningPeer> runningPeers = new HashMap<>();
   private final ScriptedOrderer orderer = new ScriptedOrderer();
+  private volatile boolean areOldBlocksWithheld;
   private ClusterDirectory cluster;
   private NodeContext ordererContext;
   private TestChain chain;
@@ -59,6 +65,9 @@ class PeerNodeTest {
                 .setOrganizationCount(2)
                 .setPeersPerOrganization(2)
                 .setOrdererCount(1)
+                .updateLimits(limits -> limits.setExpiryWindowBlocks(20))
+                .setNodeSetting("log_segment_kib", 4)
+                .setNodeSetting("catch_up_mode", "snapshot")
                 .setContracts(List.of(TestChain.createContract())));
     Map<Integer, SigningKey> keyByNodeId = new HashMap<>();
     for (String name : cluster.listNodeNames()) {
@@ -90,7 +99,13 @@ class PeerNodeTest {
 
   private void startPeer(NodeDefinition peer) throws IOException {
     NodeContext context = openContext(peer);
-    runningPeers.put(peer, new RunningPeer(context, PeerNode.start(context)));
+    runningPeers.put(
+        peer,
+        new RunningPeer(
+            context,
+            PeerNode.start(
+                context,
+                service -> () -> ServerInterceptors.intercept(service, new StreamRefuser()))));
   }
 
   private void stopPeer(NodeDefinition peer) {
@@ -179,6 +194,47 @@ class PeerNodeTest {
         .allMatch(block -> block.getFlags().byteAt(0) == ValidityFlag.VALID_VALUE);
   }
 
+  @Test
+  void runningPeerThatCannotReplayInstallsASnapshotAndBackfillsTheGap() throws Exception {
+    commitBlocks(3);
+    stopPeer(leaf);
+    commitBlocks(80);
+    areOldBlocksWithheld = true;
+
+    startPeer(leaf);
+    commitBlocks(0);
+    NodeContext context = runningPeers.get(leaf).context();
+    waitUntil(
+        "the gap is filled",
+        () -> Long.valueOf(1).equals(context.getStatus().details().get("first_height")));
+    areOldBlocksWithheld = false;
+    commitBlocks(2);
+
+    var request = DeliverRequest.newBuilder().setStartHeight(1).setEndHeight(85).build();
+    List<StoredBlock> expected = new ArrayList<>();
+    connectTo(relay).deliverCommitted(request).forEachRemaining(expected::add);
+    assertThat(connectTo(leaf).deliverCommitted(request))
+        .toIterable()
+        .containsExactlyElementsOf(expected);
+    var meters = context.getMeterRegistry();
+    assertThat(meters.get("wuhollow.height").gauge().value()).isEqualTo(85);
+    assertThat(meters.get("wuhollow.transactions").tag("flag", "VALID").counter().count())
+        .isEqualTo(2);
+  }
+
+  private final class StreamRefuser implements ServerInterceptor {
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+      if (areOldBlocksWithheld
+          && "Deliver".equals(call.getMethodDescriptor().getBareMethodName())) {
+        call.close(Status.UNAVAILABLE, new Metadata());
+        return new ServerCall.Listener<>() {};
+      }
+      return next.startCall(call, headers);
+    }
+  }
+
   private final class ScriptedOrderer extends DeliveryServiceGrpc.DeliveryServiceImplBase {
     private final Map<StreamObserver<Block>, Long> nextHeightByStream = new HashMap<>();
 
@@ -195,6 +251,10 @@ class PeerNodeTest {
 
     @Override
     public synchronized void deliver(DeliverRequest request, StreamObserver<Block> responses) {
+      if (areOldBlocksWithheld && request.getStartHeight() <= chain.getHeight()) {
+        responses.onError(Status.OUT_OF_RANGE.asException());
+        return;
+      }
       // With a handler, writing to a cancelled stream does not throw.
       ((ServerCallStreamObserver<Block>) responses).setOnCancelHandler(() -> {});
       nextHeightByStream.put(responses, request.getStartHeight());

@@ -27,7 +27,8 @@ public record BlockLog(
 
   private static final Pattern SEGMENT_NAME = Pattern.compile("0[0-9]{19}\\.log");
 
-  static Optional<BlockLog> find(Path directory, Path archiveDirectory) throws IOException {
+  static Optional<BlockLog> find(Path directory, Path archiveDirectory, long minHeight)
+      throws IOException {
     if (!Files.isDirectory(directory)) {
       return Optional.empty();
     }
@@ -38,6 +39,7 @@ public record BlockLog(
               .map(file -> file.getFileName().toString())
               .filter(SEGMENT_NAME.asMatchPredicate())
               .map(name -> Long.valueOf(name.substring(0, name.indexOf('.'))))
+              .filter(height -> height >= minHeight)
               .sorted()
               .toList();
     }

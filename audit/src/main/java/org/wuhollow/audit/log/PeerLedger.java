@@ -2,8 +2,10 @@ package org.wuhollow.audit.log;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.stream.Stream;
 /** A peer's directory and its block logs: the archived ones, then the current one. */
 public record PeerLedger(String name, Path directory, List<BlockLog> logs) {
   private static final String SETTINGS_FILE = "node.yaml";
+  private static final int ATOMIC_FILE_HEADER_BYTES = 12;
 
   /** Finds the peers of a cluster's directory, or the one peer whose directory this is. */
   public static List<PeerLedger> findAll(Path directory) throws IOException {
@@ -44,11 +47,24 @@ public record PeerLedger(String name, Path directory, List<BlockLog> logs) {
 
   private static List<BlockLog> findLogs(Path dataDirectory) throws IOException {
     Path archive = dataDirectory.resolve("archive");
+    long minHeight = readBackfillHeight(dataDirectory.resolve("backfill"));
     // The current log is listed first, so that a segment on its way to the archive is not missed.
-    Optional<BlockLog> current = BlockLog.find(dataDirectory.resolve("blocks"), archive);
-    return Stream.concat(BlockLog.find(archive, archive).stream(), current.stream())
+    Optional<BlockLog> current = BlockLog.find(dataDirectory.resolve("blocks"), archive, minHeight);
+    return Stream.concat(BlockLog.find(archive, archive, minHeight).stream(), current.stream())
         .filter(log -> log.holdsHeight(log.getFirstHeight()))
         .toList();
+  }
+
+  /** During a backfill, a gap can separate the segments below this height from the others. */
+  private static long readBackfillHeight(Path file) throws IOException {
+    try {
+      byte[] content = Files.readAllBytes(file);
+      return CodedInputStream.newInstance(
+              content, ATOMIC_FILE_HEADER_BYTES, content.length - ATOMIC_FILE_HEADER_BYTES)
+          .readUInt64();
+    } catch (NoSuchFileException e) {
+      return 0;
+    }
   }
 
   private static List<Path> listDirectories(Path parent) throws IOException {

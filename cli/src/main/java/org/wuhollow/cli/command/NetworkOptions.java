@@ -50,6 +50,12 @@ final class NetworkOptions {
   private @Nullable Integer blockTimeoutMs;
 
   @Option(
+      names = "--expiry-window-blocks",
+      paramLabel = "N",
+      description = "Blocks for which a transaction can stay pending.")
+  private @Nullable Integer expiryWindowBlocks;
+
+  @Option(
       names = "--set",
       paramLabel = "NAME=VALUE",
       description = "A setting for every node.yaml, such as monitoring_host=0.0.0.0.")
@@ -90,6 +96,10 @@ final class NetworkOptions {
       int timeoutMs = blockTimeoutMs;
       specification.updateLimits(limits -> limits.setBlockTimeoutMs(timeoutMs));
     }
+    if (expiryWindowBlocks != null) {
+      int blockCount = expiryWindowBlocks;
+      specification.updateLimits(limits -> limits.setExpiryWindowBlocks(blockCount));
+    }
     nodeSettings.forEach(specification::setNodeSetting);
     if (workloadFile != null || keyCount != null) {
       specification.setInitialStateWriter(Preloader.create(workloadFile, keyCount, progress));
@@ -105,6 +115,8 @@ final class NetworkOptions {
     checkEqual("--orderers", ordererCount, genesis.getOrderers().size());
     checkEqual("--ordering", orderingPlugin, genesis.getMessage().getOrderingPlugin());
     checkEqual("--base-port", basePort, genesis.getOrderers().getFirst().getPort());
+    checkEqual(
+        "--expiry-window-blocks", expiryWindowBlocks, genesis.getLimits().getExpiryWindowBlocks());
     checkEqual("--block-timeout-ms", blockTimeoutMs, genesis.getLimits().getBlockTimeoutMs());
   }
 

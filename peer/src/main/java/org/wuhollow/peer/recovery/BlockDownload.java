@@ -46,15 +46,7 @@ final class BlockDownload {
   void downloadRange(PeerSurvey survey, long firstHeight, long lastHeight, BlockConsumer consumer)
       throws IOException, InterruptedException {
     TrustRule rule = survey.createBlockRule();
-    List<NodeDefinition> holders = new ArrayList<>();
-    survey
-        .describeLedgers(survey.listCandidates(), 0)
-        .forEach(
-            (peer, ledger) -> {
-              if (ledger.getFirstHeight() <= firstHeight && ledger.getHeight() >= lastHeight) {
-                holders.add(peer);
-              }
-            });
+    List<NodeDefinition> holders = survey.findHolders(firstHeight, lastHeight);
     if (!rule.isSatisfiedBy(holders)) {
       throw new SourcesUnavailableException(
           "too few organizations hold blocks %d to %d".formatted(firstHeight, lastHeight));
@@ -174,7 +166,7 @@ final class BlockDownload {
     return parts;
   }
 
-  private static BlockRange createRange(long firstHeight, long lastHeight) {
+  static BlockRange createRange(long firstHeight, long lastHeight) {
     return BlockRange.newBuilder().setFirstHeight(firstHeight).setLastHeight(lastHeight).build();
   }
 }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -37,6 +38,7 @@ final class ManifestCollector {
 
   private final PeerConnections connections;
   private final PeerSurvey survey;
+  private final Function<NetworkConfiguration, TrustRule> trustRules;
   private final NetworkConfiguration genesis;
   private final @Nullable SigningKey adminKey;
   private final long height;
@@ -47,11 +49,13 @@ final class ManifestCollector {
   ManifestCollector(
       PeerConnections connections,
       PeerSurvey survey,
+      Function<NetworkConfiguration, TrustRule> trustRules,
       NetworkConfiguration genesis,
       @Nullable SigningKey adminKey,
       long height) {
     this.connections = connections;
     this.survey = survey;
+    this.trustRules = trustRules;
     this.genesis = genesis;
     this.adminKey = adminKey;
     this.height = height;
@@ -141,7 +145,7 @@ final class ManifestCollector {
         && own.getAdminKeysList().contains(adminKey.getVerifyingKey().getBytes())) {
       organizationIds.add(own.getId());
     }
-    return survey.createSnapshotRule(configuration).isSatisfiedByOrganizations(organizationIds);
+    return trustRules.apply(configuration).isSatisfiedByOrganizations(organizationIds);
   }
 
   private SignedManifest acceptManifest(ByteString bytes, List<NodeDefinition> signers)

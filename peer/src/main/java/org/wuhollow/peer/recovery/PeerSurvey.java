@@ -96,6 +96,16 @@ final class PeerSurvey {
     return ordered;
   }
 
+  /** Returns the candidates that hold all blocks of a range. */
+  List<NodeDefinition> findHolders(long firstHeight, long lastHeight) throws InterruptedException {
+    Map<NodeDefinition, LedgerDescription> ledgers = describeLedgers(listCandidates(), 0);
+    ledgers
+        .values()
+        .removeIf(
+            ledger -> ledger.getFirstHeight() > firstHeight || ledger.getHeight() < lastHeight);
+    return List.copyOf(ledgers.keySet());
+  }
+
   /** Returns the first peer of each organization, up to {@code maxCount}. */
   static List<NodeDefinition> selectOnePerOrganization(
       Collection<NodeDefinition> peers, int maxCount) {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -59,7 +60,14 @@ public final class Recovery {
     this.environment = environment;
     connections = new PeerConnections(context.getTransport());
     survey = new PeerSurvey(context.getNodeId(), context::getConfiguration, connections);
-    snapshots = new SnapshotDownload(environment, connections, survey, progress);
+    snapshots =
+        new SnapshotDownload(
+            environment.fileSystem(),
+            environment.genesisConfiguration(),
+            connections,
+            survey,
+            survey::createSnapshotRule,
+            progress);
     planner = new CatchUpPlanner(context.getSettings().catchUpMode(), survey, progress);
   }
 
@@ -152,11 +160,18 @@ public final class Recovery {
     if (!planner.prefersSnapshot(ledger.getHeight(), true)) {
       return false;
     }
-    long height =
-        snapshots.stageSnapshot(
-            getStagingDirectory(), survey.listCandidates(), ledger.getHeight(), null);
-    if (height > ledger.getHeight()) {
-      return true;
+    snapshots.setCancellationCondition(ledger::isReady);
+    try {
+      long height =
+          snapshots.stageSnapshot(
+              getStagingDirectory(), survey.listCandidates(), ledger.getHeight(), null);
+      if (height > ledger.getHeight()) {
+        return true;
+      }
+    } catch (CancellationException e) {
+      LOG.info("The replay reached the head before the snapshot arrived");
+    } finally {
+      snapshots.setCancellationCondition(() -> false);
     }
     StagedSnapshot.delete(environment.fileSystem(), getStagingDirectory());
     return false;

@@ -8,18 +8,22 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
-import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.ReadChunkRequest;
 import org.wuhollow.protocol.SnapshotManifest;
+import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.StateChunk;
 
 /** Obtains a signed snapshot and stages it in a directory. It resumes an interrupted download. */
@@ -34,7 +38,9 @@ final class SnapshotDownload {
   /** The snapshot's height lies this far ahead, so that every request arrives before that block. */
   private static final Duration LEAD_TIME = Duration.ofSeconds(2);
 
-  private final LedgerEnvironment environment;
+  private final FileSystem fileSystem;
+  private final NetworkConfiguration genesis;
+  private final Function<NetworkConfiguration, TrustRule> trustRules;
   private final PeerConnections connections;
   private final PeerSurvey survey;
   private final RecoveryProgress progress;
@@ -42,12 +48,18 @@ final class SnapshotDownload {
   /** A height that failed is not shared again. */
   private long lastAttemptedHeight;
 
+  private BooleanSupplier isObsolete = () -> false;
+
   SnapshotDownload(
-      LedgerEnvironment environment,
+      FileSystem fileSystem,
+      NetworkConfiguration genesis,
       PeerConnections connections,
       PeerSurvey survey,
+      Function<NetworkConfiguration, TrustRule> trustRules,
       RecoveryProgress progress) {
-    this.environment = environment;
+    this.fileSystem = fileSystem;
+    this.genesis = genesis;
+    this.trustRules = trustRules;
     this.connections = connections;
     this.survey = survey;
     this.progress = progress;
@@ -66,8 +78,7 @@ final class SnapshotDownload {
     Map<NodeDefinition, LedgerDescription> ledgers =
         survey.describeLedgers(candidates, committedHeight);
     ledgers.values().removeIf(ledger -> !ledger.getIsReady());
-    try (StagedSnapshot staged =
-        StagedSnapshot.open(environment.fileSystem(), directory).orElse(null)) {
+    try (StagedSnapshot staged = StagedSnapshot.open(fileSystem, directory).orElse(null)) {
       long height = staged == null ? 0 : staged.getManifest().getHeight();
       List<NodeDefinition> holders = listHolders(ledgers, height);
       if (staged != null
@@ -81,11 +92,15 @@ final class SnapshotDownload {
       }
     }
     ManifestCollector.SignedManifest signed = obtainManifest(ledgers, committedHeight, adminKey);
-    try (StagedSnapshot staged =
-        StagedSnapshot.create(environment.fileSystem(), directory, signed.manifest())) {
+    try (StagedSnapshot staged = StagedSnapshot.create(fileSystem, directory, signed.manifest())) {
       downloadParts(staged, signed.signers());
     }
     return signed.manifest().getHeight();
+  }
+
+  /** Makes a download end with a {@link CancellationException} once {@code condition} holds. */
+  void setCancellationCondition(BooleanSupplier condition) {
+    isObsolete = condition;
   }
 
   /** Returns a call that fetches one chunk of a snapshot, or of the initial state at height 0. */
@@ -105,7 +120,7 @@ final class SnapshotDownload {
       long committedHeight,
       @Nullable SigningKey adminKey)
       throws SourcesUnavailableException, InterruptedException {
-    TrustRule rule = survey.createSnapshotRule(survey.getConfiguration());
+    TrustRule rule = trustRules.apply(survey.getConfiguration());
     long height =
         ledgers.values().stream()
             .flatMap(ledger -> ledger.getSnapshotHeightsList().stream())
@@ -132,12 +147,11 @@ final class SnapshotDownload {
         height,
         peers.stream().map(NodeDefinition::getName).toList());
     long stateBytes = Math.max(1, getMedian(ledgers.values(), LedgerDescription::getStateBytes));
-    return new ManifestCollector(
-            connections, survey, environment.genesisConfiguration(), adminKey, height)
+    return new ManifestCollector(connections, survey, trustRules, genesis, adminKey, height)
         .collectManifest(
             peers,
             hashedBytes ->
-                progress.update(
+                reportProgress(
                     RecoveryProgress.Phase.HASHING_SNAPSHOT,
                     (double) hashedBytes / stateBytes,
                     CatchUpEstimates.estimateFetchAndInstallSeconds(stateBytes)));
@@ -163,13 +177,13 @@ final class SnapshotDownload {
     List<Integer> missingChunks = staged.listMissingChunks();
     double partCount = manifest.getStateChunkHashesCount() + manifest.getWindowBlocksCount() / 8.0;
     double installSeconds = CatchUpEstimates.estimateInstallSeconds(manifest.getStateBytes());
-    IntConsumer reportProgress =
+    IntConsumer onPart =
         missingChunkCount ->
-            progress.update(
+            reportProgress(
                 RecoveryProgress.Phase.FETCHING_SNAPSHOT,
                 1 - (missingChunkCount + staged.listMissingBlocks().size() / 8.0) / partCount,
                 installSeconds);
-    reportProgress.accept(missingChunks.size());
+    onPart.accept(missingChunks.size());
     new ParallelDownload(connections, sources)
         .downloadParts(
             missingChunks.size(),
@@ -180,19 +194,25 @@ final class SnapshotDownload {
                     manifest.getStateChunkHashes(missingChunks.get(i))),
             (i, records) -> {
               staged.writeChunk(missingChunks.get(i), records);
-              reportProgress.accept(missingChunks.size() - i - 1);
+              onPart.accept(missingChunks.size() - i - 1);
             });
-    new BlockDownload(
-            connections, ConfigurationChain.of(environment.genesisConfiguration(), manifest))
+    new BlockDownload(connections, ConfigurationChain.of(genesis, manifest))
         .downloadBlocks(
             sources,
             staged.getNextWindowHeight(),
             staged.listMissingBlocks(),
             block -> {
               staged.appendWindowBlock(block);
-              reportProgress.accept(0);
+              onPart.accept(0);
             });
     staged.markComplete();
+  }
+
+  private void reportProgress(RecoveryProgress.Phase phase, double fraction, double laterSeconds) {
+    if (isObsolete.getAsBoolean()) {
+      throw new CancellationException("the snapshot is no longer needed");
+    }
+    progress.update(phase, fraction, laterSeconds);
   }
 
   private static List<NodeDefinition> listHolders(

@@ -31,8 +31,8 @@ import org.wuhollow.storage.StateChunk;
 import org.wuhollow.storage.StateRecord;
 
 /**
- * A directory with a trusted manifest and the parts of its snapshot that have arrived. Chunks are
- * not synced: each is checked against the manifest whenever it is read.
+ * A directory with a trusted manifest and the parts of its snapshot that have arrived. Each chunk
+ * is checked against the manifest whenever it is read.
  */
 final class StagedSnapshot implements AutoCloseable {
   private static final String MANIFEST_NAME = "manifest";
@@ -113,6 +113,7 @@ final class StagedSnapshot implements AutoCloseable {
     try (FileHandle file = fileSystem.openForWriting(getChunkFile(index))) {
       file.truncate(0);
       file.write(0, records.asReadOnlyByteBuffer());
+      file.sync();
     }
   }
 

@@ -46,7 +46,7 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
 
   private static final long MAX_BYTES_PER_SECOND = 40L << 20;
   private static final long MAX_SUMMARIZED_BYTES = 32L << 20;
-  private static final long MAX_BLOCK_RESPONSE_BYTES = 2L << 20;
+  public static final long MAX_BLOCK_RESPONSE_BYTES = 2L << 20;
   private static final int MAX_UPDATES_PER_RESPONSE = 16;
   private static final int MAX_REQUESTS_PER_ORGANIZATION = 32;
 

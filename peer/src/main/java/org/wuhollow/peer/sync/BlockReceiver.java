@@ -42,6 +42,12 @@ final class BlockReceiver {
   /** A stream that is further behind than this may be served at the rate limit for history. */
   private static final int MAX_LIVE_GAP_BLOCKS = 128;
 
+  /** A peer that is further behind than this replays from the history source. */
+  private static final int MAX_STREAMED_GAP_BLOCKS = 512;
+
+  /** After the history source has failed, one stream serves for this long. */
+  private static final Duration HISTORY_RETRY_DELAY = Duration.ofSeconds(20);
+
   private sealed interface Event {}
 
   private record Received(Block block) implements Event {}
@@ -63,6 +69,8 @@ final class BlockReceiver {
   private volatile Inbox inbox = new Inbox();
   private volatile int sourceId;
   private volatile long lastBlockNanos = System.nanoTime();
+  private HistorySource history = HistorySource.NONE;
+  private long nextHistoryNanos = System.nanoTime();
   private int treeDepth;
   private int failuresWithoutProgress;
 
@@ -83,6 +91,11 @@ final class BlockReceiver {
     this.meters = meters;
     updateSources(verifier.getConfiguration());
     sourceId = selector.selectSource();
+  }
+
+  /** Must be called before {@link #receiveBlocks}. */
+  void setHistorySource(HistorySource newHistory) {
+    history = newHistory;
   }
 
   int getSourceId() {
@@ -113,6 +126,7 @@ final class BlockReceiver {
   /** Runs until the thread is interrupted. */
   void receiveBlocks() throws InterruptedException {
     while (true) {
+      replayHistory();
       Inbox streamInbox = new Inbox();
       inbox = streamInbox;
       sourceId = selector.selectSource();
@@ -121,6 +135,23 @@ final class BlockReceiver {
         ended = receiveStream(stream, streamInbox);
       }
       recordEnd(ended);
+    }
+  }
+
+  private boolean shouldReplayHistory() {
+    return knownHeight.get() - verifier.getHeight() > MAX_STREAMED_GAP_BLOCKS
+        && !history.equals(HistorySource.NONE)
+        && System.nanoTime() - nextHistoryNanos >= 0;
+  }
+
+  private void replayHistory() throws InterruptedException {
+    while (shouldReplayHistory()) {
+      // Sources may not have committed the last blocks yet.
+      long lastHeight = knownHeight.get() - MAX_LIVE_GAP_BLOCKS;
+      history.replayBlocks(verifier, lastHeight, block -> acceptBlock(block) == null);
+      if (verifier.getHeight() < lastHeight) {
+        nextHistoryNanos = System.nanoTime() + HISTORY_RETRY_DELAY.toNanos();
+      }
     }
   }
 
@@ -150,6 +181,9 @@ final class BlockReceiver {
           Ended ended = acceptBlock(block);
           if (ended != null) {
             return ended;
+          }
+          if (shouldReplayHistory()) {
+            return new Ended(null, "this peer is far behind height " + knownHeight.get());
           }
           stream.requestBlocks(1);
         }

@@ -82,7 +82,13 @@ public final class Synchronizer implements AutoCloseable {
     return service;
   }
 
+  /** Starts with one stream as the only source of blocks. */
   public void start() {
+    start(HistorySource.NONE);
+  }
+
+  public void start(HistorySource history) {
+    receiver.setHistorySource(history);
     receiverThread.start();
     monitor.start();
   }

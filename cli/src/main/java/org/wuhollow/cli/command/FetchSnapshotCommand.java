@@ -1,0 +1,50 @@
+package org.wuhollow.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.peer.PeerNode;
+import org.wuhollow.transport.OrganizationDirectory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "fetch-snapshot",
+    description =
+        "Fetches a snapshot for a stopped peer whose organization has no other, on the admin's word.")
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class FetchSnapshotCommand implements Callable<Integer> {
+  @Mixin private Output output = new Output();
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "N",
+      description = "The peer's node directory.")
+  private Path path;
+
+  @Option(
+      names = "--organization",
+      required = true,
+      paramLabel = "O",
+      description = "The organization's directory, with its admin key.")
+  private Path organizationDirectory;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeDirectory directory = PeerCommand.requirePeerDirectory(path);
+    SigningKey adminKey = OrganizationDirectory.load(organizationDirectory).loadAdminKey();
+    try (NodeContext context = NodeContext.open(directory)) {
+      long height = PeerNode.fetchSnapshot(context, adminKey);
+      output.printResult(
+          Map.of("height", height),
+          "Fetched the snapshot at height " + height + "; start the peer");
+    }
+    return ExitCodes.SUCCESS;
+  }
+}

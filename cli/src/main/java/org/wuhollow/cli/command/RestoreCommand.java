@@ -1,0 +1,42 @@
+package org.wuhollow.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.peer.recovery.PeerBackup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "restore",
+    description = "Fills a stopped peer's empty data directory from a backup.")
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class RestoreCommand implements Callable<Integer> {
+  @Mixin private Output output = new Output();
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "N",
+      description = "The peer's node directory.")
+  private Path path;
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "B",
+      description = "The backup's directory.")
+  private Path backupDirectory;
+
+  @Override
+  public Integer call() throws IOException {
+    NodeDirectory directory = PeerCommand.requirePeerDirectory(path);
+    PeerBackup.restoreBackup(backupDirectory, directory);
+    output.printResult(
+        Map.of("restored", path.toString()), "Restored " + path + "; start the peer");
+    return ExitCodes.SUCCESS;
+  }
+}

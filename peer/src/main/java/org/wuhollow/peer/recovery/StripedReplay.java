@@ -1,0 +1,113 @@
+package org.wuhollow.peer.recovery;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.BlockVerifier;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.peer.snapshot.BlockSummaries;
+import org.wuhollow.peer.snapshot.RecoveryService;
+import org.wuhollow.peer.sync.HistorySource;
+import org.wuhollow.peer.validate.ChainVerifier;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.BlockRange;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SignedHeader;
+import org.wuhollow.protocol.StoredBlock;
+
+/** Fetches stripes of blocks from several peers at once. Their flags are ignored. */
+public final class StripedReplay implements HistorySource {
+  private static final Logger LOG = LoggerFactory.getLogger(StripedReplay.class);
+  private static final int MAX_STRIPES_PER_ROUND = 128;
+  private static final int MAX_STRIPE_BLOCKS = 64;
+  private static final long STRIPE_BYTES = 512 << 10;
+
+  private final PeerConnections connections;
+  private final PeerSurvey survey;
+  private int stripeBlockCount = 2;
+  private boolean isRefused;
+
+  public StripedReplay(NodeContext context) {
+    connections = new PeerConnections(context.getTransport());
+    survey = new PeerSurvey(context.getNodeId(), context::getConfiguration, connections);
+  }
+
+  @Override
+  public void replayBlocks(ChainVerifier chain, long lastHeight, BlockAcceptor acceptor)
+      throws InterruptedException {
+    isRefused = false;
+    try (connections) {
+      List<NodeDefinition> sources = survey.findHolders(chain.getHeight() + 1, lastHeight);
+      LOG.info(
+          "Replaying blocks {} to {} from {} peers",
+          chain.getHeight() + 1,
+          lastHeight,
+          sources.size());
+      var download = new ParallelDownload(connections, sources);
+      while (!isRefused && chain.getHeight() < lastHeight) {
+        replayRound(download, chain, lastHeight, acceptor);
+      }
+    } catch (IOException e) {
+      LOG.info("The replay continues from one source: {}", e.getMessage());
+    }
+  }
+
+  /** A stripe that its source cut short leaves a gap, from which the next round starts. */
+  private void replayRound(
+      ParallelDownload download, ChainVerifier chain, long lastHeight, BlockAcceptor acceptor)
+      throws IOException, InterruptedException {
+    long firstHeight = chain.getHeight() + 1;
+    long blockCount = stripeBlockCount;
+    NetworkConfiguration configuration = chain.getConfiguration();
+    AtomicLong maxBlockBytes = new AtomicLong(1);
+    download.<List<Block>>downloadParts(
+        (int)
+            Math.min(MAX_STRIPES_PER_ROUND, Math.ceilDiv(lastHeight - firstHeight + 1, blockCount)),
+        index -> {
+          long height = firstHeight + index * blockCount;
+          BlockRange range =
+              BlockDownload.createRange(height, Math.min(lastHeight, height + blockCount - 1));
+          return stub -> verifyStripe(configuration, range, stub.readBlocks(range).getBlocksList());
+        },
+        (index, blocks) -> {
+          if (chain.getHeight() + 1 == firstHeight + index * blockCount) {
+            for (Block block : blocks) {
+              maxBlockBytes.accumulateAndGet(block.getSerializedSize(), Math::max);
+              isRefused = isRefused || !acceptor.acceptBlock(block);
+            }
+          }
+        });
+    stripeBlockCount = Math.clamp(STRIPE_BYTES / maxBlockBytes.get(), 1, MAX_STRIPE_BLOCKS);
+  }
+
+  /** The acceptor verifies each block again. This check tells which source sent a wrong one. */
+  private static List<Block> verifyStripe(
+      NetworkConfiguration configuration, BlockRange range, List<StoredBlock> stripe) {
+    long height = range.getFirstHeight();
+    long sizeBytes = 0;
+    for (StoredBlock stored : stripe) {
+      SignedHeader signed = stored.getBlock().getSignedHeader();
+      BlockHeader header = BlockHeader.decode(signed.getHeader());
+      if (header.height() != height++) {
+        throw new MalformedDataException("block " + header.height() + " is out of order");
+      }
+      if (header.configurationNumber() <= configuration.getNumber()) {
+        BlockVerifier.verifyHeader(configuration, signed);
+      }
+      BlockVerifier.verifyPayloads(header, stored.getBlock());
+      sizeBytes += BlockSummaries.estimateBytes(BlockSummaries.summarize(stored));
+    }
+    if (height != range.getLastHeight() + 1
+        && (height > range.getLastHeight()
+            || sizeBytes < RecoveryService.MAX_BLOCK_RESPONSE_BYTES)) {
+      throw new MalformedDataException(
+          "its blocks end at %d, expected %d".formatted(height - 1, range.getLastHeight()));
+    }
+    return stripe.stream().map(StoredBlock::getBlock).toList();
+  }
+}

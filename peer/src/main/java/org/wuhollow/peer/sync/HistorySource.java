@@ -1,0 +1,22 @@
+package org.wuhollow.peer.sync;
+
+import org.wuhollow.peer.validate.ChainVerifier;
+import org.wuhollow.protocol.Block;
+
+/** Supplies a long run of old blocks faster, and at less cost to any one node, than one stream. */
+@FunctionalInterface
+public interface HistorySource {
+  HistorySource NONE = (_, _, _) -> {};
+
+  /** Takes the next block, and returns false to end the replay. */
+  @FunctionalInterface
+  interface BlockAcceptor {
+    boolean acceptBlock(Block block) throws InterruptedException;
+  }
+
+  /**
+   * Passes the blocks after {@code chain}'s height, in order. It may end before {@code lastHeight}.
+   */
+  void replayBlocks(ChainVerifier chain, long lastHeight, BlockAcceptor acceptor)
+      throws InterruptedException;
+}

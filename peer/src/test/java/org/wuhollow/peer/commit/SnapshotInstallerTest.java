@@ -1,0 +1,122 @@
+package org.wuhollow.peer.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.peer.snapshot.BlockSummaries;
+import org.wuhollow.protocol.SnapshotManifest;
+import org.wuhollow.protocol.TransactionStatus.State;
+import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.storage.SegmentWriter;
+
+/** Installs a snapshot above a gap, into a ledger that holds the first two blocks. */
+class SnapshotInstallerTest {
+  private final TestChain chain = new TestChain();
+  private final TestTransaction skipped = new TestTransaction(1, 10).addDelta("open/a", 5);
+  private final TestTransaction unexpired = new TestTransaction(2, 70).addDelta("open/a", 7);
+  private TestLedger source;
+  private TestLedger target;
+
+  @BeforeEach
+  void installSnapshot() throws Exception {
+    source = TestLedger.openInMemory(chain);
+    target = TestLedger.openInMemory(chain);
+    source.commit(new TestTransaction(0, 1).addWrite("open/a", 0));
+    chain.appendEmptyBlocks(1);
+    target.catchUp();
+    source.commit(skipped);
+    chain.appendWindowUpdate(25);
+    chain.appendEmptyBlocks(50);
+    chain.appendTransactions(unexpired);
+    var pin = source.get().requestSnapshotAt(chain.getHeight());
+    chain.appendEmptyBlocks(5);
+    source.catchUp();
+
+    target.close();
+    try (LedgerSnapshot snapshot = pin.get()) {
+      assertThat(snapshot.getHeight()).isEqualTo(55);
+      SnapshotInstaller.installSnapshot(
+          target.createEnvironment(),
+          createManifest(snapshot),
+          source.get()::readBlock,
+          sink ->
+              snapshot
+                  .scan(ByteString.EMPTY, StateKeys.createUpperBound(0xff), 100)
+                  .forEach(row -> sink.addRow(row.stateKey(), row.entry())));
+    }
+    target.reopen();
+  }
+
+  @AfterEach
+  void closeLedgers() throws IOException {
+    source.close();
+    target.close();
+    assertThat(target.getFatalErrors()).isEmpty();
+  }
+
+  private SnapshotManifest createManifest(LedgerSnapshot snapshot) {
+    Ledger ledger = source.get();
+    long height = snapshot.getHeight();
+    var manifest =
+        SnapshotManifest.newBuilder()
+            .setHeight(height)
+            .setCommitHash(ledger.readBlock(height).getCommitHash())
+            .addAllConfigurationUpdates(
+                ledger.listOrderedUpdates(snapshot.getConfiguration().getNumber()));
+    for (long next = ledger.getFirstWindowHeight(height); next <= height; next++) {
+      manifest.addWindowBlocks(BlockSummaries.summarize(ledger.readBlock(next)));
+    }
+    return manifest.build();
+  }
+
+  @Test
+  void resubmittedTransactionIsADuplicateAndKeepsItsStatus() throws Exception {
+    assertThat(target.commit(unexpired)).containsExactly(ValidityFlag.DUPLICATE);
+    source.catchUp();
+
+    assertThat(target.readInteger("open/a")).isEqualTo(12);
+    assertThat(target.getStatus(unexpired)).isEqualTo(source.getStatus(unexpired));
+    assertThat(target.get().getHead().commitHash()).isEqualTo(source.get().getHead().commitHash());
+  }
+
+  @Test
+  void statusInTheGapIsUnknownUntilItIsBackfilled() throws Exception {
+    TestTransaction neverOrdered = new TestTransaction(3, 10);
+    BlockLog log = target.get().getBlockLog();
+    long lastMissingHeight = log.getFirstHeight() - 1;
+    assertThat(lastMissingHeight).isEqualTo(30);
+    assertThat(target.getStatus(skipped).getState()).isEqualTo(State.UNKNOWN);
+    assertThat(target.getStatus(neverOrdered).getState()).isEqualTo(State.UNKNOWN);
+    assertThat(log.findDetachedSegment()).contains(new BlockLog.HeightRange(1, 2));
+
+    try (SegmentWriter writer = log.writeSegment(3)) {
+      while (writer.getNextIndex() <= lastMissingHeight) {
+        writer.append(source.get().readBlock(writer.getNextIndex()).toByteArray());
+      }
+      writer.finish();
+    }
+    log.lowerFirstHeight(1);
+    target.get().indexBackfilledBlocks(1, lastMissingHeight);
+
+    assertThat(target.getStatus(skipped)).isEqualTo(source.getStatus(skipped));
+    assertThat(target.getStatus(neverOrdered).getState()).isEqualTo(State.EXPIRED);
+  }
+
+  @Test
+  void lostStateIsNotRebuiltAcrossTheGap() throws Exception {
+    target.close();
+
+    assertThatThrownBy(() -> Ledger.rebuild(target.createEnvironment()))
+        .isInstanceOf(IncompleteLogException.class);
+  }
+}
