@@ -77,8 +77,8 @@ class PeerNodeTest {
     ByteString genesis =
         ByteString.copyFrom(Files.readAllBytes(cluster.path().resolve("genesis.bin")));
     chain = new TestChain(genesis, keyByNodeId::get);
-    relay = chain.getGenesis().getPeers(1).getFirst();
-    leaf = chain.getGenesis().getPeers(1).getLast();
+    relay = chain.getGenesis().getPeers(1).getLast();
+    leaf = chain.getGenesis().getPeers(1).getFirst();
     ordererContext = openContext(chain.getGenesis().getOrderers().getFirst());
     ordererContext.startServer(List.of(orderer));
     for (NodeDefinition peer : chain.getGenesis().getPeers()) {

@@ -114,9 +114,13 @@ final class PeerSurvey {
     return peerByOrganization.values().stream().limit(maxCount).toList();
   }
 
-  /** Highest ID first: the lowest ones relay blocks and take most endorsement requests. */
+  /** The highest ID relays blocks and the lowest takes most endorsements, so they come last. */
   private List<NodeDefinition> listPeers(int organizationId, int maxCount) {
-    return configuration.get().getPeers(organizationId).reversed().stream()
+    List<NodeDefinition> peers = new ArrayList<>(configuration.get().getPeers(organizationId));
+    if (peers.size() > 2) {
+      peers.add(1, peers.removeLast());
+    }
+    return peers.reversed().stream()
         .filter(peer -> peer.getId() != nodeId && !connections.hasLied(peer))
         .sorted(Comparator.comparing(connections::hasFailedRecently))
         .limit(maxCount)
