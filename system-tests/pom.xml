@@ -9,6 +9,10 @@
   </parent>
   <artifactId>wuhollow-system-tests</artifactId>
   <description>Multi-process and fault tests</description>
+  <properties>
+    <!-- Test classes that run at once. bin/test derives it from the cores and the memory. -->
+    <system-tests.forkCount>1</system-tests.forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.wuhollow</groupId>
@@ -20,4 +24,15 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${system-tests.forkCount}</forkCount>
+          <runOrder>alphabetical</runOrder>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -376,9 +376,10 @@ class TransportTest {
         .build();
   }
 
+  /** Selects a port below those that clusters reserve, whose nodes may be restarting. */
   private static int findFreePort() {
     for (int attempt = 0; attempt < 100; attempt++) {
-      int candidate = ThreadLocalRandom.current().nextInt(20000, 32000);
+      int candidate = ThreadLocalRandom.current().nextInt(15000, 20000);
       try (ServerSocket socket = new ServerSocket(candidate, 1, InetAddress.getLoopbackAddress())) {
         return socket.getLocalPort();
       } catch (IOException e) {
