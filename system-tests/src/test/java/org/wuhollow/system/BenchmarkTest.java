@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,13 +88,19 @@ class BenchmarkTest {
     var faults =
         List.of(
             new Fault(Kind.COMMITTED, r -> r.setIndex(r.getIndex() + 1), "reported as VALID"),
-            new Fault(Kind.COMMITTED, r -> r.setKind(Kind.FAILED), "FAILED, but applied"),
             new Fault(Kind.ANSWERED, r -> r.setHeight(0), "its height fell"),
             new Fault(Kind.ANSWERED, BenchmarkTest::changeStatus, "differs from the state"));
     for (Fault fault : faults) {
       rewriteResults(fault.kind, fault.change);
       cluster.runCommand("audit --history", getPath("faulty")).assertFailure(fault.expectedMessage);
     }
+
+    // One false result breaks two rules, and the report must list both.
+    AtomicBoolean isChanged = new AtomicBoolean();
+    rewriteResults(Kind.COMMITTED, r -> isChanged.getAndSet(true) ? r : r.setKind(Kind.FAILED));
+    CommandResult audit = cluster.runCommand("audit --history", getPath("faulty"));
+    assertThat(audit.assertFailure("FAILED before its last transaction").output())
+        .contains("FAILED, but applied");
   }
 
   private static Result.Builder changeStatus(Result.Builder result) {

@@ -42,7 +42,7 @@ class SdkTest {
   @BeforeAll
   static void startCluster() throws IOException {
     cluster = new TestCluster(directory);
-    cluster.startCluster("--orgs", "3", "--peers-per-org", "2").assertSuccess();
+    cluster.startCluster("--orgs", "4", "--peers-per-org", "2").assertSuccess();
     client = LedgerClient.open(getOrganizationDirectory(BANK));
     admin = ClientIdentity.load(getOrganizationDirectory(BANK), ClientIdentity.ADMIN_NAME);
   }
