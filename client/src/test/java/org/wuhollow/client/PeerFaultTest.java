@@ -133,6 +133,32 @@ class PeerFaultTest extends SimulatedClientTest {
   }
 
   @Test
+  void silentOrganizationTakesNoCapacityFromOtherOperations() {
+    network.runLoad(client, 1_000, 1_000, index -> createIncrement("a" + index, "guard", "2"));
+    network.getPeers(2).forEach(peer -> peer.isPaused = true);
+    List<Completion> completions =
+        network.runLoad(client, 40_000, 4_000, PeerFaultTest::createHalfDependentOperation);
+    assertAllCommitted(
+        IntStream.range(0, 20_000).mapToObj(index -> completions.get(2 * index + 1)).toList(),
+        1_000);
+  }
+
+  @Test
+  void backlogOfReturningOrganizationIsCommittedWithoutDisplacingNewOperations() {
+    ledger.blockCapacity = (int) (3_000 * FakeLedger.BLOCK_INTERVAL_MS / 1_000);
+    network.getPeers(2).forEach(FakePeer::kill);
+    loop.schedule(12_000, () -> network.getPeers(2).forEach(FakePeer::restart));
+    List<Completion> completions =
+        network.runLoad(client, 50_000, 2_000, PeerFaultTest::createHalfDependentOperation);
+    assertAllCommitted(completions, 30_000);
+    assertAllCommitted(completions.subList(26_000, 50_000), 1_000);
+  }
+
+  private static Operation createHalfDependentOperation(int index) {
+    return createIncrement("k" + index, "guard", index % 2 == 0 ? "2" : "4");
+  }
+
+  @Test
   void slowOrganizationDelaysOnlyOperationsThatNeedIt() {
     network.getPeers(2).forEach(peer -> peer.latencyMs = 400);
     List<Completion> completions =

@@ -16,6 +16,9 @@ public final class PeerGroup {
   // Above any round trip between sites.
   private static final long SLOW_MARGIN_MS = 150;
 
+  // Two probe intervals and a round trip.
+  private static final long SILENCE_MS = 650;
+
   private static final long PIN_DURATION_MS = 10_000;
 
   private final EventLoop loop;
@@ -81,6 +84,12 @@ public final class PeerGroup {
       peers.forEach(prober);
     }
     return false;
+  }
+
+  /** Returns whether no peer has sent anything lately. An overloaded peer still answers. */
+  public boolean isSilent() {
+    long sinceMs = loop.getTimeMs() - SILENCE_MS;
+    return peers.stream().allMatch(peer -> peer.getLastMessageTimeMs() < sinceMs);
   }
 
   /** Returns the first healthy peer from {@code startIndex} on, and probes those that it skips. */

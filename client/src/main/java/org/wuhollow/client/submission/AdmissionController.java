@@ -2,6 +2,8 @@ package org.wuhollow.client.submission;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.wuhollow.client.routing.Peer;
 import org.wuhollow.client.runtime.EventLoop;
@@ -14,6 +16,9 @@ import org.wuhollow.protocol.SessionResponse;
 final class AdmissionController implements Peer.Listener {
   static final long MAX_QUEUE_WAIT_MS = 500;
 
+  // About 0.3 s of the commit rate, so draining a backlog adds at most that much latency.
+  private static final int BACKLOG_LIMIT_DIVISOR = 8;
+
   private record Waiter(OpenOperation operation, long deadlineMs) {}
 
   private final EventLoop loop;
@@ -21,7 +26,10 @@ final class AdmissionController implements Peer.Listener {
   private final Consumer<OpenOperation> admitter;
   private final Consumer<OpenOperation> refuser;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
+  // Operations whose organization has returned from an outage. Their timeouts bound the queue.
+  private final SequencedSet<OpenOperation> backlog = new LinkedHashSet<>();
   private int inFlightCount;
+  private int readmittedCount;
   private long lastRefusalMs = -MAX_QUEUE_WAIT_MS;
   private boolean isTimerSet;
 
@@ -56,10 +64,22 @@ final class AdmissionController implements Peer.Listener {
     serveWaiters();
   }
 
+  /** Queues an operation after an outage. It is never refused, and new operations go first. */
+  void requestReadmission(OpenOperation operation) {
+    backlog.add(operation);
+    serveWaiters();
+  }
+
   void release(OpenOperation operation) {
-    if (operation.isAdmitted) {
+    if (!operation.isAdmitted) {
+      backlog.remove(operation);
+    } else {
       operation.isAdmitted = false;
       inFlightCount--;
+      if (operation.isReadmitted) {
+        operation.isReadmitted = false;
+        readmittedCount--;
+      }
       serveWaiters();
     }
   }
@@ -79,12 +99,10 @@ final class AdmissionController implements Peer.Listener {
     while (!waiters.isEmpty() && inFlightCount < limit.getLimit()) {
       OpenOperation operation = (isShedding ? waiters.removeLast() : waiters.remove()).operation();
       if (!operation.isDone) {
-        inFlightCount++;
-        operation.isAdmitted = true;
-        operation.admissionTimeMs = nowMs;
-        admitter.accept(operation);
+        admitOperation(operation, nowMs);
       }
     }
+    serveBacklog(nowMs);
     while (!waiters.isEmpty() && nowMs >= waiters.element().deadlineMs()) {
       lastRefusalMs = nowMs;
       refuser.accept(waiters.remove().operation());
@@ -93,6 +111,24 @@ final class AdmissionController implements Peer.Listener {
       limit.recordSaturation(nowMs);
       scheduleExpiry(waiters.element().deadlineMs() - nowMs);
     }
+  }
+
+  private void serveBacklog(long nowMs) {
+    while (!backlog.isEmpty()
+        && inFlightCount < limit.getLimit()
+        && readmittedCount < limit.getLimit() / BACKLOG_LIMIT_DIVISOR) {
+      OpenOperation operation = backlog.removeFirst();
+      operation.isReadmitted = true;
+      readmittedCount++;
+      admitOperation(operation, nowMs);
+    }
+  }
+
+  private void admitOperation(OpenOperation operation, long nowMs) {
+    inFlightCount++;
+    operation.isAdmitted = true;
+    operation.admissionTimeMs = nowMs;
+    admitter.accept(operation);
   }
 
   private void scheduleExpiry(long delayMs) {

@@ -251,9 +251,14 @@ final class EndorsementCollector {
     public void onSlow() {
       RetryCause cause = RetryCause.fromSilence(organizationId, group);
       replaceAsWitness(cause);
-      indexes.stream()
-          .filter(incomplete::get)
-          .forEach(index -> endorsedSet.getAttempt(index).operation.lastCause = cause);
+      boolean isSilent = group.isSilent();
+      for (int index : indexes.stream().filter(incomplete::get).toArray()) {
+        OpenOperation operation = endorsedSet.getAttempt(index).operation;
+        operation.lastCause = cause;
+        if (isSilent) {
+          listener.releaseCapacity(operation);
+        }
+      }
       advance();
     }
 

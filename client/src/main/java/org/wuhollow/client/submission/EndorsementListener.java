@@ -15,4 +15,7 @@ interface EndorsementListener {
   void retry(OpenOperation operation, RetryCause cause);
 
   void finish(OpenOperation operation, Outcome outcome);
+
+  /** The operation waits for a silent organization, and must not keep others from admission. */
+  void releaseCapacity(OpenOperation operation);
 }

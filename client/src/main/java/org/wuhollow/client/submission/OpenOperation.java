@@ -29,6 +29,7 @@ final class OpenOperation {
   long admissionTimeMs;
   boolean hasConflicted;
   boolean isAdmitted;
+  boolean isReadmitted;
   boolean isTimedOut;
   boolean isDone;
 

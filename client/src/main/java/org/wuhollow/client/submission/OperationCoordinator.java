@@ -258,6 +258,11 @@ public final class OperationCoordinator {
     }
 
     @Override
+    public void releaseCapacity(OpenOperation operation) {
+      admission.release(operation);
+    }
+
+    @Override
     public void finish(OpenOperation operation, Outcome outcome) {
       finishOperation(operation, outcome);
     }

@@ -100,7 +100,7 @@ final class RetryScheduler {
       return;
     }
     if (topology.getGroup(organizationId).checkAvailability()) {
-      admission.requestAdmission(operation);
+      admission.requestReadmission(operation);
     } else {
       loop.schedule(
           OUTAGE_POLL.drawDelayMs(0, random), () -> resumeWhenAvailable(operation, organizationId));
