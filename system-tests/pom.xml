@@ -30,7 +30,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>${system-tests.forkCount}</forkCount>
-          <runOrder>alphabetical</runOrder>
+          <!-- The same on every machine, and the longest fault tests start early. -->
+          <runOrder>reversealphabetical</runOrder>
         </configuration>
       </plugin>
     </plugins>
