@@ -74,10 +74,22 @@ final class ActiveSegment implements Closeable {
     }
     log.truncate(offsets.getEndOffset());
     log.write(0, SegmentFormat.encodeFileHeader(SegmentFormat.LOG_MAGIC));
-    // After a process crash, intact records may still be in the page cache only.
+    rewriteRecords((int) Math.min(entryCount, count), count);
     log.sync();
     offsetFile.write(0, SegmentFormat.encodeFileHeader(SegmentFormat.OFFSETS_MAGIC));
     publishSyncedRecords(count);
+  }
+
+  /**
+   * Records without an entry may be in the page cache only. If their fsync failed, Linux has marked
+   * their pages clean, and another fsync would succeed without writing them.
+   */
+  private void rewriteRecords(int fromRecordNumber, int toRecordNumber) throws IOException {
+    for (int number = fromRecordNumber; number < toRecordNumber; number++) {
+      long offset = offsets.getOffset(number);
+      int length = Math.toIntExact(offsets.getOffset(number + 1) - offset);
+      log.write(offset, ByteBuffer.wrap(log.readBytes(offset, length)));
+    }
   }
 
   /** Refuses a file of a later format, whose records would otherwise look like a torn tail. */

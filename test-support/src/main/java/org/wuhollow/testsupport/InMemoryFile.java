@@ -2,6 +2,7 @@ package org.wuhollow.testsupport;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.random.RandomGenerator;
 
 /** The cached and the durable content of one file. Guarded by its file system's lock. */
@@ -15,6 +16,9 @@ final class InMemoryFile {
 
   /** The cached and the durable content are equal below this offset. */
   private int firstDirtyOffset;
+
+  /** Bytes that a failed writeback marked clean. A sync skips them until they are written again. */
+  private final BitSet skippedOffsets = new BitSet();
 
   int getSize() {
     return cachedSize;
@@ -33,6 +37,7 @@ final class InMemoryFile {
       cached = Arrays.copyOf(cached, Math.max(end, cached.length * 2));
     }
     source.get(cached, offset, length);
+    skippedOffsets.clear(offset, end);
     firstDirtyOffset = Math.min(firstDirtyOffset, offset);
     cachedSize = Math.max(cachedSize, end);
   }
@@ -49,8 +54,15 @@ final class InMemoryFile {
     }
     System.arraycopy(
         cached, firstDirtyOffset, durable, firstDirtyOffset, cachedSize - firstDirtyOffset);
+    skippedOffsets.stream()
+        .filter(offset -> offset < cachedSize)
+        .forEach(offset -> durable[offset] = 0);
     durableSize = cachedSize;
     firstDirtyOffset = cachedSize;
+  }
+
+  void failWriteback() {
+    skippedOffsets.set(Math.min(durableSize, cachedSize), cachedSize);
   }
 
   void dropUnsyncedWrites() {
@@ -90,6 +102,7 @@ final class InMemoryFile {
   }
 
   private void setContent(byte[] content) {
+    skippedOffsets.clear();
     cached = content;
     durable = content.clone();
     cachedSize = content.length;

@@ -100,6 +100,14 @@ public final class InMemoryFileSystem implements FileSystem {
     return syncCount;
   }
 
+  /**
+   * Leaves the unsynced end of {@code file} as Linux does after a failed fsync: it stays readable,
+   * but later syncs succeed without writing it.
+   */
+  public synchronized void failWriteback(Path file) throws IOException {
+    getFile(file).failWriteback();
+  }
+
   /** Damages one stored byte. */
   public synchronized void flipBit(Path file, long offset) throws IOException {
     getFile(file).flipBit(Math.toIntExact(offset));

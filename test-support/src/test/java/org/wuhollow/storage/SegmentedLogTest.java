@@ -44,6 +44,17 @@ class SegmentedLogTest {
   }
 
   @Test
+  void reopeningAfterAFailedFsyncMakesTheCachedRecordsDurable() throws IOException {
+    SegmentedLog log = createLog(20);
+    log.append(createPayload(21));
+    disk.failWriteback(SegmentFormat.getLogPath(DIRECTORY, log.getActiveSegmentFirstIndex()));
+    log.close();
+    assertThat(openLog().getSyncedNextIndex()).isEqualTo(22);
+    disk.crash();
+    assertRecords(openLog(), 1, 22);
+  }
+
+  @Test
   void damageInTheLastSegmentIsNotMistakenForATornTail() throws IOException {
     long lastSegment = createLog(20).listSegmentFirstIndexes().getLast();
     disk.flipBit(SegmentFormat.getLogPath(DIRECTORY, lastSegment), 17);
