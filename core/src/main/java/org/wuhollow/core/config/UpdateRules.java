@@ -106,18 +106,26 @@ public final class UpdateRules {
         current.getNumber(),
         current.getHash());
     Configuration next = update.getConfiguration();
-    OrganizationSet approvers = verifyApprovals(current, next, signed);
+    Map<Boolean, List<Approval>> approvalsByIsMember =
+        signed.getApprovalsList().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    approval -> current.findOrganization(approval.getOrganizationId()) != null));
+    Hash updateHash = Hash.compute(HashDomain.CONFIGURATION, signed.getUpdate());
     OrganizationSet members =
-        OrganizationSet.copyOf(
-            approvers.toList().stream()
-                .filter(id -> current.findOrganization(id) != null)
-                .toList());
+        verifyApprovals(
+            current, next, updateHash, approvalsByIsMember.getOrDefault(true, List.of()));
     Policy policy = current.getMessage().getGovernancePolicy();
     require(
         current.isSatisfied(policy, members),
         "the approvals of %s do not satisfy the governance policy %s",
         members.toList().stream().map(current::getOrganizationName).toList(),
         PolicyText.format(policy, current.getOrganizations()));
+    // Only now: anyone can invent thousands of joining organizations, each with a right signature.
+    OrganizationSet approvers =
+        members.union(
+            verifyApprovals(
+                current, next, updateHash, approvalsByIsMember.getOrDefault(false, List.of())));
     NetworkConfiguration.requireSupportedRules(next);
     checkTransition(current.getMessage(), next);
     int missing = approvers.findMissing(getAffectedOrganizations(current.getMessage(), next));
@@ -131,10 +139,9 @@ public final class UpdateRules {
   }
 
   private static OrganizationSet verifyApprovals(
-      NetworkConfiguration current, Configuration next, SignedConfigurationUpdate signed) {
-    Hash updateHash = Hash.compute(HashDomain.CONFIGURATION, signed.getUpdate());
+      NetworkConfiguration current, Configuration next, Hash updateHash, List<Approval> approvals) {
     Set<Integer> approvers = new HashSet<>();
-    for (Approval approval : signed.getApprovalsList()) {
+    for (Approval approval : approvals) {
       Organization organization = getApprover(current, next, approval.getOrganizationId());
       String name = organization.getName();
       ByteString key = approval.getPublicKey();

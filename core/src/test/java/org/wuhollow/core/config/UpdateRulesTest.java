@@ -57,6 +57,13 @@ class UpdateRulesTest {
   }
 
   @Test
+  void verifiesJoiningOrganizationsOnlyAfterTheGovernancePolicy() {
+    next.addOrganizations(ConfigurationFixture.createOrganization(6)).setNextOrganizationId(7);
+    assertRefused("do not satisfy", 306, 101);
+    assertRefused("neither an admin key", 306, 101, 102, 103);
+  }
+
+  @Test
   void refusesLossOfQuorum() {
     next.setOrderers(0, ConfigurationFixture.createNode(15, 1))
         .setOrderers(1, ConfigurationFixture.createNode(16, 2))
