@@ -24,7 +24,8 @@ public final class Batches {
   /** Returns views of the bundles. */
   public static List<ByteString> decode(ByteString batch) {
     ByteReader reader = new ByteReader(batch);
-    List<ByteString> bundles = reader.readList(ByteReader::readBytes);
+    List<ByteString> bundles =
+        reader.readList("bundle count", Bundle.MAX_TRANSACTIONS, ByteReader::readBytes);
     reader.requireEnd();
     if (bundles.isEmpty()) {
       throw new MalformedDataException("a batch has no bundle");

@@ -89,7 +89,12 @@ public final class ByteReader {
   }
 
   public <T> List<T> readList(Function<ByteReader, T> itemDecoder) {
-    int count = readCount();
+    return readList("list count", Integer.MAX_VALUE, itemDecoder);
+  }
+
+  /** Refuses a count above {@code maxCount} before the items take any memory. */
+  public <T> List<T> readList(String countName, int maxCount, Function<ByteReader, T> itemDecoder) {
+    int count = readInt(countName, 0, Math.min(maxCount, getRemaining()));
     if (count == 0) {
       return List.of();
     }

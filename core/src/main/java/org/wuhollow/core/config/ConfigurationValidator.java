@@ -25,7 +25,6 @@ import org.wuhollow.protocol.Organization;
 public final class ConfigurationValidator {
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,63}");
   private static final int MAX_CONTRACT_ID = 255;
-  private static final int MAX_ORDERERS = 64;
   private static final int MAX_CONFIGURATION_BYTES = 2 << 20;
 
   private ConfigurationValidator() {}
@@ -78,7 +77,11 @@ public final class ConfigurationValidator {
   }
 
   private static void validateNodes(Configuration configuration, OrganizationSet organizations) {
-    requireRange("the orderer count", configuration.getOrderersCount(), 1, MAX_ORDERERS);
+    requireRange(
+        "the orderer count",
+        configuration.getOrderersCount(),
+        1,
+        NetworkConfiguration.MAX_ORDERERS);
     List<NodeDefinition> nodes = getNodes(configuration);
     requireDistinct("node ID", nodes, NodeDefinition::getId);
     requireNames("node", nodes, NodeDefinition::getName);

@@ -25,6 +25,7 @@ import org.wuhollow.protocol.SignedConfigurationUpdate;
 public final class NetworkConfiguration {
   public static final int GENESIS_FORMAT_VERSION = 1;
   public static final int RULES_VERSION = 1;
+  public static final int MAX_ORDERERS = 64;
   public static final String RAFT = "raft";
   public static final String BFT = "bft";
 

@@ -90,7 +90,7 @@ public record Proposal(
             reader.readBytes().toString(StandardCharsets.ISO_8859_1),
             reader.readByte(),
             reader.readInt(),
-            reader.readList(Proposal::decodeArgument),
+            reader.readList("argument count", MAX_ARGUMENTS, Proposal::decodeArgument),
             reader.readBytes(),
             reader.readUvarint(),
             reader.readUvarint());

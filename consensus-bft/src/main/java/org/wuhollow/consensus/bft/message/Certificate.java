@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.config.NetworkConfiguration;
 
 /**
  * A quorum's signatures on one statement. Whatever its phase, it proves that its view was entered.
@@ -33,7 +34,10 @@ public record Certificate(Statement statement, List<Signature> signatures) {
   public static Certificate decode(ByteReader reader) {
     return new Certificate(
         Statement.decode(reader),
-        reader.readList(item -> new Signature(item.readInt(), SignedVote.readSignature(item))));
+        reader.readList(
+            "signature count",
+            NetworkConfiguration.MAX_ORDERERS,
+            item -> new Signature(item.readInt(), SignedVote.readSignature(item))));
   }
 
   public void encode(ByteWriter writer) {

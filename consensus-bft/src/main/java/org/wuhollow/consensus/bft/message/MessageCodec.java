@@ -17,6 +17,7 @@ import org.wuhollow.consensus.bft.message.Message.Vote;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.rejoin.Standing;
 
 /** The wire format: a type byte, then the fields in the compact encoding. */
@@ -116,7 +117,8 @@ public final class MessageCodec {
       case NEW_VIEW ->
           new NewView(
               reader.readUvarint(),
-              reader.readList(MessageCodec::readReport),
+              reader.readList(
+                  "report count", NetworkConfiguration.MAX_ORDERERS, MessageCodec::readReport),
               Certificate.decode(reader));
       case HEARTBEAT ->
           new Heartbeat(
