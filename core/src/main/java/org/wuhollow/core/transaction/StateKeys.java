@@ -42,6 +42,11 @@ public final class StateKeys {
     return create(contractId, UnsafeByteOperations.unsafeWrap(key));
   }
 
+  /** Returns the lowest key above {@code key}, as a copy that keeps no larger buffer reachable. */
+  public static ByteString createSuccessor(ByteString key) {
+    return UnsafeByteOperations.unsafeWrap(Arrays.copyOf(key.toByteArray(), key.size() + 1));
+  }
+
   public static ByteString getContractKey(ByteString stateKey) {
     return stateKey.substring(1);
   }

@@ -15,10 +15,10 @@ import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
-import org.wuhollow.core.transaction.RangeRead;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.endorse.SnapshotStateReader;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.ContractDefinition;
@@ -104,20 +104,10 @@ final class HistoricalState implements StateReader {
   @Override
   public List<StateReader.Row> scan(byte[] startKey, byte[] endKey, int rowLimit) {
     requireCurrentHeight();
-    return snapshot
-        .scan(
-            toStateKey(startKey),
-            RangeRead.createEndStateKey(contract.getId(), ByteString.copyFrom(endKey)),
-            rowLimit)
-        .stream()
-        .map(
-            row ->
-                new StateReader.Row(
-                    StateKeys.getContractKey(row.stateKey()).toByteArray(),
-                    row.entry().version(),
-                    List.of(),
-                    row.entry().value().toByteArray()))
-        .toList();
+    return new SnapshotStateReader(snapshot, contract.getId())
+        .scan(startKey, endKey, rowLimit).stream()
+            .map(row -> new StateReader.Row(row.key(), row.version(), List.of(), row.value()))
+            .toList();
   }
 
   /** {@code version} must be one that {@code key} has had. */

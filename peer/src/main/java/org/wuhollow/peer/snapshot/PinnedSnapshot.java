@@ -1,9 +1,7 @@
 package org.wuhollow.peer.snapshot;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -167,7 +165,7 @@ public final class PinnedSnapshot implements AutoCloseable {
       manifest.addStateChunkHashes(chunk.hash().toByteString());
       manifest.setStateBytes(manifest.getStateBytes() + chunk.bytes().size());
       hashedBytes.addAndGet(chunk.bytes().size());
-      startKey = getSuccessor(chunk.lastKey());
+      startKey = StateKeys.createSuccessor(chunk.lastKey());
     }
   }
 
@@ -198,7 +196,7 @@ public final class PinnedSnapshot implements AutoCloseable {
         return null;
       }
     }
-    return rows.size() < PAGE_ROWS ? null : getSuccessor(rows.getLast().stateKey());
+    return rows.size() < PAGE_ROWS ? null : StateKeys.createSuccessor(rows.getLast().stateKey());
   }
 
   private synchronized void releasePin() {
@@ -207,10 +205,5 @@ public final class PinnedSnapshot implements AutoCloseable {
     if (!pin.isCompletedExceptionally()) {
       pin.join().close();
     }
-  }
-
-  /** Returns a copy, which does not keep a chunk's bytes alive. */
-  private static ByteString getSuccessor(ByteString key) {
-    return UnsafeByteOperations.unsafeWrap(Arrays.copyOf(key.toByteArray(), key.size() + 1));
   }
 }

@@ -9,6 +9,12 @@ import org.jspecify.annotations.Nullable;
  * {@link StateDamagedException}, and any other failure an {@link java.io.UncheckedIOException}.
  */
 public interface StateSnapshot extends AutoCloseable {
+  /**
+   * The {@code rowLimit} for callers that scan in pages to bound their memory. A scan returns whole
+   * values, and each can have up to {@code max_transaction_bytes}.
+   */
+  int PAGE_ROWS = 64;
+
   /** Returns null for an absent key. */
   @Nullable StateEntry get(StateKey key);
 

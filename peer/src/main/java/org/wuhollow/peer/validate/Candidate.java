@@ -1,10 +1,12 @@
 package org.wuhollow.peer.validate;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.IntegerValues;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.peer.state.StateEntry;
@@ -17,6 +19,10 @@ import org.wuhollow.peer.state.StateSnapshot;
  */
 final class Candidate implements StatelessOutcome {
   static final int NO_MISSING_GUARD = Integer.MAX_VALUE;
+
+  /** Bounds the values in memory at once; each can have up to {@code max_transaction_bytes}. */
+  private static final int KEYS_PER_READ = 64;
+
   private static final @Nullable StateEntry[] NO_ENTRIES = new StateEntry[0];
 
   private final Hash id;
@@ -61,7 +67,7 @@ final class Candidate implements StatelessOutcome {
     return keys.get(keyIndex);
   }
 
-  /** Reads all candidates' keys in one call, so that the store can overlap their cache misses. */
+  /** Reads the candidates' keys in groups, so that the store can overlap their cache misses. */
   static void prefetchEntries(List<StatelessOutcome> outcomes, StateSnapshot snapshot) {
     List<StateKey> allKeys = new ArrayList<>(4 * outcomes.size());
     for (StatelessOutcome outcome : outcomes) {
@@ -70,7 +76,7 @@ final class Candidate implements StatelessOutcome {
         allKeys.addAll(candidate.keys);
       }
     }
-    @Nullable StateEntry[] entries = snapshot.getAll(allKeys);
+    @Nullable StateEntry[] entries = readEntries(allKeys, snapshot);
     for (StatelessOutcome outcome : outcomes) {
       if (outcome instanceof Candidate candidate) {
         candidate.prefetchedEntries = entries;
@@ -78,8 +84,28 @@ final class Candidate implements StatelessOutcome {
     }
   }
 
+  /** The entry's value is empty unless it is an integer. */
   @Nullable StateEntry getPrefetchedEntry(int keyIndex) {
     return prefetchedEntries[prefetchOffset + keyIndex];
+  }
+
+  private static @Nullable StateEntry[] readEntries(List<StateKey> keys, StateSnapshot snapshot) {
+    @Nullable StateEntry[] entries = new StateEntry[keys.size()];
+    for (int start = 0; start < entries.length; start += KEYS_PER_READ) {
+      int end = Math.min(start + KEYS_PER_READ, entries.length);
+      int index = start;
+      for (StateEntry entry : snapshot.getAll(keys.subList(start, end))) {
+        entries[index++] = entry == null ? null : dropUnusedValue(entry);
+      }
+    }
+    return entries;
+  }
+
+  /** Stage 2 uses only integers, and a block can read one large value thousands of times. */
+  private static StateEntry dropUnusedValue(StateEntry entry) {
+    return IntegerValues.isInteger(entry.value())
+        ? entry
+        : new StateEntry(entry.version(), entry.storedGuards(), ByteString.EMPTY);
   }
 
   private static List<StateKey> listKeys(Proposal proposal, TransactionResult result) {

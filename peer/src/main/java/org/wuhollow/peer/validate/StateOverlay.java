@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.RangeHasher;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.state.StateChange;
 import org.wuhollow.peer.state.StateEntry;
@@ -93,21 +95,26 @@ final class StateOverlay {
     }
   }
 
-  /** Returns the first {@code rowLimit} current rows of a range. */
-  List<StateRow> scan(
-      StateSnapshot snapshot, ByteString startKey, ByteString endKey, int rowLimit) {
-    List<StateRow> rows = new ArrayList<>();
+  /** Returns the range digest of the first {@code rowLimit} current rows of a range. */
+  Hash hashRange(StateSnapshot snapshot, ByteString startKey, ByteString endKey, int rowLimit) {
+    RangeHasher hasher = new RangeHasher();
     ByteString pageStartKey = startKey;
-    // Each page but the last is followed by another only because the overlay deletes rows of it.
-    while (rows.size() < rowLimit && StateKeys.compare(pageStartKey, endKey) < 0) {
-      List<StateRow> page = snapshot.scan(pageStartKey, endKey, rowLimit);
+    int remainingCount = rowLimit;
+    int pageRowLimit = Math.min(rowLimit, StateSnapshot.PAGE_ROWS);
+    while (remainingCount > 0 && StateKeys.compare(pageStartKey, endKey) < 0) {
+      List<StateRow> page = snapshot.scan(pageStartKey, endKey, pageRowLimit);
       ByteString pageEndKey =
-          page.size() < rowLimit ? endKey : createSuccessor(page.getLast().stateKey());
+          page.size() < pageRowLimit
+              ? endKey
+              : StateKeys.createSuccessor(page.getLast().stateKey());
       var changes = getSortedChanges().subMap(new StateKey(pageStartKey), new StateKey(pageEndKey));
-      mergePage(page, changes.values().iterator(), rows, rowLimit);
+      List<StateRow> rows = new ArrayList<>();
+      mergePage(page, changes.values().iterator(), rows, remainingCount);
+      rows.forEach(row -> hasher.addRow(row.stateKey(), row.entry().version()));
+      remainingCount -= rows.size();
       pageStartKey = pageEndKey;
     }
-    return rows;
+    return hasher.finish();
   }
 
   private static void mergePage(
@@ -144,9 +151,5 @@ final class StateOverlay {
       }
     }
     return sortedChanges;
-  }
-
-  private static ByteString createSuccessor(ByteString key) {
-    return key.concat(ByteString.copyFrom(new byte[1]));
   }
 }

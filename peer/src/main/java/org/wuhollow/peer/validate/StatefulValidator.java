@@ -4,18 +4,17 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.IntegerValues;
 import org.wuhollow.core.transaction.KeyEntry;
-import org.wuhollow.core.transaction.RangeHasher;
 import org.wuhollow.core.transaction.RangeRead;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.state.StateChange;
 import org.wuhollow.peer.state.StateEntry;
-import org.wuhollow.peer.state.StateRow;
 import org.wuhollow.peer.state.StateSnapshot;
 import org.wuhollow.protocol.ValidityFlag;
 
@@ -87,16 +86,13 @@ final class StatefulValidator {
     int contractId = candidate.getProposal().contractId();
     for (int i = 0; i < result.ranges().size(); i++) {
       RangeRead range = result.ranges().get(i);
-      RangeHasher hasher = new RangeHasher();
-      for (StateRow row :
-          overlay.scan(
+      Hash digest =
+          overlay.hashRange(
               snapshot,
               StateKeys.create(contractId, range.startKey()),
               RangeRead.createEndStateKey(contractId, range.endKey()),
-              range.rowLimit())) {
-        hasher.addRow(row.stateKey(), row.entry().version());
-      }
-      if (!hasher.finish().equals(range.digest())) {
+              range.rowLimit());
+      if (!digest.equals(range.digest())) {
         return new Verdict(ValidityFlag.RANGE_CONFLICT, i);
       }
     }

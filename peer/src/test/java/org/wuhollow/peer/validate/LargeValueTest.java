@@ -1,0 +1,110 @@
+package org.wuhollow.peer.validate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.RangeHasher;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.peer.state.StateChange;
+import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.StateKey;
+import org.wuhollow.peer.state.StateRow;
+import org.wuhollow.peer.state.StateSnapshot;
+import org.wuhollow.protocol.ValidityFlag;
+
+/** The memory that a block's validation takes must not grow with the values that it reads. */
+class LargeValueTest {
+  private static final int VALUE_BYTES = 200 << 10;
+
+  /** The values that this block reads add up to 3 GB, more than the tests' heap. */
+  @Test
+  void validatesABlockThatReadsLargeValuesManyTimes(@TempDir Path directory) throws Exception {
+    int keyCount = 30;
+    var write = new Change.Write(ByteString.copyFrom(new byte[VALUE_BYTES]), null);
+    TestChain chain = new TestChain();
+    try (TestLedger ledger = TestLedger.openOnDisk(chain, directory)) {
+      for (int key = 1; key <= keyCount; key++) {
+        ledger.commit(new TestTransaction(-key, key).addChange("open/" + key, write));
+      }
+      List<TestTransaction> readers = new ArrayList<>();
+      for (int i = 0; i < 500; i++) {
+        readers.add(new TestTransaction(i, keyCount + 1));
+        for (int key = 1; key <= keyCount; key++) {
+          readers.getLast().addRead("open/" + key, Versions.of(key, 0));
+        }
+      }
+      chain.appendBundles(
+          List.of(
+              chain.endorse(readers.subList(0, 250)).encode(),
+              chain.endorse(readers.subList(250, 500)).encode()));
+      ledger.catchUp();
+      assertThat(ledger.getFlags(chain.getHeight())).hasSize(500).containsOnly(ValidityFlag.VALID);
+    }
+  }
+
+  @Test
+  void hashesARangeInBoundedPages() {
+    List<StateRow> rows =
+        IntStream.range(1_000, 2_000)
+            .mapToObj(
+                number ->
+                    new StateRow(
+                        TestTransaction.createKey("open/" + number),
+                        new StateEntry(number, OrganizationSet.EMPTY, ByteString.EMPTY)))
+            .toList();
+    StateOverlay overlay = new StateOverlay();
+    List<StateRow> remainingRows = new ArrayList<>(rows);
+    List<StateRow> deletedRows = remainingRows.subList(50, 200);
+    deletedRows.forEach(row -> overlay.put(new StateChange(new StateKey(row.stateKey()), null)));
+    deletedRows.clear();
+    for (int rowLimit : new int[] {1, 50, 51, 64, 128, 849, 850, 10_000}) {
+      RangeHasher expected = new RangeHasher();
+      remainingRows.stream()
+          .limit(rowLimit)
+          .forEach(row -> expected.addRow(row.stateKey(), row.entry().version()));
+      assertThat(
+              overlay.hashRange(
+                  new PagedSnapshot(rows),
+                  TestTransaction.createKey(""),
+                  TestTransaction.createKey("z"),
+                  rowLimit))
+          .isEqualTo(expected.finish());
+    }
+  }
+
+  private record PagedSnapshot(List<StateRow> rows) implements StateSnapshot {
+    @Override
+    public List<StateRow> scan(ByteString startKey, ByteString endKey, int rowLimit) {
+      assertThat(rowLimit).isLessThanOrEqualTo(PAGE_ROWS);
+      return rows.stream()
+          .filter(row -> StateKeys.compare(row.stateKey(), startKey) >= 0)
+          .limit(rowLimit)
+          .toList();
+    }
+
+    @Override
+    public StateEntry get(StateKey key) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public StateEntry[] getAll(List<StateKey> keys) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void close() {}
+  }
+}
