@@ -26,6 +26,7 @@ import org.wuhollow.peer.state.StateSnapshot;
 import org.wuhollow.peer.state.StateStore;
 import org.wuhollow.peer.state.StateStoreFactory;
 import org.wuhollow.storage.FileHandle;
+import org.wuhollow.testsupport.ByteMutator;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 class SortedRunStateStoreTest {
@@ -94,6 +95,32 @@ class SortedRunStateStoreTest {
       fileSystem.deleteIfExists(DIRECTORY.resolve(name));
       assertThat(factory.open()).isEmpty();
     }
+  }
+
+  @Test
+  void mutatedFileGivesTheStoredRowsOrIsDamaged() throws IOException {
+    Random random = new Random(1);
+    ByteMutator mutator = new ByteMutator(random);
+    StateModel model = new StateModel(random);
+    model.drawChanges(100);
+    int damageCount = 0;
+    for (int i = ByteMutator.scaleIterationCount(200); i > 0; i--) {
+      factory.create(model::writeRows, encodeSavepoint(0)).close();
+      Path path = DIRECTORY.resolve(random.nextInt(4) == 0 ? "manifest" : "1.table");
+      try (FileHandle file = fileSystem.openForWriting(path)) {
+        ByteString content = ByteString.copyFrom(file.readBytes(0, (int) file.getSize()));
+        file.truncate(0);
+        file.write(0, mutator.mutateBytes(content).asReadOnlyByteBuffer());
+      }
+      try (StateStore store =
+              factory.open().orElseThrow(() -> new StateDamagedException("absent", null));
+          StateSnapshot snapshot = store.createSnapshot()) {
+        model.assertAllRows(snapshot);
+      } catch (StateDamagedException e) {
+        damageCount++;
+      }
+    }
+    assertThat(damageCount).isPositive();
   }
 
   private static void applyUntilFailure(StateStore store, List<StateModel> modelBySavepoint)

@@ -1,0 +1,161 @@
+package org.wuhollow.peer.validate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.audit.state.ReplayState;
+import org.wuhollow.audit.validate.BlockVerdict;
+import org.wuhollow.audit.validate.SequentialValidator;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Delta;
+import org.wuhollow.core.transaction.Event;
+import org.wuhollow.core.transaction.IntegerValues;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.RangeHasher;
+import org.wuhollow.core.transaction.RangeRead;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ByteMutator;
+
+/**
+ * Mutates proposals and results before they are endorsed, as lying endorsers could, and bundles
+ * afterwards. The peer and the audit must give equal flags and commit hashes.
+ */
+class ValidatorFuzzTest {
+  private static final int BUNDLES_PER_BLOCK = 6;
+  private static final int TRANSACTIONS_PER_BUNDLE = 50;
+
+  private final Random random = new Random(1);
+  private final ByteMutator mutator = new ByteMutator(random);
+
+  @Test
+  void peerAndAuditAgreeOnMutatedTransactions() throws Exception {
+    Set<ValidityFlag> flags = EnumSet.noneOf(ValidityFlag.class);
+    for (int i = ByteMutator.scaleIterationCount(1); i > 0; i--) {
+      compareOnNewChain(flags);
+    }
+    assertThat(flags)
+        .contains(
+            ValidityFlag.VALID,
+            ValidityFlag.MALFORMED,
+            ValidityFlag.BAD_ENDORSEMENT,
+            ValidityFlag.KEY_UNWRITABLE,
+            ValidityFlag.RANGE_CONFLICT,
+            ValidityFlag.GUARD_MISSING,
+            ValidityFlag.DELTA_OUT_OF_BOUNDS);
+  }
+
+  private void compareOnNewChain(Set<ValidityFlag> flags) throws Exception {
+    TestChain chain = new TestChain();
+    var audit =
+        new SequentialValidator(
+            chain.getGenesis().getNetworkId().toByteString(),
+            chain.getGenesis().getMessage(),
+            ReplayState.createEmpty());
+    try (TestLedger ledger = TestLedger.openInMemory(chain)) {
+      for (long height = 1; height <= 80; height++) {
+        List<ByteString> bundles = new ArrayList<>();
+        for (int i = 0; i < BUNDLES_PER_BLOCK; i++) {
+          bundles.add(createBundle(chain, TRANSACTIONS_PER_BUNDLE));
+          bundles.add(mutateBundle(createBundle(chain, 1 + random.nextInt(2))));
+        }
+        Block block = chain.appendBundles(bundles);
+        ledger.catchUp();
+        BlockVerdict expected = audit.validateBlock(block);
+        StoredBlock actual = ledger.get().readBlock(height);
+        assertThat(actual.getFlags().toByteArray())
+            .as("flags of block %d", height)
+            .isEqualTo(expected.flags().toByteArray());
+        assertThat(actual.getFlagSubjectsList()).isEqualTo(expected.flagSubjects());
+        assertThat(actual.getCommitHash()).isEqualTo(expected.commitHash());
+        flags.addAll(ledger.getFlags(height));
+      }
+    }
+  }
+
+  /** Keeps what orderers check: a transaction count that fits into a block. */
+  private ByteString mutateBundle(ByteString bundle) {
+    ByteString mutated = mutator.mutateBytes(bundle);
+    try {
+      return Bundle.readTransactionCount(mutated) <= 1_000 ? mutated : bundle;
+    } catch (MalformedDataException e) {
+      return bundle;
+    }
+  }
+
+  private ByteString createBundle(TestChain chain, int transactionCount) {
+    List<BundleEntry.Transaction> entries = new ArrayList<>();
+    for (int i = 0; i < transactionCount; i++) {
+      int contractId = random.nextInt(4) == 0 ? 0 : TestChain.CONTRACT_ID;
+      ByteString proposal = createProposal(contractId, chain.getHeight() + 1);
+      ByteString result = createResult(contractId);
+      int target = random.nextInt(8);
+      entries.add(
+          new BundleEntry.Transaction(
+              new Hash(random.nextLong(), 0, 0, 0).toByteString().substring(0, Proposal.SALT_BYTES),
+              target < 2 ? mutator.mutateBytes(proposal) : proposal,
+              ByteString.copyFrom(new byte[64]),
+              target > 2 ? mutator.mutateBytes(result) : result));
+    }
+    return chain.endorseEntries(entries, _ -> new int[] {1, 2}).encode();
+  }
+
+  private ByteString createProposal(int contractId, long height) {
+    ByteString reference =
+        random.nextInt(4) == 0
+            ? ByteString.copyFromUtf8("r" + random.nextInt(500))
+            : ByteString.EMPTY;
+    List<Optional<ByteString>> arguments = List.of(Optional.empty(), Optional.of(reference));
+    return new Proposal(
+            1, "user", contractId, 0, arguments, reference, 1, height + random.nextInt(21))
+        .encode();
+  }
+
+  private ByteString createResult(int contractId) {
+    List<KeyEntry> keys = new ArrayList<>();
+    for (String prefix :
+        contractId == 0 ? List.of("client/1/", "client/2/") : List.of("open/", "owned/2/")) {
+      ByteString key = StateKeys.create(contractId, prefix + random.nextInt(10));
+      keys.add(new KeyEntry(key, random.nextInt(10) == 0 ? 0 : KeyEntry.NOT_READ, drawChange()));
+    }
+    ByteString startKey = ByteString.copyFromUtf8("p");
+    ByteString endKey = random.nextBoolean() ? ByteString.EMPTY : ByteString.copyFromUtf8("q");
+    var range = new RangeRead(startKey, endKey, 100, new RangeHasher().finish());
+    return new TransactionResult(
+            1,
+            0,
+            OrganizationSet.of(1, 2),
+            keys,
+            random.nextInt(4) == 0 ? List.of(range) : List.of(),
+            List.of(new Event(startKey, endKey)),
+            endKey)
+        .encode();
+  }
+
+  private Change drawChange() {
+    return switch (random.nextInt(6)) {
+      case 0 -> new Change.Delete();
+      case 1 -> new Change.Write(IntegerValues.encode(5), OrganizationSet.of(2));
+      case 2, 3 -> new Change.Add(List.of(new Delta(-3, 0, Long.MAX_VALUE), new Delta(1, -9, 9)));
+      default -> new Change.Write(IntegerValues.encode(random.nextInt(10)), null);
+    };
+  }
+}
