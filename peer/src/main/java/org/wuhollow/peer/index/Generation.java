@@ -27,7 +27,7 @@ import org.wuhollow.protocol.StoredBlock;
  */
 final class Generation {
   private static final String MANIFEST_NAME = "manifest";
-  private static final int SCAN_ROW_COUNT = 4_096;
+  private static final int SCAN_ROW_COUNT = 256;
 
   /** Bounds the blocks that a restart reads again when few transactions have postings. */
   private static final long MAX_BUFFERED_TRANSACTION_COUNT = 16_000_000;
