@@ -41,8 +41,10 @@ final class Replay {
   private record PendingBlock(
       ChainReader.ChainBlock block,
       long byteCount,
-      CompletableFuture<List<Candidate>> candidates) {}
+      CompletableFuture<List<Candidate>> candidates,
+      CompletableFuture<ReplayState.Prefetch> prefetch) {}
 
+  private final ReplayState state;
   private final StatelessValidator statelessValidator;
   private final StatefulValidator statefulValidator;
   private final List<AuditObserver> observers;
@@ -60,6 +62,7 @@ final class Replay {
       List<AuditObserver> observers,
       Findings findings) {
     ByteString networkId = genesisEpoch.getHash();
+    this.state = state;
     this.statelessValidator = new StatelessValidator(networkId, verifier);
     this.statefulValidator = new StatefulValidator(networkId, state);
     this.observers = observers;
@@ -109,15 +112,15 @@ final class Replay {
       }
       long byteCount = block.payloads().stream().mapToLong(ByteString::size).sum();
       pendingBytes += byteCount;
+      CompletableFuture<List<Candidate>> candidates =
+          CompletableFuture.supplyAsync(
+              () ->
+                  statelessValidator.validateBatches(
+                      block.epoch(), block.header().height(), block.payloads()),
+              executor);
       pendingBlocks.addLast(
           new PendingBlock(
-              block,
-              byteCount,
-              CompletableFuture.supplyAsync(
-                  () ->
-                      statelessValidator.validateBatches(
-                          block.epoch(), block.header().height(), block.payloads()),
-                  executor)));
+              block, byteCount, candidates, candidates.thenApply(statefulValidator::prefetchKeys)));
     }
     return true;
   }
@@ -137,6 +140,7 @@ final class Replay {
           null, header.height(), "the orderers signed a malformed batch: " + cause.getMessage());
       return false;
     }
+    state.setPrefetch(pending.prefetch.join());
     expectedBlocks.add(
         new ExpectedBlock(
             statefulValidator.commitBlock(header, candidates, this::publishTransaction),

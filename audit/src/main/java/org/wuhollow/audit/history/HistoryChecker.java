@@ -2,11 +2,17 @@ package org.wuhollow.audit.history;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.AuditObserver;
@@ -42,10 +48,25 @@ public final class HistoryChecker implements AuditObserver {
     ByteString networkId = Digest.compute(Digest.NETWORK_ID, genesis);
     var checker = new HistoryChecker();
     Set<Path> loadedFiles = new HashSet<>();
-    for (Path path : files) {
-      if (loadedFiles.add(path.toRealPath())) {
-        progress.accept(checker.loadFile(path, networkId));
+    List<Future<String>> descriptions = new ArrayList<>();
+    try (ExecutorService executor =
+        Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+      for (Path path : files) {
+        if (loadedFiles.add(path.toRealPath())) {
+          descriptions.add(executor.submit(() -> checker.loadFile(path, networkId)));
+        }
       }
+      for (Future<String> description : descriptions) {
+        progress.accept(description.get());
+      }
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw new IllegalStateException("loading a history failed", e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while loading the histories");
     }
     return checker;
   }

@@ -3,11 +3,11 @@ package org.wuhollow.audit.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.Findings;
 import org.wuhollow.audit.format.Digest;
@@ -21,7 +21,10 @@ import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.protocol.TransactionStatus.State;
 import org.wuhollow.protocol.ValidityFlag;
 
-/** Compares the outcomes and statuses that clients got with the verdicts of the ledger. */
+/**
+ * Compares the outcomes and statuses that clients got with the verdicts of the ledger. Before the
+ * replay, several threads may add events, each for its own operations.
+ */
 final class OperationChecker {
   /** The types of the records that the benchmark's form of each function changes, in key order. */
   private static final Map<String, List<String>> CHANGED_TYPES =
@@ -51,7 +54,7 @@ final class OperationChecker {
     private final CallName name;
     private final ByteString callDigest;
     private Kind outcome = Kind.UNRESOLVED;
-    private @Nullable ByteString lastTransactionId;
+    private ByteString lastTransactionId = ByteString.EMPTY;
     private @Nullable Decision application;
 
     private Operation(CallName name, ByteString callDigest) {
@@ -71,7 +74,7 @@ final class OperationChecker {
     }
   }
 
-  private final Map<ByteString, Attempt> attempts = new HashMap<>();
+  private final Map<ByteString, Attempt> attempts = new ConcurrentHashMap<>();
   private final Findings findings;
 
   OperationChecker(Findings findings) {

@@ -37,30 +37,34 @@ final class ReadChecker {
     this.findings = findings;
   }
 
-  /** The result is an answer or a rejection. */
+  /** The result is an answer or a rejection. Several threads may call this before the replay. */
   void addRead(CallName name, List<String> arguments, Result result) {
     try {
       JsonNode answer = result.getKind() == Result.Kind.ANSWERED ? parseAnswer(result) : null;
-      readsByHeight
-          .computeIfAbsent(result.getHeight(), _ -> new ArrayList<>())
-          .add(new Read(name, List.copyOf(arguments), digestAnswer(answer)));
+      Read read = new Read(name, List.copyOf(arguments), digestAnswer(answer));
+      synchronized (readsByHeight) {
+        readsByHeight.computeIfAbsent(result.getHeight(), _ -> new ArrayList<>()).add(read);
+      }
     } catch (IOException e) {
       findings.addFailure(null, result.getHeight(), name + ": the answer is not JSON");
     }
   }
 
   void checkReadsAt(long height, QueryAnswers answers) {
-    for (Read read : readsByHeight.getOrDefault(height, List.of())) {
-      try {
-        JsonNode expected = answers.computeAnswer(read.name.function(), read.arguments);
-        if (!digestAnswer(expected).equals(read.answerDigest)) {
-          findings.addFailure(null, height, describeMismatch(read, expected));
-        }
-      } catch (BadDataException e) {
-        findings.addFailure(null, height, read.name + " cannot be checked: " + e.getMessage());
-      }
-    }
+    readsByHeight.getOrDefault(height, List.of()).parallelStream()
+        .forEach(read -> checkRead(read, height, answers));
     readsByHeight.remove(height);
+  }
+
+  private void checkRead(Read read, long height, QueryAnswers answers) {
+    try {
+      JsonNode expected = answers.computeAnswer(read.name.function(), read.arguments);
+      if (!digestAnswer(expected).equals(read.answerDigest)) {
+        findings.addFailure(null, height, describeMismatch(read, expected));
+      }
+    } catch (BadDataException e) {
+      findings.addFailure(null, height, read.name + " cannot be checked: " + e.getMessage());
+    }
   }
 
   /** Runs after the last block, whose height is ledgerHeight. */

@@ -2,10 +2,12 @@ package org.wuhollow.audit.state;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -16,10 +18,27 @@ import org.wuhollow.audit.format.Decoder;
 
 /**
  * The state of a replay. Changes are kept beside the page of the initial state that covers their
- * key, so one binary search finds both, and the sorted maps stay shallow. Not thread-safe.
+ * key, so one binary search finds both, and the sorted maps stay shallow. Several threads may read
+ * it while none changes it.
  */
 public final class ReplayState implements StateView {
   private static final StateValue DELETED = new StateValue(0, List.of(), new byte[0]);
+
+  /** The page that covers a key, and the key's value in the initial state. */
+  private record Location(int pageIndex, @Nullable StateValue initialValue) {}
+
+  /**
+   * Searches of the initial state, which never changes. Any one thread may fill it while another
+   * changes the state.
+   */
+  public final class Prefetch {
+    private final Map<ByteBuffer, Location> locations = new HashMap<>();
+
+    public void addKey(int contractId, byte[] key) {
+      locations.computeIfAbsent(
+          ByteBuffer.wrap(buildStateKey(contractId, key)), stateKey -> search(stateKey.array()));
+    }
+  }
 
   private final StateFile initialState;
 
@@ -28,6 +47,7 @@ public final class ReplayState implements StateView {
 
   private final byte[][] firstKeys;
   private final List<@Nullable NavigableMap<byte[], StateValue>> changesByPage;
+  private Prefetch prefetch = new Prefetch();
 
   private ReplayState(StateFile initialState) {
     this.initialState = initialState;
@@ -57,30 +77,45 @@ public final class ReplayState implements StateView {
     return stateKey;
   }
 
+  /** Replaces the previous prefetch. It saves searches, and changes no answer. */
+  public void setPrefetch(Prefetch prefetch) {
+    this.prefetch = prefetch;
+  }
+
   @Override
   public @Nullable StateValue get(int contractId, byte[] key) {
     byte[] stateKey = buildStateKey(contractId, key);
-    int pageIndex = findPageIndex(stateKey);
-    NavigableMap<byte[], StateValue> changes = changesByPage.get(pageIndex);
+    Location location = locate(stateKey);
+    NavigableMap<byte[], StateValue> changes = changesByPage.get(location.pageIndex);
     StateValue changed = changes == null ? null : changes.get(stateKey);
     if (changed != null) {
       return changed.version() == 0 ? null : changed;
     }
+    return location.initialValue;
+  }
+
+  private Location locate(byte[] stateKey) {
+    Location location = prefetch.locations.get(ByteBuffer.wrap(stateKey));
+    return location == null ? search(stateKey) : location;
+  }
+
+  private Location search(byte[] stateKey) {
+    int pageIndex = findPageIndex(stateKey);
     Decoder decoder = initialState.readPage(pages.get(pageIndex));
     while (decoder.hasRemaining()) {
       int order = decoder.compareBytes(stateKey);
       if (order >= 0) {
-        return order == 0 ? StateFile.readValue(decoder) : null;
+        return new Location(pageIndex, order == 0 ? StateFile.readValue(decoder) : null);
       }
       StateFile.skipValue(decoder);
     }
-    return null;
+    return new Location(pageIndex, null);
   }
 
   /** Sets a key, or deletes it if {@code value} is null. */
   public void put(int contractId, byte[] key, @Nullable StateValue value) {
     byte[] stateKey = buildStateKey(contractId, key);
-    int pageIndex = findPageIndex(stateKey);
+    int pageIndex = locate(stateKey).pageIndex;
     NavigableMap<byte[], StateValue> changes = changesByPage.get(pageIndex);
     if (changes == null) {
       changes = new TreeMap<>(Arrays::compareUnsigned);

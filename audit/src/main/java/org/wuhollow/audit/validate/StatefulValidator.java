@@ -42,6 +42,22 @@ public final class StatefulValidator {
     this.commitHash = networkId;
   }
 
+  /** Searches the initial state for the keys of a later block. Any thread may call this. */
+  public ReplayState.Prefetch prefetchKeys(List<Candidate> candidates) {
+    ReplayState.Prefetch prefetch = state.new Prefetch();
+    for (Candidate candidate : candidates) {
+      Transaction transaction = candidate.transaction();
+      Result result = transaction == null ? null : transaction.result();
+      if (transaction != null && result != null && candidate.verdict().isValid()) {
+        prefetch.addKey(IDENTITY_CONTRACT_ID, buildIdentityKey(transaction.proposal()));
+        result
+            .keys()
+            .forEach(entry -> prefetch.addKey(transaction.proposal().contractId(), entry.key()));
+      }
+    }
+    return prefetch;
+  }
+
   /** Validates the next block. {@code listener} sees the state right after each transaction. */
   public BlockVerdict commitBlock(
       Header header, List<Candidate> candidates, Consumer<ValidatedTransaction> listener) {
@@ -86,10 +102,7 @@ public final class StatefulValidator {
     if (result == null) {
       return reject.apply(Verdict.of(ValidityFlag.CANCELLED));
     }
-    StateValue identity =
-        state.get(
-            IDENTITY_CONTRACT_ID,
-            ("client/" + proposal.organizationId() + "/" + proposal.identity()).getBytes(UTF_8));
+    StateValue identity = state.get(IDENTITY_CONTRACT_ID, buildIdentityKey(proposal));
     if (getVersion(identity) != result.identityVersion()) {
       return reject.apply(Verdict.of(ValidityFlag.IDENTITY_CHANGED));
     }
@@ -252,6 +265,10 @@ public final class StatefulValidator {
       }
     }
     return digest.finish();
+  }
+
+  private static byte[] buildIdentityKey(Proposal proposal) {
+    return ("client/" + proposal.organizationId() + "/" + proposal.identity()).getBytes(UTF_8);
   }
 
   private static byte[] buildReferenceKey(Proposal proposal) {
