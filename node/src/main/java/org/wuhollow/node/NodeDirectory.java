@@ -75,7 +75,8 @@ public record NodeDirectory(Path path) {
   }
 
   /** Returns the latest known configuration, if the node's organization has signed the genesis. */
-  NetworkConfiguration loadApprovedConfiguration(NetworkConfiguration genesis) throws IOException {
+  public NetworkConfiguration loadApprovedConfiguration(NetworkConfiguration genesis)
+      throws IOException {
     NetworkConfiguration latest = UpdatesFile.applyUpdates(path, genesis);
     String organization = TlsCredential.read(getCredentialFile()).getOrganizationName();
     Path file = getGenesisApprovalFile();

@@ -33,7 +33,7 @@ import org.wuhollow.protocol.NodeDefinition;
  * block.
  */
 public final class Transport implements AutoCloseable {
-  private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(60);
+  public static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(60);
 
   private final Clock clock;
   private final CertificateVerifier verifier;
@@ -62,7 +62,10 @@ public final class Transport implements AutoCloseable {
       String host, int port, List<? extends BindableService> services) throws IOException {
     SslContext sslContext =
         buildSslContext(SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE), 0);
-    var server = new RpcServer(new InetSocketAddress(host, port), sslContext, verifier, services);
+    List<BindableService> allServices = new ArrayList<>(services);
+    allServices.add(new DiagnosticService(verifier, keyManager, clock));
+    var server =
+        new RpcServer(new InetSocketAddress(host, port), sslContext, verifier, allServices);
     servers.add(server);
     return server;
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -16,6 +17,10 @@ import picocli.CommandLine.Spec;
 final class Output {
   static final ObjectMapper JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  private static final long PROGRESS_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private long lastProgressNanos = System.nanoTime();
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec specification;
@@ -40,6 +45,14 @@ final class Output {
 
   void printProgress(String text) {
     specification.commandLine().getErr().println(text);
+  }
+
+  /** Prints {@code text} unless the last such line is recent. */
+  void printPeriodicProgress(String text) {
+    if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL_NANOS) {
+      lastProgressNanos = System.nanoTime();
+      printProgress(text);
+    }
   }
 
   /** Aligns {@code rows}, of which the first is the header, in columns. */

@@ -22,8 +22,6 @@ import picocli.CommandLine.Parameters;
         "Lists holdings, offers, collateral, a receipt's history or provenance, or a daily position.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class ReportCommand implements Callable<Integer> {
-  private static final long PROGRESS_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
-
   @Mixin private ClientOptions clientOptions;
   @Mixin private Output output;
 
@@ -64,8 +62,6 @@ final class ReportCommand implements Callable<Integer> {
       description = "Timeout, which includes building an index (default: ${DEFAULT-VALUE}).")
   private int timeoutSeconds = 300;
 
-  private long lastProgressNanos;
-
   @Override
   public Integer call() throws IOException {
     ReportQuery query =
@@ -76,9 +72,9 @@ final class ReportCommand implements Callable<Integer> {
             .withTimeout(Duration.ofSeconds(timeoutSeconds));
     ReportPage page;
     try (LedgerReader reader = clientOptions.openReader()) {
-      lastProgressNanos = System.nanoTime();
       page =
-          reader.runReport(height == null ? query : query.withHeight(height), this::printProgress);
+          reader.runReport(
+              height == null ? query : query.withHeight(height), output::printPeriodicProgress);
     }
     JsonNode value = Output.JSON.readTree(page.json());
     ObjectNode document = Output.JSON.createObjectNode().put("height", page.height());
@@ -90,12 +86,5 @@ final class ReportCommand implements Callable<Integer> {
     }
     output.printResult(document, text);
     return ExitCodes.SUCCESS;
-  }
-
-  private void printProgress(String text) {
-    if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL_NANOS) {
-      lastProgressNanos = System.nanoTime();
-      output.printProgress(text);
-    }
   }
 }

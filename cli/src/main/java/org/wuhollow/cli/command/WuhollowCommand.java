@@ -34,6 +34,8 @@ import picocli.CommandLine.ScopeType;
       InvokeCommand.class,
       QueryCommand.class,
       ReportCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
       StatusCommand.class,
       EventsCommand.class,
       ProofCommand.class,
@@ -43,6 +45,7 @@ import picocli.CommandLine.ScopeType;
       MemberCommand.class,
       GenesisCommand.class,
       ConfigCommand.class,
+      DoctorCommand.class,
       VouchCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
@@ -61,6 +64,7 @@ public final class WuhollowCommand {
         .setErr(error)
         // An argument that starts with '@' is the user's text, not a file to read.
         .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception, error))
         .execute(arguments);
   }

@@ -1,0 +1,107 @@
+package org.wuhollow.cli.command;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.wuhollow.cli.csv.DecimalSeparator;
+import org.wuhollow.cli.csv.ReportWriter;
+import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.client.reader.ReportPage;
+import org.wuhollow.client.reader.ReportQuery;
+import org.wuhollow.grain.GrainContract;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "export", description = "Writes all pages of a grain report to a CSV file.")
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class ExportCommand implements Callable<Integer> {
+  private static final int PAGE_ROW_COUNT = 1000;
+
+  private record Summary(String file, long rowCount, long height) {}
+
+  @Mixin private ClientOptions clientOptions;
+  @Mixin private Output output;
+
+  @Parameters(
+      index = "0",
+      paramLabel = "REPORT",
+      description = "holdings, offers, collateral, receipt_history or daily_position.")
+  private String report;
+
+  @Parameters(index = "1..*", paramLabel = "name=value", description = "Its arguments.")
+  private List<String> assignments = new ArrayList<>();
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "F",
+      description = "File to create, or to replace once the export is complete.")
+  private Path file;
+
+  @Option(
+      names = "--decimal-separator",
+      paramLabel = "point|comma",
+      description = "With comma, semicolons separate the cells (default: point).")
+  private DecimalSeparator decimalSeparator = DecimalSeparator.POINT;
+
+  @Option(
+      names = "--min-height",
+      paramLabel = "H",
+      description = "Read a state that includes this block.")
+  private long minHeight;
+
+  @Option(
+      names = "--timeout-s",
+      paramLabel = "S",
+      description =
+          "Timeout of a page, which includes building an index (default: ${DEFAULT-VALUE}).")
+  private int timeoutSeconds = 300;
+
+  @Override
+  public Integer call() throws IOException {
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new IllegalArgumentException("--output " + file + " must be a regular file");
+    }
+    Path temporaryFile = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
+    Summary summary;
+    try {
+      try (Writer writer = Files.newBufferedWriter(temporaryFile)) {
+        summary = writePages(new ReportWriter(report, decimalSeparator, writer));
+      }
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    output.printResult(
+        summary,
+        "Wrote %d rows at height %d to %s".formatted(summary.rowCount(), summary.height(), file));
+    return ExitCodes.SUCCESS;
+  }
+
+  private Summary writePages(ReportWriter writer) throws IOException {
+    ReportQuery query =
+        ReportQuery.of(GrainContract.NAME, report, CallOptions.parseAssignments(assignments))
+            .withRowLimit(PAGE_ROW_COUNT)
+            .withMinHeight(minHeight)
+            .withTimeout(Duration.ofSeconds(timeoutSeconds));
+    long rowCount = 0;
+    ReportPage page;
+    try (LedgerReader reader = clientOptions.openReader()) {
+      do {
+        page = reader.runReport(query, output::printPeriodicProgress);
+        rowCount += writer.writePage(Output.JSON.readTree(page.json()));
+        output.printPeriodicProgress("Exported " + rowCount + " rows");
+        query = query.withCursor(page.nextCursor());
+      } while (!page.isLast());
+    }
+    return new Summary(file.toString(), rowCount, page.height());
+  }
+}

@@ -1,0 +1,253 @@
+package org.wuhollow.cli.command;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.cli.csv.ControlTotal;
+import org.wuhollow.cli.csv.CsvTable;
+import org.wuhollow.cli.csv.DecimalSeparator;
+import org.wuhollow.cli.csv.ImportKind;
+import org.wuhollow.cli.csv.ImportPlanner;
+import org.wuhollow.cli.csv.PlannedReceipt;
+import org.wuhollow.cli.csv.ReadOptions;
+import org.wuhollow.cli.csv.RowError;
+import org.wuhollow.cli.csv.RowResult;
+import org.wuhollow.cli.csv.RowRunner;
+import org.wuhollow.cli.csv.WarehouseLedger;
+import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.reader.LedgerReader;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "import",
+    description = "Issues receipts from a CSV file of scale tickets or opening receipts.")
+@SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+final class ImportCommand implements Callable<Integer> {
+  /** {@code remainingCount} rows are not known to be on the ledger. */
+  private record Summary(
+      boolean dryRun,
+      long rowCount,
+      long importedCount,
+      long presentCount,
+      long remainingCount,
+      long height,
+      List<ControlTotal> totals,
+      List<RowError> errors) {}
+
+  @Mixin private ClientOptions clientOptions;
+  @Mixin private Output output;
+
+  @Parameters(index = "0", paramLabel = "tickets|receipts", description = "Kind of the rows.")
+  private ImportKind kind;
+
+  @Parameters(index = "1", paramLabel = "FILE", description = "CSV file with a header.")
+  private Path file;
+
+  @Option(names = "--dry-run", description = "Check the file against the ledger; issue nothing.")
+  private boolean isDryRun;
+
+  @Option(names = "--encoding", paramLabel = "NAME", description = "Default: ${DEFAULT-VALUE}.")
+  private Charset encoding = StandardCharsets.UTF_8;
+
+  @Option(
+      names = "--decimal-separator",
+      paramLabel = "point|comma",
+      description = "Required if a number such as 1,234 is ambiguous.")
+  private @Nullable DecimalSeparator decimalSeparator;
+
+  @Option(names = "--column", paramLabel = "HEADER=NAME", description = "Read HEADER as NAME.")
+  private Map<String, String> columnsByHeader = new LinkedHashMap<>();
+
+  @Option(names = "--ignore-column", paramLabel = "HEADER", description = "Omit this column.")
+  private List<String> ignoredHeaders = new ArrayList<>();
+
+  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Value of an absent column.")
+  private Map<String, String> constantsByColumn = new LinkedHashMap<>();
+
+  @Option(names = "--expect-rows", paramLabel = "N", description = "Control total of rows.")
+  private @Nullable Long expectedRowCount;
+
+  @Option(
+      names = "--expect-gross",
+      paramLabel = "W",
+      description = "Control total of gross weight.")
+  private @Nullable BigDecimal expectedGross;
+
+  @Option(names = "--expect-net", paramLabel = "W", description = "Control total of net weight.")
+  private @Nullable BigDecimal expectedNet;
+
+  @Option(
+      names = "--identity",
+      paramLabel = "NAME",
+      description = "Signer (default: ${DEFAULT-VALUE}).")
+  private String identity = ClientIdentity.ADMIN_NAME;
+
+  @Option(
+      names = "--timeout-s",
+      paramLabel = "S",
+      description = "Timeout of a row (default: ${DEFAULT-VALUE}).")
+  private int timeoutSeconds = 30;
+
+  private final List<RowError> errors = new ArrayList<>();
+  private long importedCount;
+  private long presentCount;
+  private boolean isUnresolved;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    var options =
+        new ReadOptions(
+            kind, encoding, decimalSeparator, columnsByHeader, ignoredHeaders, constantsByColumn);
+    CsvTable table = CsvTable.read(file, options);
+    long rowCount = table.rows().size() + (long) table.errors().size();
+    output.printProgress("Checking " + rowCount + " rows");
+    try (LedgerClient client = clientOptions.openClient();
+        LedgerReader reader = clientOptions.openReader()) {
+      var ledger =
+          new WarehouseLedger(
+              client,
+              reader,
+              clientOptions.loadIdentity(identity),
+              kind,
+              Duration.ofSeconds(timeoutSeconds));
+      ImportPlanner.Plan plan = ImportPlanner.createPlan(table, options, ledger.fetchWarehouse());
+      errors.addAll(plan.errors());
+      List<ControlTotal> totals = List.of();
+      if (errors.isEmpty()) {
+        totals = ControlTotal.computeTotals(plan.receipts());
+        checkTotals(rowCount, totals);
+      }
+      List<PlannedReceipt> absentRows = runPhase("Checked", plan.receipts(), ledger::compareRow);
+      if (errors.isEmpty() && !isDryRun) {
+        runPhase("Imported", absentRows, ledger::importRow);
+      }
+      printSummary(rowCount, client.getHeight(), totals);
+    }
+    if (isUnresolved) {
+      return ExitCodes.UNRESOLVED;
+    }
+    return errors.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+  }
+
+  /** Counts the results, and returns the rows that are absent from the ledger. */
+  private List<PlannedReceipt> runPhase(
+      String verb, List<PlannedReceipt> rows, Function<PlannedReceipt, RowResult> step)
+      throws InterruptedException {
+    List<PlannedReceipt> absentRows = new ArrayList<>();
+    List<RowResult> results =
+        RowRunner.runRows(
+            rows,
+            step,
+            count -> output.printProgress("%s %d of %d rows".formatted(verb, count, rows.size())));
+    for (RowResult result : results) {
+      switch (result) {
+        case RowResult.Absent absent -> absentRows.add(absent.receipt());
+        case RowResult.Present _ -> presentCount++;
+        case RowResult.Imported _ -> importedCount++;
+        case RowResult.Failed failed -> errors.add(failed.error());
+        case RowResult.Unresolved unresolved -> {
+          errors.add(unresolved.error());
+          isUnresolved = true;
+        }
+      }
+    }
+    return absentRows;
+  }
+
+  private void checkTotals(long rowCount, List<ControlTotal> totals) {
+    if (expectedRowCount != null && expectedRowCount != rowCount) {
+      throw new IllegalArgumentException(
+          "--expect-rows is %d, but the file has %d rows; nothing was imported"
+              .formatted(expectedRowCount, rowCount));
+    }
+    checkWeight("--expect-gross", expectedGross, totals, ControlTotal::gross);
+    checkWeight("--expect-net", expectedNet, totals, ControlTotal::net);
+  }
+
+  private static void checkWeight(
+      String option,
+      @Nullable BigDecimal expected,
+      List<ControlTotal> totals,
+      Function<ControlTotal, BigDecimal> weight) {
+    if (expected == null) {
+      return;
+    }
+    if (totals.stream().map(ControlTotal::unit).distinct().count() > 1) {
+      throw new IllegalArgumentException(
+          option + " cannot sum sites that weigh in lb and in kg; import them from separate files");
+    }
+    BigDecimal actual = totals.stream().map(weight).reduce(BigDecimal.ZERO, BigDecimal::add);
+    if (actual.compareTo(expected) != 0) {
+      throw new IllegalArgumentException(
+          "%s is %s, but the rows sum to %s; nothing was imported"
+              .formatted(option, expected, actual));
+    }
+  }
+
+  private void printSummary(long rowCount, long height, List<ControlTotal> totals)
+      throws IOException {
+    List<RowError> firstErrors =
+        errors.stream()
+            .sorted(Comparator.comparingLong(RowError::row))
+            .limit(RowRunner.MAX_ERROR_COUNT)
+            .toList();
+    firstErrors.forEach(error -> output.printProgress("error: " + error.formatMessage()));
+    if (!errors.isEmpty()) {
+      output.printProgress(
+          (errors.size() > firstErrors.size() ? "Further errors are not shown. " : "")
+              + "Correct the cause and run the command again; it omits the rows already imported.");
+    }
+    long remainingCount = rowCount - importedCount - presentCount;
+    String text =
+        "%s%d rows: %d imported, %d already on the ledger, %d remaining"
+            .formatted(
+                isDryRun ? "Dry run of " : "",
+                rowCount,
+                importedCount,
+                presentCount,
+                remainingCount);
+    output.printResult(
+        new Summary(
+            isDryRun,
+            rowCount,
+            importedCount,
+            presentCount,
+            remainingCount,
+            height,
+            totals,
+            firstErrors),
+        totals.isEmpty() ? text : formatTotals(totals) + System.lineSeparator() + text);
+  }
+
+  private static String formatTotals(List<ControlTotal> totals) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("SITE", "COMMODITY", "ROWS", "GROSS", "TARE", "NET", "UNIT"));
+    for (ControlTotal total : totals) {
+      rows.add(
+          List.of(
+              total.site(),
+              total.commodity(),
+              String.valueOf(total.rowCount()),
+              total.gross().toPlainString(),
+              total.tare().toPlainString(),
+              total.net().toPlainString(),
+              total.unit()));
+    }
+    return Output.formatTable(rows);
+  }
+}

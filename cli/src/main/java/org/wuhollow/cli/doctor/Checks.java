@@ -1,0 +1,58 @@
+package org.wuhollow.cli.doctor;
+
+import java.time.Duration;
+import java.time.Instant;
+import org.wuhollow.cli.doctor.Finding.Severity;
+import org.wuhollow.transport.Transport;
+
+/** The thresholds that turn measurements into findings. */
+final class Checks {
+  private static final long WARNING_SKEW_MS = 5_000;
+  private static final long ERROR_SKEW_MS = 60_000;
+  private static final long MIN_FREE_BYTES = 1L << 30;
+  private static final double BYTES_PER_GIB = 1 << 30;
+
+  private Checks() {}
+
+  /** The node read {@code nodeTimeMs} between {@code startMs} and {@code endMs} of this host. */
+  static Finding checkClock(String subject, long nodeTimeMs, long startMs, long endMs) {
+    long skewMs = nodeTimeMs - Math.clamp(nodeTimeMs, startMs, Math.max(startMs, endMs));
+    if (Math.abs(skewMs) < WARNING_SKEW_MS) {
+      return new Finding(Severity.OK, subject, "clock", "skew is " + skewMs + " ms");
+    }
+    return new Finding(
+        Math.abs(skewMs) < ERROR_SKEW_MS ? Severity.WARNING : Severity.ERROR,
+        subject,
+        "clock",
+        "clock skew: the node is %d s %s this host; endorsers refuse transactions at 300 s; synchronize both with NTP"
+            .formatted(Math.abs(skewMs) / 1000, skewMs > 0 ? "ahead of" : "behind"));
+  }
+
+  static Finding checkDisk(
+      String subject, String path, long freeBytes, long totalBytes, int minFreePercent) {
+    double freePercent = 100.0 * freeBytes / totalBytes;
+    String usage =
+        "%s has %.1f GiB free (%.0f%%)".formatted(path, freeBytes / BYTES_PER_GIB, freePercent);
+    if (freeBytes >= MIN_FREE_BYTES && freePercent >= minFreePercent) {
+      return new Finding(Severity.OK, subject, "disk", usage);
+    }
+    return new Finding(
+        freeBytes < MIN_FREE_BYTES ? Severity.ERROR : Severity.WARNING,
+        subject,
+        "disk",
+        usage + "; a node halts when its disk is full; enlarge the file system");
+  }
+
+  static Finding checkCertificate(String subject, Instant expiry, Instant now) {
+    Duration remaining = Duration.between(now, expiry);
+    if (remaining.compareTo(Transport.EXPIRY_WARNING_PERIOD) > 0) {
+      return new Finding(Severity.OK, subject, "certificate", "valid until " + expiry);
+    }
+    return new Finding(
+        remaining.isPositive() ? Severity.WARNING : Severity.ERROR,
+        subject,
+        "certificate",
+        "the TLS certificate %s at %s; its organization must run 'wuhollow member renew'"
+            .formatted(remaining.isPositive() ? "expires" : "expired", expiry));
+  }
+}

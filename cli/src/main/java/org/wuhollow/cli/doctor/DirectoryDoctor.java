@@ -1,0 +1,100 @@
+package org.wuhollow.cli.doctor;
+
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.wuhollow.cli.doctor.Finding.Severity;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.node.FailureText;
+import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.node.NodeSettings;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.transport.TlsCredential;
+
+/** Checks files, whether or not their node runs. */
+public final class DirectoryDoctor {
+  private interface Check {
+    Finding run() throws IOException;
+  }
+
+  private DirectoryDoctor() {}
+
+  public static List<Finding> checkNode(NodeDirectory directory, int minFreePercent) {
+    String subject = directory.path().toString();
+    List<Finding> findings = new ArrayList<>();
+    findings.add(checkCredential(subject, directory.getCredentialFile()));
+    findings.add(runCheck(subject, "disk", () -> checkDisk(directory, minFreePercent)));
+    try {
+      NetworkConfiguration configuration =
+          directory.loadApprovedConfiguration(directory.loadGenesisConfiguration());
+      findings.add(
+          new Finding(Severity.OK, subject, "genesis", "network " + configuration.getNetworkId()));
+      findings.add(runCheck(subject, "settings", () -> checkSettings(directory, configuration)));
+    } catch (IOException e) {
+      findings.add(new Finding(Severity.ERROR, subject, "genesis", FailureText.describeFailure(e)));
+    }
+    return findings;
+  }
+
+  public static Finding checkCredential(String subject, Path file) {
+    return runCheck(
+        subject,
+        "certificate",
+        () ->
+            Checks.checkCertificate(
+                subject,
+                TlsCredential.read(file).certificate().getNotAfter().toInstant(),
+                Instant.now()));
+  }
+
+  private static Finding checkDisk(NodeDirectory directory, int minFreePercent) throws IOException {
+    Path path =
+        Files.exists(directory.getDataDirectory())
+            ? directory.getDataDirectory()
+            : directory.path();
+    FileStore store = Files.getFileStore(path);
+    return Checks.checkDisk(
+        directory.path().toString(),
+        path.getFileName().toString(),
+        store.getUsableSpace(),
+        store.getTotalSpace(),
+        minFreePercent);
+  }
+
+  private static Finding checkSettings(NodeDirectory directory, NetworkConfiguration configuration)
+      throws IOException {
+    String subject = directory.path().toString();
+    NodeSettings settings = directory.loadSettings();
+    NodeDefinition node = configuration.findNode(settings.name());
+    if (node == null) {
+      return new Finding(
+          Severity.WARNING,
+          subject,
+          "settings",
+          "the known configuration has no node "
+              + settings.name()
+              + "; it was removed, or is not added yet");
+    }
+    if (node.getPort() != settings.listenPort()) {
+      return new Finding(
+          Severity.WARNING,
+          subject,
+          "settings",
+          "listen_port is %d, but members connect to port %d; correct node.yaml unless that port is forwarded"
+              .formatted(settings.listenPort(), node.getPort()));
+    }
+    return new Finding(Severity.OK, subject, "settings", "node.yaml is valid");
+  }
+
+  private static Finding runCheck(String subject, String name, Check check) {
+    try {
+      return check.run();
+    } catch (IOException | IllegalArgumentException e) {
+      return new Finding(Severity.ERROR, subject, name, FailureText.describeFailure(e));
+    }
+  }
+}

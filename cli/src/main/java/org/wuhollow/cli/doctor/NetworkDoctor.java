@@ -1,0 +1,154 @@
+package org.wuhollow.cli.doctor;
+
+import io.grpc.Channel;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import org.wuhollow.cli.doctor.Finding.Severity;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.node.FailureText;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.DescribeNodeRequest;
+import org.wuhollow.protocol.DiagnosticServiceGrpc;
+import org.wuhollow.protocol.HeadRequest;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.NodeDescription;
+import org.wuhollow.transport.Transport;
+import org.wuhollow.transport.UpdatesFile;
+
+/** Calls every node of the configuration on its gRPC port, as another member would. */
+public final class NetworkDoctor {
+  private final Transport transport;
+  private final Duration timeout;
+
+  private NetworkDoctor(Transport transport, Duration timeout) {
+    this.transport = transport;
+    this.timeout = timeout;
+  }
+
+  /** {@code directory} holds the genesis and the known configuration updates. */
+  public static List<Finding> checkNetwork(Path directory, Path credentialFile, Duration timeout)
+      throws IOException {
+    NetworkConfiguration configuration = UpdatesFile.readConfiguration(directory);
+    try (var transport = new Transport(credentialFile, () -> configuration, Clock.systemUTC());
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      if (!transport.isOwnCertificateAccepted()) {
+        return List.of(
+            new Finding(
+                Severity.ERROR,
+                directory.toString(),
+                transport.getCertificateExpiry().isAfter(Instant.now()) ? "genesis" : "certificate",
+                "no node can be checked, because network %s does not accept %s: the certificate is expired, or genesis.bin is of another network"
+                    .formatted(configuration.getNetworkId(), credentialFile)));
+      }
+      var doctor = new NetworkDoctor(transport, timeout);
+      List<CompletableFuture<List<Finding>>> futures =
+          Stream.concat(configuration.getOrderers().stream(), configuration.getPeers().stream())
+              .map(node -> CompletableFuture.supplyAsync(() -> doctor.checkNode(node), executor))
+              .toList();
+      return futures.stream().flatMap(future -> future.join().stream()).toList();
+    }
+  }
+
+  private List<Finding> checkNode(NodeDefinition node) {
+    String name = node.getName();
+    List<Finding> findings = new ArrayList<>();
+    try {
+      Channel channel = transport.getChannel(node.getId());
+      // The first call includes the handshake, which would blur the clock measurement.
+      var _ = describeNode(channel);
+      long startMs = System.currentTimeMillis();
+      NodeDescription description = describeNode(channel);
+      long endMs = System.currentTimeMillis();
+      findings.add(new Finding(Severity.OK, name, "port", formatAddress(node) + " responds"));
+      findings.add(checkGenesis(name, Hash.fromBytes(description.getNetworkId())));
+      findings.add(Checks.checkClock(name, description.getTimeMs(), startMs, endMs));
+      findings.add(
+          Checks.checkCertificate(
+              name, Instant.ofEpochMilli(description.getCertificateExpiryMs()), Instant.now()));
+      findings.add(checkReadiness(name, channel));
+    } catch (StatusRuntimeException e) {
+      findings.add(explainFailure(node, e));
+    }
+    return findings;
+  }
+
+  private NodeDescription describeNode(Channel channel) {
+    return DiagnosticServiceGrpc.newBlockingStub(channel)
+        .withDeadlineAfter(timeout)
+        .describeNode(DescribeNodeRequest.getDefaultInstance());
+  }
+
+  private Finding checkGenesis(String name, Hash networkId) {
+    Hash ownNetworkId = transport.getConfiguration().getNetworkId();
+    return networkId.equals(ownNetworkId)
+        ? new Finding(Severity.OK, name, "genesis", "network " + networkId)
+        : new Finding(
+            Severity.ERROR,
+            name,
+            "genesis",
+            "the node has the genesis of network %s, but this directory that of %s; compare both with the hash that the members signed"
+                .formatted(networkId, ownNetworkId));
+  }
+
+  private Finding checkReadiness(String name, Channel channel) {
+    boolean isReady =
+        DeliveryServiceGrpc.newBlockingStub(channel)
+            .withDeadlineAfter(timeout)
+            .getHead(HeadRequest.getDefaultInstance())
+            .getIsCurrent();
+    return isReady
+        ? new Finding(Severity.OK, name, "state", "ready")
+        : new Finding(
+            Severity.WARNING, name, "state", "recovering; its /status says what it waits for");
+  }
+
+  private Finding explainFailure(NodeDefinition node, StatusRuntimeException failure) {
+    String check = "port";
+    String text =
+        "is unreachable (%s); start the node, or correct its listen_host, its listen_port or the firewall";
+    if (hasCause(failure, CertificateExpiredException.class)) {
+      check = "certificate";
+      text = "has an expired certificate (%s); its organization must run 'wuhollow member renew'";
+    } else if (hasCause(failure, CertificateNotYetValidException.class)) {
+      check = "clock";
+      text = "has a certificate that is not valid yet (%s); synchronize this host with NTP";
+    } else if (hasCause(failure, CertificateException.class)) {
+      check = "genesis";
+      text =
+          "is not this node of this network (%s); it has another genesis, or updates.bin here is outdated";
+    } else if (hasCause(failure, SSLException.class)) {
+      check = "tls";
+      text =
+          "is open, but the TLS handshake failed (%s); another program has the port, or the node refuses this certificate";
+    }
+    String cause = FailureText.listCauses(failure).toList().getLast().getMessage();
+    return new Finding(
+        Severity.ERROR,
+        node.getName(),
+        check,
+        formatAddress(node) + " " + text.replace("%s", String.valueOf(cause)));
+  }
+
+  private static boolean hasCause(Throwable failure, Class<? extends Throwable> type) {
+    return FailureText.listCauses(failure).anyMatch(type::isInstance);
+  }
+
+  private static String formatAddress(NodeDefinition node) {
+    return node.getHost() + ":" + node.getPort();
+  }
+}
