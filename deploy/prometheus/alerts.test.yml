@@ -1,0 +1,49 @@
+# promtool test rules alerts.test.yml
+rule_files:
+  - alerts.yml
+tests:
+  - name: every alert fires for the faulty node, and none for the healthy node
+    interval: 1m
+    input_series:
+      - {series: 'up{job="wuhollow",instance="healthy"}', values: 1x60}
+      - {series: 'up{job="wuhollow",instance="faulty"}', values: 0x60}
+      - {series: 'wuhollow_node_ready{job="wuhollow",instance="healthy"}', values: 1x60}
+      - {series: 'wuhollow_node_ready{job="wuhollow",instance="faulty"}', values: 0x60}
+      - {series: 'process_start_time_seconds{job="wuhollow",instance="healthy"}', values: 5x60}
+      - {series: 'process_start_time_seconds{job="wuhollow",instance="faulty"}', values: 0+60x60}
+      - {series: 'wuhollow_node_height{job="wuhollow",instance="healthy"}', values: 10+10x60}
+      - {series: 'wuhollow_node_height{job="wuhollow",instance="faulty"}', values: 5x60}
+      - {series: 'wuhollow_orderer_backlog{job="wuhollow",instance="healthy",queue="certificates"}', values: 3x60}
+      - {series: 'wuhollow_orderer_backlog{job="wuhollow",instance="faulty",queue="certificates"}', values: 3x60}
+      - {series: 'wuhollow_commit_hash_mismatches{job="wuhollow",instance="healthy"}', values: 0x60}
+      - {series: 'wuhollow_commit_hash_mismatches{job="wuhollow",instance="faulty"}', values: 1x60}
+      - {series: 'wuhollow_transactions_total{job="wuhollow",instance="healthy",flag="VALID"}', values: 0+6000x60}
+      - {series: 'wuhollow_transactions_total{job="wuhollow",instance="faulty",flag="VALID"}', values: 0+6000x60}
+      - {series: 'wuhollow_transactions_total{job="wuhollow",instance="healthy",flag="READ_CONFLICT"}', values: 0+120x60}
+      - {series: 'wuhollow_transactions_total{job="wuhollow",instance="faulty",flag="READ_CONFLICT"}', values: 0+3000x60}
+      - {series: 'disk_total_bytes{job="wuhollow",instance="healthy"}', values: 100000000000x60}
+      - {series: 'disk_total_bytes{job="wuhollow",instance="faulty"}', values: 100000000000x60}
+      - {series: 'disk_free_bytes{job="wuhollow",instance="healthy"}', values: 50000000000x60}
+      - {series: 'disk_free_bytes{job="wuhollow",instance="faulty"}', values: 100000000x60}
+      - {series: 'wuhollow_tls_certificate_expiry_seconds{job="wuhollow",instance="healthy"}', values: 100000000x60}
+      - {series: 'wuhollow_tls_certificate_expiry_seconds{job="wuhollow",instance="faulty"}', values: 86400x60}
+      - {series: 'process_files_open_files{job="wuhollow",instance="healthy"}', values: 100x60}
+      - {series: 'process_files_open_files{job="wuhollow",instance="faulty"}', values: 900x60}
+      - {series: 'process_files_max_files{job="wuhollow",instance="healthy"}', values: 1000x60}
+      - {series: 'process_files_max_files{job="wuhollow",instance="faulty"}', values: 1000x60}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{alertname="WuhollowNodeDown",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowNodeNotReady",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowNodeRestarting",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowNodeBehind",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowOrderingStalled",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowCommitHashMismatch",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowManyInvalidTransactions",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowDiskFilling",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowDiskFull",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowCertificateExpiring",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowCertificateNearlyExpired",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowOpenFilesNearLimit",instance="faulty"}', value: 1}
