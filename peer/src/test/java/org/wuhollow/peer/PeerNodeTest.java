@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
 import com.google.protobuf.ByteString;
+import io.grpc.ForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -22,10 +23,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
@@ -39,6 +43,8 @@ import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.PrepareSnapshotResponse;
+import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
 
@@ -49,6 +55,7 @@ class PeerNodeTest {
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final Map<NodeDefinition, RunningPeer> runningPeers = new HashMap<>();
   private final ScriptedOrderer orderer = new ScriptedOrderer();
+  private final AtomicInteger forgedManifestCount = new AtomicInteger();
   private volatile boolean areOldBlocksWithheld;
   private ClusterDirectory cluster;
   private NodeContext ordererContext;
@@ -105,7 +112,10 @@ class PeerNodeTest {
             context,
             PeerNode.start(
                 context,
-                service -> () -> ServerInterceptors.intercept(service, new StreamRefuser()))));
+                service ->
+                    () ->
+                        ServerInterceptors.intercept(
+                            service, new StreamRefuser(), new ManifestForger(peer, context)))));
   }
 
   private void stopPeer(NodeDefinition peer) {
@@ -207,6 +217,7 @@ class PeerNodeTest {
     waitUntil(
         "the gap is filled",
         () -> Long.valueOf(1).equals(context.getStatus().details().get("first_height")));
+    assertThat(forgedManifestCount).hasPositiveValue();
     areOldBlocksWithheld = false;
     commitBlocks(2);
 
@@ -273,6 +284,51 @@ class PeerNodeTest {
       }
       responses.onNext(response.build());
       responses.onCompleted();
+    }
+  }
+
+  /** The other organization answers at once with a false manifest that has a right signature. */
+  private final class ManifestForger implements ServerInterceptor {
+    private final NodeDefinition peer;
+    private final NodeContext context;
+
+    ManifestForger(NodeDefinition peer, NodeContext context) {
+      this.peer = peer;
+      this.context = context;
+    }
+
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+      return next.startCall(
+          new ForwardingServerCall.SimpleForwardingServerCall<>(call) {
+            @Override
+            @SuppressWarnings("unchecked") // The forged response has the same type.
+            public void sendMessage(R response) {
+              boolean isForged =
+                  response instanceof PrepareSnapshotResponse
+                      && peer.getOrganizationId() != leaf.getOrganizationId();
+              super.sendMessage(isForged ? (R) forgeResponse() : response);
+            }
+          },
+          headers);
+    }
+
+    private PrepareSnapshotResponse forgeResponse() {
+      forgedManifestCount.incrementAndGet();
+      Hash networkId = chain.getGenesis().getNetworkId();
+      ByteString manifest =
+          SnapshotManifest.newBuilder()
+              .setFormatVersion(1)
+              .setNetworkId(networkId.toByteString())
+              .setHeight(chain.getHeight())
+              .setCommitHash(networkId.toByteString())
+              .build()
+              .toByteString();
+      return PrepareSnapshotResponse.newBuilder()
+          .setManifest(manifest)
+          .setSignature(context.getSigningKey().sign(SignatureDomain.SNAPSHOT, networkId, manifest))
+          .build();
     }
   }
 }
