@@ -12,8 +12,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.wuhollow.core.codec.MalformedDataException;
-import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.NodeContext;
@@ -23,7 +21,6 @@ import org.wuhollow.peer.commit.InitialStateException;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Throttle;
-import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.DamagedLogException;
 
@@ -281,22 +278,10 @@ public final class Recovery {
     long knownNumber;
     do {
       knownNumber = context.getConfiguration().getNumber();
-      for (LedgerDescription ledger : survey.describeLedgers(survey.listCandidates(), 0).values()) {
-        if (context.getConfiguration().getNumber() == knownNumber) {
-          applyUpdates(ledger.getConfigurationUpdatesList());
-        }
-      }
+      var answers = survey.describeLedgers(survey.listCandidates(), 0);
+      context.setConfiguration(
+          UpdateSelector.applySupportedUpdates(context.getConfiguration(), answers));
     } while (context.getConfiguration().getNumber() > knownNumber);
-  }
-
-  private void applyUpdates(List<ByteString> updates) {
-    try {
-      for (ByteString update : updates) {
-        context.setConfiguration(context.getConfiguration().applyUpdate(update));
-      }
-    } catch (MalformedDataException | ConfigurationException e) {
-      LOG.warn("A peer served a wrong configuration update: {}", e.getMessage());
-    }
   }
 
   private List<ByteString> listKnownUpdates() {

@@ -1,0 +1,77 @@
+package org.wuhollow.peer.recovery;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.config.ConfigurationException;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.protocol.LedgerDescription;
+import org.wuhollow.protocol.NodeDefinition;
+
+/**
+ * Selects among the configuration updates that peers serve. Approvals do not prove that an update
+ * was ordered: it may have lost to another one, or have been withdrawn. So each step follows the
+ * most organizations, and a ready peer that serves no update counts against all updates.
+ */
+final class UpdateSelector {
+  private static final Logger LOG = LoggerFactory.getLogger(UpdateSelector.class);
+
+  private UpdateSelector() {}
+
+  /** {@code answers} hold the updates after {@code known}. */
+  static NetworkConfiguration applySupportedUpdates(
+      NetworkConfiguration known, Map<NodeDefinition, LedgerDescription> answers) {
+    NetworkConfiguration current = known;
+    for (int index = 0; ; index++) {
+      NetworkConfiguration next = applyFirstValid(current, rankUpdates(answers, index));
+      if (next.getNumber() == current.getNumber()) {
+        return current;
+      }
+      current = next;
+    }
+  }
+
+  /** Returns the updates at {@code index} that are not outvoted, the best supported first. */
+  private static List<ByteString> rankUpdates(
+      Map<NodeDefinition, LedgerDescription> answers, int index) {
+    Map<ByteString, List<NodeDefinition>> peersByUpdate = new HashMap<>();
+    List<NodeDefinition> peersWithoutUpdate = new ArrayList<>();
+    answers.forEach(
+        (peer, answer) -> {
+          if (index < answer.getConfigurationUpdatesCount()) {
+            peersByUpdate
+                .computeIfAbsent(answer.getConfigurationUpdates(index), _ -> new ArrayList<>())
+                .add(peer);
+          } else if (answer.getIsReady()) {
+            peersWithoutUpdate.add(peer);
+          }
+        });
+    long minCount = countOrganizations(peersWithoutUpdate);
+    return peersByUpdate.entrySet().stream()
+        .filter(entry -> countOrganizations(entry.getValue()) >= minCount)
+        .sorted(Comparator.comparingLong(entry -> -countOrganizations(entry.getValue())))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static NetworkConfiguration applyFirstValid(
+      NetworkConfiguration current, List<ByteString> updates) {
+    for (ByteString update : updates) {
+      try {
+        return current.applyUpdate(update);
+      } catch (ConfigurationException e) {
+        LOG.warn("A peer served a wrong configuration update: {}", e.getMessage());
+      }
+    }
+    return current;
+  }
+
+  private static long countOrganizations(List<NodeDefinition> peers) {
+    return peers.stream().map(NodeDefinition::getOrganizationId).distinct().count();
+  }
+}
