@@ -31,8 +31,12 @@
         <include>CHANGELOG.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>examples/**</include>
         <include>workloads/**</include>
       </includes>
+      <excludes>
+        <exclude>**/target/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
 </assembly>

@@ -11,6 +11,10 @@ import org.wuhollow.cli.governance.Endpoint;
 import org.wuhollow.cli.governance.KeyRotation;
 import org.wuhollow.cli.governance.MemberBundle;
 import org.wuhollow.cli.governance.NodeRequest;
+import org.wuhollow.contract.ContractDescriptor;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.contract.ContractProcess;
+import org.wuhollow.peer.contract.ContractStore;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 import picocli.CommandLine.Command;
@@ -182,6 +186,17 @@ final class ProposeCommand {
       @Parameters(paramLabel = "POLICY") String policy, @Mixin ProposalOptions options)
       throws IOException, InterruptedException {
     options.proposeChange((draft, _) -> draft.setGovernancePolicy(policy));
+  }
+
+  @Command(
+      name = "contract",
+      description =
+          "Approves a JAR as a new contract or an upgrade. Runs its code in a child process.")
+  void approveContract(@Parameters(paramLabel = "JAR") Path jarFile, @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    Hash codeHash = ContractStore.checkJar(jarFile);
+    ContractDescriptor descriptor = ContractProcess.describeJar(jarFile);
+    options.proposeChange((draft, _) -> draft.putContract(descriptor, codeHash));
   }
 
   @Command(

@@ -46,6 +46,7 @@ import picocli.CommandLine.ScopeType;
       GenesisCommand.class,
       ConfigCommand.class,
       DoctorCommand.class,
+      ContractCommand.class,
       VouchCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

@@ -6,8 +6,11 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.core.config.PolicyText;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.NodeRole;
+import org.wuhollow.peer.contract.ContractDefinitions;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Limits;
@@ -101,6 +104,24 @@ public final class ConfigurationDraft {
 
   public void setGovernancePolicy(String policy) {
     builder.setGovernancePolicy(PolicyText.parse(policy, builder.getOrganizationsList()));
+  }
+
+  /** An upgrade keeps the contract's ID, and the policy that the members have set. */
+  public void putContract(ContractDescriptor descriptor, Hash codeHash) {
+    ContractDefinition.Builder definition =
+        ContractDefinitions.create(0, descriptor, builder.getOrganizationsList()).toBuilder()
+            .setCodeHash(codeHash.toByteString());
+    int maxId = 0;
+    for (int index = 0; index < builder.getContractsCount(); index++) {
+      ContractDefinition current = builder.getContracts(index);
+      if (current.getName().equals(descriptor.name())) {
+        builder.setContracts(
+            index, definition.setId(current.getId()).setPolicy(current.getPolicy()));
+        return;
+      }
+      maxId = Math.max(maxId, current.getId());
+    }
+    builder.addContracts(definition.setId(maxId + 1));
   }
 
   public void setContractPolicy(String contractName, String policy) {

@@ -49,7 +49,13 @@ final class ReadService {
     this.loop = topology.getLoop();
     this.topology = topology;
     this.follower = follower;
-    this.window = loop.createWindow(MAX_BATCH_SIZE, this::signQueries);
+    this.window =
+        loop.createWindow(
+            MAX_BATCH_SIZE,
+            queries ->
+                ContractCall.groupByRuntime(
+                        queries, OpenQuery::contractCall, topology.getConfiguration())
+                    .forEach(this::signQueries));
     // Short-lived clients would otherwise all ask the same peer.
     this.nextPeerIndex = random.nextInt(Short.MAX_VALUE);
     window.setInterval(BATCH_INTERVAL);
@@ -103,7 +109,10 @@ final class ReadService {
 
     @Override
     protected PeerCall.Route createRoute() {
-      return topology.createReadRoute(nextPeerIndex++);
+      return topology
+          .createReadRoute(nextPeerIndex++)
+          .withInstalledContract(
+              items.getFirst().query().contractCall().isInstalled(topology.getConfiguration()));
     }
 
     @Override

@@ -19,6 +19,8 @@ import org.wuhollow.protocol.SessionResponse;
 public final class PeerCall {
   private static final long MIN_HEDGE_DELAY_MS = 250;
   private static final long MAX_HEDGE_DELAY_MS = 2_000;
+  // Allows a peer to start a contract's process, and to end a loop at its CPU time limit.
+  private static final long INSTALLED_CONTRACT_HEDGE_DELAY_MS = 3_000;
   // Allows for a TLS handshake.
   private static final long FIRST_HEDGE_DELAY_MS = 1_000;
 
@@ -44,9 +46,23 @@ public final class PeerCall {
    * @param latency the history of this kind of request, which sets the hedge delay
    * @param startIndex where to start in the group's order; taken modulo the peer count
    * @param allowsFailover false confines the request to one peer
+   * @param callsInstalledContract true if the latency depends on the contract more than on the peer
    */
   public record Route(
-      PeerGroup group, LatencyEstimator latency, int startIndex, boolean allowsFailover) {}
+      PeerGroup group,
+      LatencyEstimator latency,
+      int startIndex,
+      boolean allowsFailover,
+      boolean callsInstalledContract) {
+    public Route(
+        PeerGroup group, LatencyEstimator latency, int startIndex, boolean allowsFailover) {
+      this(group, latency, startIndex, allowsFailover, false);
+    }
+
+    public Route withInstalledContract(boolean isInstalled) {
+      return new Route(group, latency, startIndex, allowsFailover, isInstalled);
+    }
+  }
 
   private final EventLoop loop;
   private final Route route;
@@ -99,7 +115,10 @@ public final class PeerCall {
             ? Math.clamp(latency.getUpperBoundMs(), MIN_HEDGE_DELAY_MS, MAX_HEDGE_DELAY_MS)
             : FIRST_HEDGE_DELAY_MS;
     hedgeTimer.cancel();
-    hedgeTimer = loop.schedule(delayMs, this::onHedgeDelay);
+    hedgeTimer =
+        loop.schedule(
+            route.callsInstalledContract() ? INSTALLED_CONTRACT_HEDGE_DELAY_MS : delayMs,
+            this::onHedgeDelay);
   }
 
   private void onHedgeDelay() {
@@ -140,8 +159,10 @@ public final class PeerCall {
     } else {
       cancel();
       peer.getHealth().recordSuccess();
-      route.group().recordLoad(peer, response.getUtilizationPercent());
-      route.latency().recordSample(loop.getTimeMs() - sendTimeMs);
+      if (!route.callsInstalledContract()) {
+        route.group().recordLoad(peer, response.getUtilizationPercent());
+        route.latency().recordSample(loop.getTimeMs() - sendTimeMs);
+      }
       listener.onSuccess(peer, response);
     }
   }

@@ -6,9 +6,11 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerException;
@@ -50,6 +52,26 @@ public record ContractCall(
         new Names(query.contract(), query.function(), query.arguments(), true),
         query.identity(),
         ByteString.EMPTY);
+  }
+
+  public boolean isInstalled(NetworkConfiguration configuration) {
+    ContractDefinition contract = configuration.findContract(contractId);
+    return contract != null && !contract.getCodeHash().isEmpty();
+  }
+
+  /**
+   * Separates the calls of each installed contract from all others. A peer answers a request as a
+   * whole, so a slow contract would delay every call that shares it.
+   */
+  public static <T> List<List<T>> groupByRuntime(
+      List<T> items, Function<T, ContractCall> callGetter, NetworkConfiguration configuration) {
+    Map<Integer, List<T>> groups = new LinkedHashMap<>();
+    for (T item : items) {
+      ContractCall call = callGetter.apply(item);
+      int key = call.isInstalled(configuration) ? call.contractId() : -1;
+      groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(item);
+    }
+    return List.copyOf(groups.values());
   }
 
   private record Names(

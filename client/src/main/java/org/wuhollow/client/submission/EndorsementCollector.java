@@ -179,7 +179,10 @@ final class EndorsementCollector {
       call =
           PeerCall.start(
               loop,
-              group.createEndorsementRoute(needsClaims, true),
+              group
+                  .createEndorsementRoute(needsClaims, true)
+                  .withInstalledContract(
+                      endorsedSet.getAttempt(0).operation.call.isInstalled(configuration)),
               SessionRequest.newBuilder().setMinHeight(minHeight).setEndorse(request).build(),
               this);
     }

@@ -76,7 +76,9 @@ final class ExecutionRound implements PeerCall.Listener {
     call =
         PeerCall.start(
             topology.getLoop(),
-            group.createEndorsementRoute(false, false),
+            group
+                .createEndorsementRoute(false, false)
+                .withInstalledContract(operations.getFirst().call.isInstalled(configuration)),
             topology.createRequest().setEndorse(request).build(),
             this);
   }

@@ -100,8 +100,12 @@ public final class OperationCoordinator {
 
   private void startRounds(List<OpenOperation> operations) {
     List<OpenOperation> open = operations.stream().filter(operation -> !operation.isDone).toList();
-    for (List<OpenOperation> group : partition(open, operation -> operation.call)) {
-      new ExecutionRound(topology, follower, roundListener, group).start();
+    for (List<OpenOperation> runtimeGroup :
+        ContractCall.groupByRuntime(
+            open, operation -> operation.call, topology.getConfiguration())) {
+      for (List<OpenOperation> group : partition(runtimeGroup, operation -> operation.call)) {
+        new ExecutionRound(topology, follower, roundListener, group).start();
+      }
     }
   }
 

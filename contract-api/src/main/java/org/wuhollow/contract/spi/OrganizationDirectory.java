@@ -2,6 +2,7 @@ package org.wuhollow.contract.spi;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.wuhollow.contract.Organization;
@@ -16,6 +17,10 @@ public final class OrganizationDirectory {
       organizationsById.put(organization.id(), organization);
       organizationsByName.put(organization.name(), organization);
     }
+  }
+
+  public List<Organization> listOrganizations() {
+    return List.copyOf(organizationsById.values());
   }
 
   public Optional<Organization> findById(int id) {

@@ -98,6 +98,14 @@ public record Proposal(
     return proposal;
   }
 
+  /** Decodes only as far as the contract ID. */
+  public static int decodeContractId(ByteString bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    reader.readInt();
+    reader.readBytes();
+    return reader.readByte();
+  }
+
   public ByteString encode() {
     return new ByteWriter()
         .writeUvarint(organizationId)

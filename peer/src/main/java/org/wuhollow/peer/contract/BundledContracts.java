@@ -23,9 +23,14 @@ public final class BundledContracts implements ContractRuntime {
   @Override
   public SimulationResult runFunction(
       ContractDefinition definition, int functionId, Invocation invocation, StateReader state) {
+    if (!definition.getCodeHash().isEmpty()) {
+      throw new ContractUnavailableException(
+          "contract "
+              + definition.getName()
+              + " is installed, so its calls need a request of their own");
+    }
     ContractDescriptor descriptor = descriptorsByName.get(definition.getName());
     if (descriptor == null
-        || !definition.getCodeHash().isEmpty()
         || descriptor.version() != definition.getVersion()
         || functionId >= descriptor.functions().size()) {
       throw new ContractUnavailableException(

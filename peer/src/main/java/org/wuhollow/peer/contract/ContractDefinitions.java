@@ -15,12 +15,22 @@ public final class ContractDefinitions {
   /** The policy's names are resolved among {@code organizations}. The code hash is left empty. */
   public static ContractDefinition create(
       int contractId, ContractDescriptor descriptor, List<Organization> organizations) {
+    return convertDescriptor(descriptor)
+        .setId(contractId)
+        .setPolicy(PolicyText.parse(descriptor.policy(), organizations))
+        .build();
+  }
+
+  /** Ignores the policy, which the members can change without the code. */
+  static boolean isDescribedBy(ContractDefinition definition, ContractDescriptor descriptor) {
+    return convertDescriptor(descriptor)
+        .build()
+        .equals(definition.toBuilder().clearId().clearPolicy().clearCodeHash().build());
+  }
+
+  private static ContractDefinition.Builder convertDescriptor(ContractDescriptor descriptor) {
     ContractDefinition.Builder definition =
-        ContractDefinition.newBuilder()
-            .setId(contractId)
-            .setName(descriptor.name())
-            .setVersion(descriptor.version())
-            .setPolicy(PolicyText.parse(descriptor.policy(), organizations));
+        ContractDefinition.newBuilder().setName(descriptor.name()).setVersion(descriptor.version());
     descriptor
         .guardRules()
         .forEach(
@@ -38,6 +48,6 @@ public final class ContractDefinitions {
                         .setName(function.name())
                         .addAllParameterNames(function.parameterNames())
                         .setIsQuery(function.isQuery())));
-    return definition.build();
+    return definition;
   }
 }

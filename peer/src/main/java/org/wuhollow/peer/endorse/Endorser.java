@@ -49,7 +49,10 @@ public final class Endorser {
   }
 
   public Decisions executeProposals(
-      LedgerSnapshot snapshot, int connectionOrganizationId, List<SignedProposal> proposals) {
+      LedgerSnapshot snapshot,
+      int connectionOrganizationId,
+      List<SignedProposal> proposals,
+      long deadlineNanos) {
     Decisions decisions =
         new Decisions(new ArrayList<>(proposals.size()), new ArrayList<>(proposals.size()));
     int responseBytes = 0;
@@ -59,6 +62,7 @@ public final class Endorser {
         if (responseBytes > MAX_RESPONSE_BYTES) {
           throw new RequestFailure(Failure.Code.OVERLOADED, "the response is full");
         }
+        RequestFailure.checkDeadline(deadlineNanos);
         decisions
             .leafHashes()
             .add(endorseProposal(snapshot, connectionOrganizationId, signed, outcome));

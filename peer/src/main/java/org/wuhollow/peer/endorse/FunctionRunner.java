@@ -18,6 +18,7 @@ import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.peer.contract.ContractFailedException;
 import org.wuhollow.peer.contract.ContractRuntime;
 import org.wuhollow.peer.contract.ContractUnavailableException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
@@ -123,7 +124,9 @@ public final class FunctionRunner {
       String name =
           contract.getName() + "." + contract.getFunctions(proposal.functionId()).getName();
       LOG.debug("Function {} failed", name, e);
-      throw new RequestFailure(Failure.Code.CONTRACT_FAILED, name + " failed: " + e);
+      throw new RequestFailure(
+          Failure.Code.CONTRACT_FAILED,
+          name + " failed: " + (e instanceof ContractFailedException ? e.getMessage() : e));
     }
   }
 

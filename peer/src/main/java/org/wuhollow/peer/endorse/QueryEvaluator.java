@@ -26,7 +26,10 @@ public final class QueryEvaluator {
   }
 
   public QueryResponse evaluateQueries(
-      LedgerSnapshot snapshot, int connectionOrganizationId, List<SignedQuery> queries) {
+      LedgerSnapshot snapshot,
+      int connectionOrganizationId,
+      List<SignedQuery> queries,
+      long deadlineNanos) {
     QueryResponse.Builder response = QueryResponse.newBuilder();
     long responseBytes = 0;
     for (SignedQuery signed : queries) {
@@ -34,6 +37,7 @@ public final class QueryEvaluator {
         if (responseBytes > MAX_RESPONSE_BYTES) {
           throw new RequestFailure(Failure.Code.OVERLOADED, "the response is full");
         }
+        RequestFailure.checkDeadline(deadlineNanos);
         ByteString value = evaluateQuery(snapshot, connectionOrganizationId, signed);
         responseBytes += value.size();
         response.addOutcomesBuilder().setValue(value);

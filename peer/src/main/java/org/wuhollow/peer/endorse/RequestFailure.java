@@ -15,6 +15,14 @@ public final class RequestFailure extends RuntimeException {
     this.failure = failure;
   }
 
+  /** Refuses the rest of a request whose earlier calls have used up its time. */
+  static void checkDeadline(long deadlineNanos) {
+    if (System.nanoTime() - deadlineNanos > 0) {
+      throw new RequestFailure(
+          Failure.Code.OVERLOADED, "earlier calls of the request exceeded its execution timeout");
+    }
+  }
+
   public Failure getFailure() {
     return failure;
   }

@@ -27,6 +27,9 @@ final class RequestHandler {
    */
   private static final long MAX_AGE_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** Bounds how long a request with many slow calls holds its worker and its snapshot. */
+  private static final long EXECUTION_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final int MAX_UPDATES_PER_RESPONSE = 8;
 
   private final LedgerView ledger;
@@ -99,7 +102,10 @@ final class RequestHandler {
                 request,
                 response.setQuery(
                     evaluator.evaluateQueries(
-                        snapshot, organizationId, message.getQuery().getQueriesList())),
+                        snapshot,
+                        organizationId,
+                        message.getQuery().getQueriesList(),
+                        System.nanoTime() + EXECUTION_TIMEOUT_NANOS)),
                 configuration);
         case STATUS ->
             sendResponse(
@@ -137,7 +143,8 @@ final class RequestHandler {
         endorser.executeProposals(
             snapshot,
             request.session().getOrganizationId(),
-            request.message().getEndorse().getProposalsList());
+            request.message().getEndorse().getProposalsList(),
+            System.nanoTime() + EXECUTION_TIMEOUT_NANOS);
     metrics.recordOutcomes(decisions.outcomes());
     EndorseResponse.Builder endorsement =
         EndorseResponse.newBuilder().addAllOutcomes(decisions.outcomes());

@@ -7,13 +7,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.contract.ContractRuntime;
+import org.wuhollow.peer.contract.ContractStore;
 import org.wuhollow.peer.endorse.Authenticator;
 import org.wuhollow.peer.endorse.ConflictSketch;
 import org.wuhollow.peer.endorse.Endorser;
@@ -44,7 +47,6 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
 
   private final LedgerView ledger;
   private final int organizationId;
-  private final int workerCount;
   private final ConflictSketch conflicts = new ConflictSketch(System::nanoTime);
   private final KeyClaims claims;
   private final LoadMeter loadMeter;
@@ -52,6 +54,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private final StatusWatcher watcher;
   private final RequestHandler handler;
   private final FairQueue queue;
+  private final InstalledContractWorkers installedWorkers;
   private final HeightGate gate;
   private final Map<Integer, Set<Session>> sessionsByOrganization = new ConcurrentHashMap<>();
   private final List<Thread> workers = new ArrayList<>();
@@ -66,10 +69,8 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
       ContractRuntime runtime,
       int workerCount) {
     this.ledger = ledger;
-    this.workerCount = workerCount;
     this.organizationId = organizationId;
     Authenticator authenticator = new Authenticator(context.getClock());
-    FunctionRunner runner = new FunctionRunner(runtime);
     RootSigner signer =
         new RootSigner(
             ledger.getConfiguration().getNetworkId(),
@@ -81,14 +82,35 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     loadMeter = new LoadMeter(organizationId);
     validationPriority = new ValidationPriority(ledger::getBacklogAgeNanos);
     watcher = new StatusWatcher(ledger, ledger.getHeight());
-    handler =
-        new RequestHandler(
-            ledger,
-            new Endorser(organizationId, authenticator, runner, claims),
-            signer,
-            new QueryEvaluator(authenticator, runner),
-            watcher,
-            metrics);
+    Function<ContractRuntime, RequestHandler> handlerFactory =
+        contracts -> {
+          FunctionRunner runner = new FunctionRunner(contracts);
+          return new RequestHandler(
+              ledger,
+              new Endorser(organizationId, authenticator, runner, claims),
+              signer,
+              new QueryEvaluator(authenticator, runner),
+              watcher,
+              metrics);
+        };
+    handler = handlerFactory.apply(runtime);
+    installedWorkers =
+        new InstalledContractWorkers(
+            new ContractStore(context.getDirectory()),
+            runtime,
+            MAX_QUEUED_COST_PER_WORKER * InstalledContractWorkers.WORKERS_PER_CONTRACT,
+            (contractQueue, contract) -> {
+              RequestHandler contractHandler = handlerFactory.apply(contract);
+              return startWorker(
+                  context,
+                  "contract-worker",
+                  () ->
+                      runWorker(
+                          contractQueue,
+                          contractHandler,
+                          InstalledContractWorkers.WORKERS_PER_CONTRACT));
+            });
+    metrics.registerDepth("installed_contracts", installedWorkers::countQueuedRequests);
     queue = new FairQueue(MAX_QUEUED_COST_PER_WORKER * workerCount);
     gate = new HeightGate(ledger.getHeight(), timer, this::enqueueRequest, this::refuseAsBehind);
     metrics.registerDepth("min_height", gate::size);
@@ -107,11 +129,10 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     ledger.addCommitListener(service::handleCommit);
     for (int i = 0; i < workerCount; i++) {
       service.workers.add(
-          Thread.ofPlatform()
-              .name("session-worker-" + i)
-              .daemon()
-              .uncaughtExceptionHandler((_, error) -> context.reportFatalError(error))
-              .start(service::runWorker));
+          startWorker(
+              context,
+              "session-worker-" + i,
+              () -> service.runWorker(service.queue, service.handler, workerCount)));
     }
     return service;
   }
@@ -176,6 +197,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   public void close() {
     // An interrupt would close the file channel that a worker reads from.
     queue.close();
+    installedWorkers.close();
     workers.forEach(Uninterruptibles::joinUninterruptibly);
     timer.shutdownNow();
   }
@@ -209,7 +231,10 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private void enqueueRequest(PendingRequest request) {
     // A refused status request would delay the verdict of work that is done already.
     boolean mayWait = request.message().hasStatus() || loadMeter.getReport().getIsWarmingUp();
-    if (!queue.offer(request, mayWait ? Long.MAX_VALUE : MAX_QUEUE_WAIT_NANOS)) {
+    FairQueue target =
+        Objects.requireNonNullElse(
+            installedWorkers.findQueue(request.message(), ledger.getConfiguration()), queue);
+    if (!target.offer(request, mayWait ? Long.MAX_VALUE : MAX_QUEUE_WAIT_NANOS)) {
       handler.sendFailure(
           request, Failure.Code.OVERLOADED, "the organization's share of the peer's queue is full");
     }
@@ -225,13 +250,21 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
             + Long.toUnsignedString(request.message().getMinHeight()));
   }
 
-  private void runWorker() {
+  private static Thread startWorker(NodeContext context, String name, Runnable task) {
+    return Thread.ofPlatform()
+        .name(name)
+        .daemon()
+        .uncaughtExceptionHandler((_, error) -> context.reportFatalError(error))
+        .start(task);
+  }
+
+  private void runWorker(FairQueue source, RequestHandler requestHandler, int workerCount) {
     try {
-      for (PendingRequest request = queue.take(); request != null; request = queue.take()) {
+      for (PendingRequest request = source.take(); request != null; request = source.take()) {
         long startNanos = System.nanoTime();
-        handler.handleRequest(request);
+        requestHandler.handleRequest(request);
         validationPriority.yieldToValidation(System.nanoTime() - startNanos);
-        queue.recordService(request, (System.nanoTime() - startNanos) / workerCount);
+        source.recordService(request, (System.nanoTime() - startNanos) / workerCount);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

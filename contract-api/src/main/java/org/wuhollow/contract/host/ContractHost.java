@@ -1,0 +1,124 @@
+package org.wuhollow.contract.host;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.EOFException;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.ServiceLoader;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.Contract;
+import org.wuhollow.contract.ContractDescriptor;
+import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.spi.Invocation;
+import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.contract.spi.Simulation;
+import org.wuhollow.contract.spi.SimulationResult;
+import org.wuhollow.contract.spi.StateReader;
+
+/** Runs the one contract on the class path, one call at a time, over standard input and output. */
+public final class ContractHost implements StateReader {
+  private static final int MAX_MESSAGE_LENGTH = 2_000;
+
+  private final MessageReader reader =
+      new MessageReader(
+          new BufferedInputStream(new FileInputStream(FileDescriptor.in)), Long.MAX_VALUE);
+  private final MessageWriter writer =
+      new MessageWriter(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
+
+  private ContractHost() {}
+
+  public static void main(String[] arguments) throws IOException {
+    // A contract's own use of these streams must not mix with the messages.
+    System.setOut(System.err);
+    System.setIn(InputStream.nullInputStream());
+    // A looping function never sees the end of the input when the peer is killed.
+    ProcessHandle.current().parent().ifPresent(ContractHost::haltAfterExit);
+    try {
+      new ContractHost().serveCalls();
+    } catch (EOFException e) {
+      Runtime.getRuntime().halt(0);
+    }
+  }
+
+  @Override
+  public @Nullable Row get(byte[] key) {
+    try {
+      writer.sendGet(key);
+      List<Row> rows = reader.readRows();
+      return rows.isEmpty() ? null : rows.getFirst();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public List<Row> scan(byte[] startKey, byte[] endKey, int rowLimit) {
+    try {
+      writer.sendScan(startKey, endKey, rowLimit);
+      return reader.readRows();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void haltAfterExit(ProcessHandle parent) {
+    var _ = parent.onExit().thenRun(() -> Runtime.getRuntime().halt(0));
+  }
+
+  private void serveCalls() throws IOException {
+    ContractDescriptor descriptor;
+    try {
+      descriptor = loadDescriptor();
+    } catch (RuntimeException | Error e) {
+      sendMessage(
+          MessageKind.FAILURE, e.getCause() == null ? e.toString() : e + ": " + e.getCause());
+      return;
+    }
+    writer.sendDescriptor(descriptor);
+    OrganizationDirectory organizations = new OrganizationDirectory(List.of());
+    while (true) {
+      if (reader.readKind() == MessageKind.ORGANIZATIONS) {
+        organizations = reader.readOrganizations();
+      } else {
+        ContractFunction function = descriptor.functions().get(reader.readInt());
+        runFunction(function, reader.readInvocation(organizations));
+      }
+    }
+  }
+
+  private static ContractDescriptor loadDescriptor() {
+    var providers = ServiceLoader.load(Contract.class).stream().toList();
+    if (providers.size() != 1) {
+      throw new IllegalArgumentException(
+          "META-INF/services/%s names %d classes, but must name 1"
+              .formatted(Contract.class.getName(), providers.size()));
+    }
+    return providers.getFirst().get().getDescriptor();
+  }
+
+  private void runFunction(ContractFunction function, Invocation invocation) throws IOException {
+    SimulationResult result;
+    try {
+      result = Simulation.run(function, invocation, this);
+    } catch (ContractRejection e) {
+      sendMessage(MessageKind.REJECTION, String.valueOf(e.getMessage()));
+      return;
+    } catch (Exception | Error e) {
+      StackTraceElement[] frames = e.getStackTrace();
+      sendMessage(MessageKind.FAILURE, e + (frames.length == 0 ? "" : " at " + frames[0]));
+      return;
+    }
+    writer.sendResult(result);
+  }
+
+  private void sendMessage(MessageKind kind, String text) throws IOException {
+    writer.sendText(kind, text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH)));
+  }
+}

@@ -1,0 +1,21 @@
+package org.wuhollow.contract.host;
+
+/**
+ * The first byte of a message. Both ends load these classes from the peer's own release, so the
+ * format needs no version.
+ */
+public enum MessageKind {
+  /** From the child, once it has loaded the contract. */
+  DESCRIPTOR,
+  /** From the peer, before the first invocation and after each change. */
+  ORGANIZATIONS,
+  /** From the peer. The child reads state until it sends RESULT, REJECTION or FAILURE. */
+  INVOCATION,
+  /** From the child. The peer answers with a list of at most one row. */
+  GET,
+  /** From the child. The peer answers with a list of rows. */
+  SCAN,
+  RESULT,
+  REJECTION,
+  FAILURE
+}

@@ -1,0 +1,167 @@
+package org.wuhollow.contract.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.StreamCorruptedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.ContractDescriptor;
+import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.GuardRule;
+import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.spi.Change;
+import org.wuhollow.contract.spi.Invocation;
+import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.contract.spi.SimulationResult;
+import org.wuhollow.contract.spi.StateReader;
+
+/** Reads messages. A malformed or oversized one throws {@link StreamCorruptedException}. */
+public final class MessageReader {
+  /** Charged for each item of a list, so that the limit bounds the heap of a decoded message. */
+  private static final int ITEM_OVERHEAD_BYTES = 64;
+
+  private static final List<MessageKind> KINDS = List.of(MessageKind.values());
+
+  private interface Decoder<T> {
+    T readItem() throws IOException;
+  }
+
+  private final DataInputStream input;
+  private final long maxMessageBytes;
+  private long remainingBytes;
+
+  /** {@code input} should be buffered. */
+  public MessageReader(InputStream input, long maxMessageBytes) {
+    this.input = new DataInputStream(input);
+    this.maxMessageBytes = maxMessageBytes;
+  }
+
+  /** Starts the next message. */
+  public MessageKind readKind() throws IOException {
+    remainingBytes = maxMessageBytes;
+    int index = input.readUnsignedByte();
+    if (index >= KINDS.size()) {
+      throw new StreamCorruptedException("message kind " + index + " is unknown");
+    }
+    return KINDS.get(index);
+  }
+
+  /** The functions' handlers are in the other process, and cannot be invoked. */
+  public ContractDescriptor readDescriptor() throws IOException {
+    ContractFunction.Handler handler =
+        _ -> {
+          throw new UnsupportedOperationException("the function is in another process");
+        };
+    return new ContractDescriptor(
+        readText(),
+        readInt(),
+        readText(),
+        readList(() -> new GuardRule(readText(), readList(this::readInt))),
+        readList(
+            () ->
+                new ContractFunction(
+                    readText(), readList(this::readText), input.readBoolean(), handler)));
+  }
+
+  /** The rows of the result's ranges have no guards or values. */
+  public SimulationResult readResult() throws IOException {
+    return new SimulationResult(
+        readList(() -> new SimulationResult.KeyAccess(readBytes(), input.readLong(), readChange())),
+        readList(this::readRange),
+        readList(() -> new SimulationResult.Event(readText(), readBytes())),
+        readList(this::readInt),
+        readBytes());
+  }
+
+  public int readInt() throws IOException {
+    return input.readInt();
+  }
+
+  public String readText() throws IOException {
+    return new String(readBytes(), UTF_8);
+  }
+
+  public byte[] readBytes() throws IOException {
+    byte[] bytes = new byte[readCount(1)];
+    input.readFully(bytes);
+    return bytes;
+  }
+
+  OrganizationDirectory readOrganizations() throws IOException {
+    return new OrganizationDirectory(
+        readList(() -> new Organization(readInt(), readText(), readRoles())));
+  }
+
+  Invocation readInvocation(OrganizationDirectory organizations) throws IOException {
+    Caller caller =
+        new Caller(organizations.findById(readInt()).orElseThrow(), readText(), readRoles());
+    List<@Nullable String> arguments = new ArrayList<>();
+    readList(this::readArgument).forEach(argument -> arguments.add(argument.orElse(null)));
+    return new Invocation(
+        caller, arguments, input.readLong(), readBytes(), organizations, readInt());
+  }
+
+  List<StateReader.Row> readRows() throws IOException {
+    return readList(
+        () ->
+            new StateReader.Row(
+                readBytes(), input.readLong(), List.copyOf(readList(this::readInt)), readBytes()));
+  }
+
+  private Optional<String> readArgument() throws IOException {
+    return input.readBoolean() ? Optional.of(readText()) : Optional.empty();
+  }
+
+  private Set<String> readRoles() throws IOException {
+    return Set.copyOf(readList(this::readText));
+  }
+
+  private SimulationResult.RangeRead readRange() throws IOException {
+    return new SimulationResult.RangeRead(
+        readBytes(),
+        readBytes(),
+        readInt(),
+        readList(() -> new StateReader.Row(readBytes(), input.readLong(), List.of(), new byte[0])));
+  }
+
+  private @Nullable Change readChange() throws IOException {
+    int kind = input.readUnsignedByte();
+    return switch (kind) {
+      case MessageWriter.NO_CHANGE -> null;
+      case MessageWriter.WRITE ->
+          new Change.Write(readBytes(), input.readBoolean() ? readList(this::readInt) : null);
+      case MessageWriter.DELETE -> new Change.Delete();
+      case MessageWriter.ADD ->
+          new Change.Add(
+              readList(
+                  () -> new Change.Delta(input.readLong(), input.readLong(), input.readLong())));
+      default -> throw new StreamCorruptedException("change kind " + kind + " is unknown");
+    };
+  }
+
+  private <T> List<T> readList(Decoder<T> decoder) throws IOException {
+    int count = readCount(ITEM_OVERHEAD_BYTES);
+    List<T> items = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      items.add(decoder.readItem());
+    }
+    return items;
+  }
+
+  private int readCount(long itemBytes) throws IOException {
+    int count = input.readInt();
+    remainingBytes -= count * itemBytes;
+    if (count < 0 || remainingBytes < 0) {
+      throw new StreamCorruptedException(
+          "its output exceeds the limit of " + maxMessageBytes + " bytes");
+    }
+    return count;
+  }
+}

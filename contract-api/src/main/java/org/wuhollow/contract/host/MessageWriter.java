@@ -1,0 +1,195 @@
+package org.wuhollow.contract.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.ContractDescriptor;
+import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.spi.Change;
+import org.wuhollow.contract.spi.Invocation;
+import org.wuhollow.contract.spi.SimulationResult;
+import org.wuhollow.contract.spi.StateReader;
+
+/** Writes what {@link MessageReader} reads. */
+@SuppressWarnings("EnumOrdinal") // Both ends load the same MessageKind class.
+public final class MessageWriter {
+  static final int NO_CHANGE = 0;
+  static final int WRITE = 1;
+  static final int DELETE = 2;
+  static final int ADD = 3;
+
+  private interface Encoder<T> {
+    void writeItem(T item) throws IOException;
+  }
+
+  private final DataOutputStream output;
+
+  /** {@code output} should be buffered. Each method writes one message and flushes it. */
+  public MessageWriter(OutputStream output) {
+    this.output = new DataOutputStream(output);
+  }
+
+  public void sendOrganizations(Collection<Organization> organizations) throws IOException {
+    output.writeByte(MessageKind.ORGANIZATIONS.ordinal());
+    writeList(
+        organizations,
+        organization -> {
+          output.writeInt(organization.id());
+          writeText(organization.name());
+          writeList(organization.roles(), this::writeText);
+        });
+    output.flush();
+  }
+
+  public void sendInvocation(int functionId, Invocation invocation) throws IOException {
+    output.writeByte(MessageKind.INVOCATION.ordinal());
+    output.writeInt(functionId);
+    output.writeInt(invocation.caller().organization().id());
+    writeText(invocation.caller().identity());
+    writeList(invocation.caller().roles(), this::writeText);
+    output.writeInt(invocation.arguments().size());
+    for (String argument : invocation.arguments()) {
+      output.writeBoolean(argument != null);
+      if (argument != null) {
+        writeText(argument);
+      }
+    }
+    output.writeLong(invocation.timestampMs());
+    writeBytes(invocation.transactionId());
+    output.writeInt(invocation.maxRangeRows());
+    output.flush();
+  }
+
+  public void sendRows(List<StateReader.Row> rows) throws IOException {
+    writeList(
+        rows,
+        row -> {
+          writeRowVersion(row);
+          writeList(row.guards(), output::writeInt);
+          writeBytes(row.value());
+        });
+    output.flush();
+  }
+
+  void sendDescriptor(ContractDescriptor descriptor) throws IOException {
+    output.writeByte(MessageKind.DESCRIPTOR.ordinal());
+    writeText(descriptor.name());
+    output.writeInt(descriptor.version());
+    writeText(descriptor.policy());
+    writeList(
+        descriptor.guardRules(),
+        rule -> {
+          writeText(rule.keyType());
+          writeList(rule.organizationSegments(), output::writeInt);
+        });
+    writeList(
+        descriptor.functions(),
+        function -> {
+          writeText(function.name());
+          writeList(function.parameterNames(), this::writeText);
+          output.writeBoolean(function.isQuery());
+        });
+    output.flush();
+  }
+
+  void sendGet(byte[] key) throws IOException {
+    output.writeByte(MessageKind.GET.ordinal());
+    writeBytes(key);
+    output.flush();
+  }
+
+  void sendScan(byte[] startKey, byte[] endKey, int rowLimit) throws IOException {
+    output.writeByte(MessageKind.SCAN.ordinal());
+    writeBytes(startKey);
+    writeBytes(endKey);
+    output.writeInt(rowLimit);
+    output.flush();
+  }
+
+  void sendText(MessageKind kind, String text) throws IOException {
+    output.writeByte(kind.ordinal());
+    writeText(text);
+    output.flush();
+  }
+
+  void sendResult(SimulationResult result) throws IOException {
+    output.writeByte(MessageKind.RESULT.ordinal());
+    writeList(
+        result.keys(),
+        access -> {
+          writeBytes(access.key());
+          output.writeLong(access.readVersion());
+          writeChange(access.change());
+        });
+    writeList(
+        result.ranges(),
+        range -> {
+          writeBytes(range.startKey());
+          writeBytes(range.endKey());
+          output.writeInt(range.rowLimit());
+          // A range's hash covers only keys and versions.
+          writeList(range.rows(), this::writeRowVersion);
+        });
+    writeList(
+        result.events(),
+        event -> {
+          writeText(event.name());
+          writeBytes(event.payload());
+        });
+    writeList(result.requiredOrganizations(), output::writeInt);
+    writeBytes(result.returnValue());
+    output.flush();
+  }
+
+  private void writeChange(@Nullable Change change) throws IOException {
+    switch (change) {
+      case null -> output.writeByte(NO_CHANGE);
+      case Change.Write write -> {
+        output.writeByte(WRITE);
+        writeBytes(write.value());
+        List<Integer> guards = write.guards();
+        output.writeBoolean(guards != null);
+        if (guards != null) {
+          writeList(guards, output::writeInt);
+        }
+      }
+      case Change.Delete _ -> output.writeByte(DELETE);
+      case Change.Add add -> {
+        output.writeByte(ADD);
+        writeList(
+            add.deltas(),
+            delta -> {
+              output.writeLong(delta.amount());
+              output.writeLong(delta.minimum());
+              output.writeLong(delta.maximum());
+            });
+      }
+    }
+  }
+
+  private void writeRowVersion(StateReader.Row row) throws IOException {
+    writeBytes(row.key());
+    output.writeLong(row.version());
+  }
+
+  private <T> void writeList(Collection<T> items, Encoder<T> encoder) throws IOException {
+    output.writeInt(items.size());
+    for (T item : items) {
+      encoder.writeItem(item);
+    }
+  }
+
+  private void writeText(String text) throws IOException {
+    writeBytes(text.getBytes(UTF_8));
+  }
+
+  private void writeBytes(byte[] bytes) throws IOException {
+    output.writeInt(bytes.length);
+    output.write(bytes);
+  }
+}

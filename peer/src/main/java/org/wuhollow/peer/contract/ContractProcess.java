@@ -1,0 +1,188 @@
+package org.wuhollow.peer.contract;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.StreamCorruptedException;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.ContractDescriptor;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.host.ContractHost;
+import org.wuhollow.contract.host.MessageKind;
+import org.wuhollow.contract.host.MessageReader;
+import org.wuhollow.contract.host.MessageWriter;
+import org.wuhollow.contract.spi.Invocation;
+import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.contract.spi.SimulationResult;
+import org.wuhollow.contract.spi.StateReader;
+
+/**
+ * A child JVM that runs one JAR. It runs one call at a time, so killing it fails only that call.
+ * Only {@link #close} is thread-safe.
+ */
+public final class ContractProcess implements AutoCloseable {
+  private static final int HEAP_MIB = 128;
+  private static final int MAX_MESSAGE_BYTES = 4 << 20;
+  private static final int OUT_OF_MEMORY_EXIT_CODE = 3;
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Watchdog.Limits START_LIMITS =
+      new Watchdog.Limits(Duration.ofSeconds(10), Duration.ofSeconds(60));
+  private static final Watchdog.Limits CALL_LIMITS =
+      new Watchdog.Limits(Duration.ofSeconds(1), Duration.ofSeconds(10));
+
+  private final Process process;
+  private final MessageReader reader;
+  private final MessageWriter writer;
+  private final Watchdog watchdog;
+  private @Nullable OrganizationDirectory sentOrganizations;
+
+  /** Starts the process. Call {@link #awaitDescriptor} next. */
+  ContractProcess(Path jarFile) throws IOException {
+    process = createProcessBuilder(jarFile).start();
+    reader = new MessageReader(process.getInputStream(), MAX_MESSAGE_BYTES);
+    writer = new MessageWriter(process.getOutputStream());
+    watchdog = new Watchdog(process.toHandle());
+  }
+
+  /** Runs the contract's constructor and {@code getDescriptor} in a child process. */
+  public static ContractDescriptor describeJar(Path jarFile) throws IOException {
+    try (ContractProcess process = new ContractProcess(jarFile)) {
+      return process.awaitDescriptor();
+    } catch (ContractFailedException e) {
+      throw new IOException("cannot load the contract in " + jarFile + ": " + e.getMessage(), e);
+    }
+  }
+
+  ContractDescriptor awaitDescriptor() {
+    watchdog.startCall(START_LIMITS);
+    try {
+      if (reader.readKind() != MessageKind.DESCRIPTOR) {
+        throw new ContractFailedException(reader.readText());
+      }
+      return reader.readDescriptor();
+    } catch (IOException e) {
+      throw abortCall(e);
+    } finally {
+      watchdog.finishCall();
+    }
+  }
+
+  SimulationResult runFunction(int functionId, Invocation invocation, StateReader state) {
+    watchdog.startCall(CALL_LIMITS);
+    try {
+      if (!invocation.organizations().equals(sentOrganizations)) {
+        writer.sendOrganizations(invocation.organizations().listOrganizations());
+        sentOrganizations = invocation.organizations();
+      }
+      writer.sendInvocation(functionId, invocation);
+      return serveReads(state, invocation.maxRangeRows());
+    } catch (IOException e) {
+      throw abortCall(e);
+    } catch (ContractRejection | ContractFailedException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      // The state could not be read, and the child still waits for the rows.
+      close();
+      throw e;
+    } finally {
+      watchdog.finishCall();
+    }
+  }
+
+  boolean isUsable() {
+    return process.isAlive() && watchdog.getKillReason() == null;
+  }
+
+  @Override
+  public void close() {
+    watchdog.killProcess("the peer closed the process");
+  }
+
+  /** The watchdog bounds this loop. */
+  private SimulationResult serveReads(StateReader state, int maxRangeRows) throws IOException {
+    while (true) {
+      MessageKind kind = reader.readKind();
+      switch (kind) {
+        case GET -> {
+          StateReader.Row row = state.get(reader.readBytes());
+          writer.sendRows(row == null ? List.of() : List.of(row));
+        }
+        case SCAN ->
+            writer.sendRows(
+                state.scan(
+                    reader.readBytes(),
+                    reader.readBytes(),
+                    Math.clamp(reader.readInt(), 1, maxRangeRows)));
+        case RESULT -> {
+          return reader.readResult();
+        }
+        case REJECTION -> throw new ContractRejection(reader.readText());
+        case FAILURE -> throw new ContractFailedException(reader.readText());
+        default -> throw new StreamCorruptedException("message kind " + kind + " is unexpected");
+      }
+    }
+  }
+
+  private ContractFailedException abortCall(IOException cause) {
+    String reason = String.valueOf(cause.getMessage());
+    if (!(cause instanceof StreamCorruptedException) && awaitExit()) {
+      reason =
+          process.exitValue() == OUT_OF_MEMORY_EXIT_CODE
+              ? "it exhausted its heap of " + HEAP_MIB + " MiB (exit code 3)"
+              : "its process exited with code " + process.exitValue();
+    }
+    watchdog.killProcess(reason);
+    return new ContractFailedException(Objects.requireNonNull(watchdog.getKillReason()));
+  }
+
+  private boolean awaitExit() {
+    try {
+      return process.waitFor(EXIT_TIMEOUT);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  private static ProcessBuilder createProcessBuilder(Path jarFile) throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xms16m",
+            "-Xmx" + HEAP_MIB + "m",
+            "-XX:MaxMetaspaceSize=64m",
+            "-XX:MaxDirectMemorySize=16m",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:+UseSerialGC",
+            "-XX:ActiveProcessorCount=1",
+            "-XX:-UsePerfData",
+            // Standard output carries the messages.
+            "-XX:+DisplayVMOutputToStderr",
+            "-Xlog:disable",
+            // Defaults that differ between machines would make results differ.
+            "-Duser.timezone=UTC",
+            "-Duser.language=en",
+            "-Duser.country=",
+            "-cp",
+            findApiLocation() + File.pathSeparator + jarFile.toAbsolutePath(),
+            ContractHost.class.getName());
+    builder.environment().clear();
+    // For file names only: the class path can hold any character.
+    builder.environment().put("LC_ALL", "C.UTF-8");
+    // A contract that prints in a loop must not fill the peer's disk.
+    return builder.directory(new File("/")).redirectError(ProcessBuilder.Redirect.DISCARD);
+  }
+
+  private static Path findApiLocation() throws IOException {
+    try {
+      return Path.of(
+          ContractHost.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    } catch (URISyntaxException e) {
+      throw new IOException("cannot locate the wuhollow-contract-api JAR", e);
+    }
+  }
+}

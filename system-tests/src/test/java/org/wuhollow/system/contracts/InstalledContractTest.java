@@ -1,0 +1,225 @@
+package org.wuhollow.system.contracts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.Operation;
+import org.wuhollow.client.Outcome;
+import org.wuhollow.contract.Contract;
+import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.node.NodeRole;
+import org.wuhollow.system.CommandResult;
+import org.wuhollow.system.TestCluster;
+
+class InstalledContractTest {
+  private static final String BANK = "bank1";
+  private static final List<String> ORGANIZATIONS = List.of(BANK, "trader1", "warehouse1");
+
+  @TempDir private Path directory;
+  private final AtomicBoolean isLoadStopped = new AtomicBoolean();
+  private final List<NodeDirectory> peers = new ArrayList<>();
+  private TestCluster cluster;
+  private ClientIdentity admin;
+
+  @Test
+  void approvesInstallsIsolatesAndUpgradesUnderLoad() throws Exception {
+    try (TestCluster started = new TestCluster(directory.resolve("cluster"))) {
+      cluster = started;
+      cluster
+          .startCluster("--orgs", "3", "--peers-per-org", "1", "--orderers", "1", "--ordering", "raft")
+          .assertSuccess();
+      for (String name : cluster.getDirectory().listNodeNames()) {
+        if (cluster.getDirectory().getNode(name).loadSettings().role() == NodeRole.PEER) {
+          peers.add(cluster.getDirectory().getNode(name));
+        }
+      }
+      Path bankPath = cluster.getDirectory().getOrganizationPath(BANK);
+      admin = ClientIdentity.load(bankPath, ClientIdentity.ADMIN_NAME);
+      try (LedgerClient client = LedgerClient.open(bankPath);
+          LedgerClient loadClient = LedgerClient.open(bankPath)) {
+        var grainLoad = startLoad(loadClient, index -> createOpening("load" + index));
+        approveAndInstall(client);
+        assertFailuresAreIsolated(client);
+        upgradeUnderLoad(client);
+        assertThat(grainLoad.join()).isPositive();
+        assertBlockedCallsLeaveWorkersFree(client, loadClient);
+      } finally {
+        isLoadStopped.set(true);
+      }
+      cluster.assertConsistent();
+    }
+  }
+
+  private void approveAndInstall(LedgerClient client) throws IOException {
+    Path jarFile = createJar(SampleContract.class);
+    Path textFile = Files.writeString(directory.resolve("text.jar"), "text");
+    runOnPeer(peers.getFirst(), "install", textFile.toString()).assertFailure("is not a JAR");
+    approveJar(jarFile);
+    client.refreshConfiguration().join();
+    assertThat(submitSample(client, "create", "id", "a", Duration.ofSeconds(2)).join())
+        .isInstanceOf(Outcome.Refused.class);
+    installJar(jarFile);
+    assertThat(runOnPeer(peers.getFirst(), "list").output()).containsPattern("sample.* installed");
+
+    for (String id : List.of("a", "b")) {
+      assertThat(invokeSample(client, "create", "id", id)).isInstanceOf(Outcome.Committed.class);
+    }
+    assertThat(invokeSample(client, "create", "id", "a")).isInstanceOf(Outcome.Rejected.class);
+    cluster.runCommand("invoke --timeout-s 120 --as bank1 sample move from=a to=b").assertSuccess();
+    assertThat(querySample("get id=b")).isEqualTo(2);
+  }
+
+  private void assertFailuresAreIsolated(LedgerClient client) {
+    String[][] expectedMessages = {
+      {"throw", "mode is throw"},
+      {"recurse", "StackOverflowError"},
+      {"loop", "exceeded the"},
+      {"block", "timeout of 10000 ms"},
+      {"allocate", "exhausted its heap"},
+      {"exit", "exited with code 42"},
+      {"oversize", "exceeds the limit"}
+    };
+    for (String[] expected : expectedMessages) {
+      var failure = submitSample(client, "misbehave", "mode", expected[0], TestCluster.TIMEOUT);
+      assertThat(invokeSample(client, "create", "id", "with-" + expected[0]))
+          .isInstanceOf(Outcome.Committed.class);
+      assertThat(failure.join())
+          .isInstanceOfSatisfying(
+              Outcome.Failed.class,
+              failed -> {
+                assertThat(failed.code()).isEqualTo(ErrorCode.CONTRACT_FAILED);
+                assertThat(failed.message()).contains(expected[1]);
+              });
+    }
+    Outcome outcome =
+        submitSample(client, "misbehave", "mode", "random", Duration.ofSeconds(5)).join();
+    assertThat(outcome).isInstanceOfAny(Outcome.Failed.class, Outcome.Refused.class);
+    assertThat(outcome.orderedAttemptCount()).isZero();
+  }
+
+  private void upgradeUnderLoad(LedgerClient client) throws IOException {
+    var load = startLoad(client, index -> createOperation("sample", "create", Map.of("id", "load" + index)));
+    Path jarFile = createJar(SampleContract.Version2.class);
+    installJar(jarFile);
+    // Installed code does not run before its approval.
+    assertThat(invokeSample(client, "create", "id", "old")).isInstanceOf(Outcome.Committed.class);
+    approveJar(jarFile);
+    assertThat(invokeSample(client, "create", "id", "new")).isInstanceOf(Outcome.Committed.class);
+    assertThat(querySample("get id=old")).isEqualTo(1);
+    assertThat(querySample("get id=new")).isEqualTo(2);
+    assertThat(querySample("count")).isEqualTo(1);
+    isLoadStopped.set(true);
+    assertThat(load.join()).isPositive();
+  }
+
+  /**
+   * There are more blocked requests than session workers. If the contract could use those, it would
+   * hold them all, and the grain transaction would wait until the blocked calls had failed.
+   */
+  private void assertBlockedCallsLeaveWorkersFree(LedgerClient client, LedgerClient grainClient)
+      throws IOException, InterruptedException {
+    List<CompletableFuture<Outcome>> blocked = new ArrayList<>();
+    for (int index = 0; index < 16; index++) {
+      blocked.add(submitSample(client, "misbehave", "mode", "block", TestCluster.TIMEOUT));
+      Thread.sleep(50);
+    }
+    assertThat(grainClient.submit(createOpening("last")).join()).isInstanceOf(Outcome.Committed.class);
+    assertThat(blocked).filteredOn(future -> !future.isDone()).hasSizeGreaterThan(8);
+    for (NodeDirectory peer : peers) {
+      long pid = cluster.getProcesses().findPid(peer.loadSettings().name()).orElseThrow();
+      assertThat(ProcessHandle.of(pid).orElseThrow().children().count()).isLessThanOrEqualTo(2);
+    }
+  }
+
+  /** Submits operations one by one, all of which must commit, and returns their count. */
+  private CompletableFuture<Long> startLoad(LedgerClient client, IntFunction<Operation> factory) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            IntStream.iterate(0, index -> index == 0 || !isLoadStopped.get(), index -> index + 1)
+                .mapToLong(
+                    index -> {
+                      assertThat(client.submit(factory.apply(index)).join())
+                          .isInstanceOf(Outcome.Committed.class);
+                      return 1;
+                    })
+                .sum(),
+        Thread::startVirtualThread);
+  }
+
+  private void approveJar(Path jarFile) {
+    String proposal = jarFile + ".proposal";
+    cluster.runCommand("config propose contract --as " + BANK, jarFile.toString(), "--out", proposal).assertSuccess();
+    for (String organization : ORGANIZATIONS) {
+      cluster.runCommand("config sign --as " + organization, proposal).assertSuccess();
+    }
+    cluster.runCommand("config submit --as " + BANK, proposal).assertSuccess();
+  }
+
+  private void installJar(Path jarFile) {
+    peers.forEach(peer -> runOnPeer(peer, "install", jarFile.toString()).assertSuccess());
+  }
+
+  private static CommandResult runOnPeer(NodeDirectory peer, String... words) {
+    List<String> arguments = new ArrayList<>(List.of(words));
+    arguments.addFirst("contract");
+    arguments.addAll(List.of("--dir", peer.path().toString()));
+    return CommandResult.runCommand(arguments);
+  }
+
+  private int querySample(String call) {
+    return Integer.parseInt(
+        cluster.runCommand("query --timeout-s 120 --as bank1 sample " + call).assertSuccess().output().lines().toList().getLast());
+  }
+
+  private Outcome invokeSample(LedgerClient client, String function, String name, String value) {
+    return submitSample(client, function, name, value, TestCluster.TIMEOUT).join();
+  }
+
+  private CompletableFuture<Outcome> submitSample(
+      LedgerClient client, String function, String name, String value, Duration timeout) {
+    return client.submit(createOperation("sample", function, Map.of(name, value)).withTimeout(timeout));
+  }
+
+  private Operation createOpening(String account) {
+    return createOperation("grain", "open_account", Map.of("owner", "trader1", "account", account));
+  }
+
+  private Operation createOperation(String contract, String function, Map<String, String> arguments) {
+    return Operation.of(admin, contract, function, arguments).withTimeout(TestCluster.TIMEOUT);
+  }
+
+  private Path createJar(Class<? extends Contract> contractClass) throws IOException {
+    Path file = directory.resolve(contractClass.getSimpleName() + ".jar");
+    try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(file))) {
+      jar.putNextEntry(new JarEntry("META-INF/services/" + Contract.class.getName()));
+      jar.write(contractClass.getName().getBytes(UTF_8));
+      for (Class<?> member : SampleContract.class.getNestMembers()) {
+        String entryName = member.getName().replace('.', '/') + ".class";
+        jar.putNextEntry(new JarEntry(entryName));
+        try (InputStream input = member.getResourceAsStream("/" + entryName)) {
+          input.transferTo(jar);
+        }
+      }
+    }
+    return file;
+  }
+}
