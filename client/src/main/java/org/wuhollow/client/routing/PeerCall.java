@@ -19,8 +19,11 @@ import org.wuhollow.protocol.SessionResponse;
 public final class PeerCall {
   private static final long MIN_HEDGE_DELAY_MS = 250;
   private static final long MAX_HEDGE_DELAY_MS = 2_000;
-  // Allows a peer to start a contract's process, and to end a loop at its CPU time limit.
-  private static final long INSTALLED_CONTRACT_HEDGE_DELAY_MS = 3_000;
+  // A call of an installed contract is slow by its own doing as long as the peer answers pings.
+  private static final long PING_INTERVAL_MS = 1_000;
+  private static final long MAX_SILENCE_MS = 2_500;
+  // Exceeds the sum of a peer's queue, execution and call timeouts.
+  private static final long MAX_INSTALLED_CONTRACT_WAIT_MS = 25_000;
   // Allows for a TLS handshake.
   private static final long FIRST_HEDGE_DELAY_MS = 1_000;
 
@@ -117,13 +120,19 @@ public final class PeerCall {
     hedgeTimer.cancel();
     hedgeTimer =
         loop.schedule(
-            route.callsInstalledContract() ? INSTALLED_CONTRACT_HEDGE_DELAY_MS : delayMs,
-            this::onHedgeDelay);
+            route.callsInstalledContract() ? PING_INTERVAL_MS : delayMs, this::onHedgeDelay);
   }
 
   private void onHedgeDelay() {
     Peer slowPeer = awaitedPeers.getLast();
     long nowMs = loop.getTimeMs();
+    if (route.callsInstalledContract()
+        && nowMs - lastSendTimeMs < MAX_INSTALLED_CONTRACT_WAIT_MS
+        && nowMs - Math.max(lastSendTimeMs, slowPeer.getLastMessageTimeMs()) < MAX_SILENCE_MS) {
+      slowPeer.requestHeight(0, Long.MAX_VALUE, _ -> {});
+      scheduleHedge();
+      return;
+    }
     if (nowMs - lastSendTimeMs < MAX_HEDGE_DELAY_MS
         && slowPeer.isMakingProgress(nowMs - MIN_HEDGE_DELAY_MS)) {
       // A copy would take capacity just when it is short. Only new requests move to another peer.

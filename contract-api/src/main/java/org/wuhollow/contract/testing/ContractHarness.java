@@ -66,7 +66,8 @@ public final class ContractHarness {
   /**
    * Simulates and commits a transaction.
    *
-   * @throws ContractRejection if the contract refuses, in which case nothing changes
+   * @throws org.wuhollow.contract.ContractRejection if the contract refuses, in which case nothing
+   *     changes
    * @throws IllegalStateException if a changed key matches no guard rule
    */
   public Outcome invoke(Caller caller, String functionName, String... arguments) {

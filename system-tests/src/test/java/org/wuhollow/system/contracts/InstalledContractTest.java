@@ -45,7 +45,8 @@ class InstalledContractTest {
     try (TestCluster started = new TestCluster(directory.resolve("cluster"))) {
       cluster = started;
       cluster
-          .startCluster("--orgs", "3", "--peers-per-org", "1", "--orderers", "1", "--ordering", "raft")
+          .startCluster(
+              "--orgs", "3", "--peers-per-org", "1", "--orderers", "1", "--ordering", "raft")
           .assertSuccess();
       for (String name : cluster.getDirectory().listNodeNames()) {
         if (cluster.getDirectory().getNode(name).loadSettings().role() == NodeRole.PEER) {
@@ -117,7 +118,9 @@ class InstalledContractTest {
   }
 
   private void upgradeUnderLoad(LedgerClient client) throws IOException {
-    var load = startLoad(client, index -> createOperation("sample", "create", Map.of("id", "load" + index)));
+    var load =
+        startLoad(
+            client, index -> createOperation("sample", "create", Map.of("id", "load" + index)));
     Path jarFile = createJar(SampleContract.Version2.class);
     installJar(jarFile);
     // Installed code does not run before its approval.
@@ -142,7 +145,8 @@ class InstalledContractTest {
       blocked.add(submitSample(client, "misbehave", "mode", "block", TestCluster.TIMEOUT));
       Thread.sleep(50);
     }
-    assertThat(grainClient.submit(createOpening("last")).join()).isInstanceOf(Outcome.Committed.class);
+    assertThat(grainClient.submit(createOpening("last")).join())
+        .isInstanceOf(Outcome.Committed.class);
     assertThat(blocked).filteredOn(future -> !future.isDone()).hasSizeGreaterThan(8);
     for (NodeDirectory peer : peers) {
       long pid = cluster.getProcesses().findPid(peer.loadSettings().name()).orElseThrow();
@@ -167,7 +171,9 @@ class InstalledContractTest {
 
   private void approveJar(Path jarFile) {
     String proposal = jarFile + ".proposal";
-    cluster.runCommand("config propose contract --as " + BANK, jarFile.toString(), "--out", proposal).assertSuccess();
+    cluster
+        .runCommand("config propose contract --as " + BANK, jarFile.toString(), "--out", proposal)
+        .assertSuccess();
     for (String organization : ORGANIZATIONS) {
       cluster.runCommand("config sign --as " + organization, proposal).assertSuccess();
     }
@@ -187,7 +193,13 @@ class InstalledContractTest {
 
   private int querySample(String call) {
     return Integer.parseInt(
-        cluster.runCommand("query --timeout-s 120 --as bank1 sample " + call).assertSuccess().output().lines().toList().getLast());
+        cluster
+            .runCommand("query --timeout-s 120 --as bank1 sample " + call)
+            .assertSuccess()
+            .output()
+            .lines()
+            .toList()
+            .getLast());
   }
 
   private Outcome invokeSample(LedgerClient client, String function, String name, String value) {
@@ -196,14 +208,16 @@ class InstalledContractTest {
 
   private CompletableFuture<Outcome> submitSample(
       LedgerClient client, String function, String name, String value, Duration timeout) {
-    return client.submit(createOperation("sample", function, Map.of(name, value)).withTimeout(timeout));
+    return client.submit(
+        createOperation("sample", function, Map.of(name, value)).withTimeout(timeout));
   }
 
   private Operation createOpening(String account) {
     return createOperation("grain", "open_account", Map.of("owner", "trader1", "account", account));
   }
 
-  private Operation createOperation(String contract, String function, Map<String, String> arguments) {
+  private Operation createOperation(
+      String contract, String function, Map<String, String> arguments) {
     return Operation.of(admin, contract, function, arguments).withTimeout(TestCluster.TIMEOUT);
   }
 

@@ -22,7 +22,8 @@ public final class NotesBenchmark {
     ClientIdentity identity = ClientIdentity.load(directory, ClientIdentity.ADMIN_NAME);
     try (LedgerClient client = LedgerClient.open(directory)) {
       for (int index = 2; index < arguments.length; index++) {
-        runPhase(client, identity, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[index]));
+        runPhase(
+            client, identity, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[index]));
       }
     }
   }
