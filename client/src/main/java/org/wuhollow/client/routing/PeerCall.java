@@ -20,10 +20,9 @@ public final class PeerCall {
   private static final long MIN_HEDGE_DELAY_MS = 250;
   private static final long MAX_HEDGE_DELAY_MS = 2_000;
   // A call of an installed contract is slow by its own doing as long as the peer answers pings.
+  // The connection's request timeout bounds that wait.
   private static final long PING_INTERVAL_MS = 1_000;
   private static final long MAX_SILENCE_MS = 2_500;
-  // Exceeds the sum of a peer's queue, execution and call timeouts.
-  private static final long MAX_INSTALLED_CONTRACT_WAIT_MS = 25_000;
   // Allows for a TLS handshake.
   private static final long FIRST_HEDGE_DELAY_MS = 1_000;
 
@@ -127,7 +126,6 @@ public final class PeerCall {
     Peer slowPeer = awaitedPeers.getLast();
     long nowMs = loop.getTimeMs();
     if (route.callsInstalledContract()
-        && nowMs - lastSendTimeMs < MAX_INSTALLED_CONTRACT_WAIT_MS
         && nowMs - Math.max(lastSendTimeMs, slowPeer.getLastMessageTimeMs()) < MAX_SILENCE_MS) {
       slowPeer.requestHeight(0, Long.MAX_VALUE, _ -> {});
       scheduleHedge();

@@ -31,8 +31,10 @@ public final class ContractProcess implements AutoCloseable {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
   private static final Watchdog.Limits START_LIMITS =
       new Watchdog.Limits(Duration.ofSeconds(10), Duration.ofSeconds(60));
+
+  /** The failure must reach the SDK within its request timeout of 10 s, or it calls again. */
   private static final Watchdog.Limits CALL_LIMITS =
-      new Watchdog.Limits(Duration.ofSeconds(1), Duration.ofSeconds(10));
+      new Watchdog.Limits(Duration.ofSeconds(1), Duration.ofSeconds(5));
 
   private final Process process;
   private final MessageReader reader;

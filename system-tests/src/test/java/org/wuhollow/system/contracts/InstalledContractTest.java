@@ -94,7 +94,7 @@ class InstalledContractTest {
       {"throw", "mode is throw"},
       {"recurse", "StackOverflowError"},
       {"loop", "exceeded the"},
-      {"block", "timeout of 10000 ms"},
+      {"block", "timeout of 5000 ms"},
       {"allocate", "exhausted its heap"},
       {"exit", "exited with code 42"},
       {"oversize", "exceeds the limit"}
@@ -147,7 +147,9 @@ class InstalledContractTest {
     }
     assertThat(grainClient.submit(createOpening("last")).join())
         .isInstanceOf(Outcome.Committed.class);
-    assertThat(blocked).filteredOn(future -> !future.isDone()).hasSizeGreaterThan(8);
+    assertThat(blocked)
+        .filteredOn(future -> future.getNow(null) instanceof Outcome.Failed)
+        .hasSizeLessThan(8);
     for (NodeDirectory peer : peers) {
       long pid = cluster.getProcesses().findPid(peer.loadSettings().name()).orElseThrow();
       assertThat(ProcessHandle.of(pid).orElseThrow().children().count()).isLessThanOrEqualTo(2);
