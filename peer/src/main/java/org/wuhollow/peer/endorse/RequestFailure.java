@@ -15,11 +15,11 @@ public final class RequestFailure extends RuntimeException {
     this.failure = failure;
   }
 
-  /** Refuses the rest of a request whose earlier calls have used up its time. */
+  /** Refuses the rest of a request whose time is used up, with a code that the SDK retries. */
   static void checkDeadline(long deadlineNanos) {
     if (System.nanoTime() - deadlineNanos > 0) {
       throw new RequestFailure(
-          Failure.Code.OVERLOADED, "earlier calls of the request exceeded its execution timeout");
+          Failure.Code.UNAVAILABLE, "earlier calls exceeded the execution timeout of the request");
     }
   }
 
