@@ -30,6 +30,9 @@ every 10 to 12 s until the test was stopped.
 2. The first elapsed limit, 10 s, equalled the SDK's request timeout. It is now 5 s. A request with
    several blocking calls can still exceed that timeout, and ends at the operation's own.
 
+A correct call that shared the blocked call's request was then refused as `OVERLOADED`, which the SDK
+takes as final. The calls that a request has no time left for now get `UNAVAILABLE`, which it retries.
+
 ## Measurements
 
 `add_note` of `examples/notes` (one read, one write), from the unpacked distribution. The machine had
