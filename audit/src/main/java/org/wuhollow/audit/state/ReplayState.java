@@ -35,8 +35,8 @@ public final class ReplayState implements StateView {
     private final Map<ByteBuffer, Location> locations = new HashMap<>();
 
     public void addKey(int contractId, byte[] key) {
-      locations.computeIfAbsent(
-          ByteBuffer.wrap(buildStateKey(contractId, key)), stateKey -> search(stateKey.array()));
+      byte[] stateKey = buildStateKey(contractId, key);
+      locations.computeIfAbsent(ByteBuffer.wrap(stateKey), _ -> search(stateKey));
     }
   }
 
