@@ -28,6 +28,9 @@ final class StorageFaultTest {
   private static final List<String> PEER_DIRECTORIES =
       List.of("state", "blocks", "configurations", "state", "status-index");
 
+  /** The rounds beyond the named directories choose theirs by seed. */
+  private static final int DAMAGE_ROUND_COUNT = 7;
+
   private static final long FULL_DISK_MS = 8_000;
   private static final List<String> PEERS = List.of("trader1-peer1", "bank1-peer1");
 
@@ -50,6 +53,9 @@ final class StorageFaultTest {
     }
     for (int index = 0; index < PEER_DIRECTORIES.size(); index++) {
       rounds.add(createDamageRound(index, index % ordererCount));
+    }
+    for (int index = PEER_DIRECTORIES.size(); index < DAMAGE_ROUND_COUNT; index++) {
+      rounds.add(createRound(FaultKind.DAMAGED_FILE, index % ordererCount, 0, index));
     }
     List<String> progress = new CopyOnWriteArrayList<>();
 
