@@ -49,6 +49,51 @@ class RecoveryTest {
     }
   }
 
+  /** Orderer 5 misses more blocks than four responses hold, and the plugin has pruned them. */
+  private static SimulatedCluster startWithLaggingOrderer() {
+    SimulatedCluster cluster = new SimulatedCluster("raft", 5, 1, limits -> limits).startAll();
+    cluster.orderBlocks(1, 1, 0);
+    cluster.crash(5);
+    cluster.orderBlocks(1, 600, 0);
+    cluster.agreement.prunedSequence = 600;
+    return cluster;
+  }
+
+  @Test
+  void catchUpAsksNoSourceThatHasGoneSilent() {
+    SimulatedCluster cluster = startWithLaggingOrderer();
+    cluster.filter = (_, _, message) -> !message.hasBlockResponse();
+    cluster.start(5);
+    cluster.events.runFor(500);
+    List.of(3, 4).forEach(cluster::crash);
+    cluster.events.runFor(2_000);
+    List<Integer> askedIds = new ArrayList<>();
+    cluster.filter =
+        (_, recipientId, message) -> !message.hasBlockRequest() || askedIds.add(recipientId);
+
+    cluster.waitUntil(() -> cluster.getHeight(5) > 600);
+
+    assertThat(askedIds).isNotEmpty().isSubsetOf(1, 2);
+  }
+
+  @Test
+  void catchUpUsesResponsesThatArriveAfterTheirTimeout() {
+    SimulatedCluster cluster = startWithLaggingOrderer();
+    cluster.filter =
+        (senderId, recipientId, message) -> {
+          if (message.hasBlockResponse()) {
+            cluster.events.schedule(
+                2_000, () -> cluster.orderers.get(recipientId).handleMessage(senderId, message));
+          }
+          return !message.hasBlockResponse() && !message.hasPayloadResponse();
+        };
+    cluster.start(5);
+
+    cluster.waitUntil(() -> cluster.getHeight(5) > 600);
+
+    assertServesRetainedBlocks(cluster, 5);
+  }
+
   @Test
   void storesEachPayloadOnceAndServesItAfterPowerLossOfAll() {
     SimulatedCluster cluster = SimulatedCluster.startByzantine();

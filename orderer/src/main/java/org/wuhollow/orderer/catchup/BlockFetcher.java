@@ -36,6 +36,10 @@ public final class BlockFetcher {
   private static final long MAX_LAG_MS = 1_500;
 
   private static final long REQUEST_TIMEOUT_MS = 1_500;
+
+  /** A running orderer sends its status at least once a second. */
+  private static final long MAX_STATUS_AGE_MS = 1_500;
+
   private static final long MIN_BACKOFF_MS = 500;
   private static final long MAX_BACKOFF_MS = 8_000;
   private static final int MAX_DAMAGED_HEIGHTS = 64;
@@ -49,6 +53,11 @@ public final class BlockFetcher {
     long targetHeight;
 
     long targetTimeMs;
+    long statusTimeMs;
+
+    /** The last request, if it has timed out. Its response is still used once. */
+    @Nullable OpenRequest lateRequest;
+
     long requestTimeMs = Long.MIN_VALUE;
     long retryTimeMs = Long.MIN_VALUE;
     long backoffMs = MIN_BACKOFF_MS;
@@ -78,6 +87,7 @@ public final class BlockFetcher {
 
   public void acceptStatus(int senderId, ChainStatus status) {
     Source source = sources.computeIfAbsent(senderId, Source::new);
+    source.statusTimeMs = getTimeMs();
     source.height = status.getHeight();
     source.firstHeight = status.getFirstHeight();
     if (source.targetHeight <= store.getHeight() || source.targetHeight > source.height) {
@@ -106,6 +116,7 @@ public final class BlockFetcher {
     }
     if (openRequest != null && nowMs - openRequest.source().requestTimeMs >= REQUEST_TIMEOUT_MS) {
       backOff(openRequest.source());
+      openRequest.source().lateRequest = openRequest;
       openRequest = null;
     }
     if (openRequest != null || store.isBacklogged()) {
@@ -114,7 +125,10 @@ public final class BlockFetcher {
     List<Source> available =
         sources.values().stream()
             .filter(source -> nowMs >= source.retryTimeMs)
-            .sorted(Comparator.comparingLong(source -> source.requestTimeMs))
+            .sorted(
+                Comparator.comparing(
+                        (Source source) -> nowMs - source.statusTimeMs > MAX_STATUS_AGE_MS)
+                    .thenComparingLong(source -> source.requestTimeMs))
             .toList();
     List<Source> ahead =
         available.stream().filter(source -> source.height > store.getHeight()).toList();
@@ -166,6 +180,7 @@ public final class BlockFetcher {
 
   private void sendRequest(Source source, BlockRequest request) {
     source.requestTimeMs = getTimeMs();
+    source.lateRequest = null;
     openRequest = new OpenRequest(source, request, source.height);
     environment
         .sender()
@@ -177,19 +192,35 @@ public final class BlockFetcher {
     if (answered == null
         || answered.source().ordererId != senderId
         || !answered.request().equals(response.getRequest())) {
+      acceptLateResponse(senderId, response);
       return;
     }
     openRequest = null;
-    boolean isComplete =
-        answered.request().getIsRepair()
-            ? applyRepair(response)
-            : applyBlocks(response, answered.sourceHeight());
-    if (isComplete) {
+    if (applyResponse(answered, response)) {
       answered.source().backoffMs = MIN_BACKOFF_MS;
     } else {
       backOff(answered.source());
     }
     fetchIfBehind(isFull(response));
+  }
+
+  /** On a slow link or a busy machine every response is late, and must still make progress. */
+  private void acceptLateResponse(int senderId, BlockResponse response) {
+    Source source = sources.get(senderId);
+    OpenRequest late = source == null ? null : source.lateRequest;
+    if (late == null || !late.request().equals(response.getRequest())) {
+      return;
+    }
+    late.source().lateRequest = null;
+    if (applyResponse(late, response)) {
+      late.source().backoffMs = MIN_BACKOFF_MS;
+    }
+  }
+
+  private boolean applyResponse(OpenRequest answered, BlockResponse response) {
+    return answered.request().getIsRepair()
+        ? applyRepair(response)
+        : applyBlocks(response, answered.sourceHeight());
   }
 
   /** Returns whether the source sent all that it could be expected to. */
