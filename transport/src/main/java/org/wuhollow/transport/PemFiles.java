@@ -5,11 +5,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.bouncycastle.util.encoders.DecoderException;
@@ -59,7 +57,7 @@ final class PemFiles {
     Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
     try {
       Files.writeString(temporaryFile, text.toString(), US_ASCII);
-      forceToDisk(temporaryFile);
+      PublicFiles.forceToDisk(temporaryFile);
       if (mayReplace) {
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
       } else {
@@ -68,12 +66,6 @@ final class PemFiles {
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
-    forceToDisk(directory);
-  }
-
-  static void forceToDisk(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
+    PublicFiles.forceToDisk(directory);
   }
 }

@@ -2,6 +2,7 @@ package org.wuhollow.transport;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -33,11 +34,18 @@ public final class PublicFiles {
       try (OutputStream output = Files.newOutputStream(temporaryFile)) {
         contents.writeTo(output);
       }
-      PemFiles.forceToDisk(temporaryFile);
+      forceToDisk(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
-    PemFiles.forceToDisk(directory);
+    forceToDisk(directory);
+  }
+
+  /** Blocks until the content of a file, or the entries of a directory, are durable. */
+  public static void forceToDisk(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
   }
 }

@@ -6,14 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.cli.cluster.LocalCluster;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.storage.LocalFileSystem;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -98,7 +97,7 @@ final class DemoCommand implements Callable<Integer> {
     }
     Runtime.getRuntime().removeShutdownHook(interruptHook);
     if (keptDirectory == null) {
-      deleteTree(root);
+      LocalFileSystem.INSTANCE.deleteRecursively(root);
     }
     printHeading("The demo passed" + (keptDirectory == null ? ", and its files are deleted" : ""));
     return ExitCodes.SUCCESS;
@@ -184,14 +183,6 @@ final class DemoCommand implements Callable<Integer> {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    }
-  }
-
-  private static void deleteTree(Path root) throws IOException {
-    try (Stream<Path> paths = Files.walk(root)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
     }
   }
 }

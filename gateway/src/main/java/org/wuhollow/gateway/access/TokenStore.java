@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -26,6 +25,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.wuhollow.gateway.http.Json;
+import org.wuhollow.transport.PublicFiles;
 
 /** An organization's tokens, one file each, so that commands and gateways need no lock. */
 public final class TokenStore {
@@ -64,7 +64,7 @@ public final class TokenStore {
     Path temporaryFile = Files.createTempFile(Files.createDirectories(directory), ".", ".tmp");
     Files.write(temporaryFile, Json.encode(stored), StandardOpenOption.SYNC);
     Files.move(temporaryFile, getFile(id), StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory();
+    PublicFiles.forceToDisk(directory);
     return new CreatedToken(text, stored);
   }
 
@@ -73,7 +73,7 @@ public final class TokenStore {
       throw new IllegalArgumentException(
           "no token has that ID; 'wuhollow token list' shows the IDs");
     }
-    syncDirectory();
+    PublicFiles.forceToDisk(directory);
   }
 
   public List<TokenRecord> listTokens() throws IOException {
@@ -146,12 +146,5 @@ public final class TokenStore {
 
   private Path getFile(String id) {
     return directory.resolve(id + FILE_SUFFIX);
-  }
-
-  /** A revocation must survive a power loss. */
-  private void syncDirectory() throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
   }
 }

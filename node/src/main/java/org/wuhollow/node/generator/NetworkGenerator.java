@@ -2,7 +2,6 @@ package org.wuhollow.node.generator;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -31,6 +30,7 @@ import org.wuhollow.transport.ApprovalFiles;
 import org.wuhollow.transport.CertificateAuthority;
 import org.wuhollow.transport.GenesisFile;
 import org.wuhollow.transport.OrganizationDirectory;
+import org.wuhollow.transport.PublicFiles;
 import org.wuhollow.transport.SigningKeyFiles;
 
 /** Creates the keys, the genesis and all directories of a network. */
@@ -221,10 +221,10 @@ public final class NetworkGenerator {
     writeApprovals(NetworkConfiguration.fromGenesis(genesis.toByteString()));
     // A node must find its files after a power loss, also soon after its first commit.
     for (Path path : listTree(cluster.path().toRealPath())) {
-      forceToDisk(path);
+      PublicFiles.forceToDisk(path);
     }
-    forceToDisk(Files.write(cluster.path().resolve(GenesisFile.FILE_NAME), bytes));
-    forceToDisk(cluster.path());
+    PublicFiles.forceToDisk(Files.write(cluster.path().resolve(GenesisFile.FILE_NAME), bytes));
+    PublicFiles.forceToDisk(cluster.path());
   }
 
   private void writeApprovals(NetworkConfiguration genesis) throws IOException {
@@ -248,12 +248,6 @@ public final class NetworkGenerator {
 
   private static ByteString getPublicKey(SigningKey key) {
     return key.getVerifyingKey().getBytes();
-  }
-
-  private static void forceToDisk(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
   }
 
   /** Returns {@code root} and everything below it, children before their parents. */
