@@ -17,11 +17,8 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
-import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.storage.FileSystem;
@@ -45,7 +42,7 @@ public final class NodeContext implements AutoCloseable {
   private final Transport transport;
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-  private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+  private final ResourceStack resources = new ResourceStack();
   private volatile NetworkConfiguration configuration;
   private volatile Supplier<NodeStatus> statusSupplier = () -> NodeStatus.STARTING;
 
@@ -213,12 +210,6 @@ public final class NodeContext implements AutoCloseable {
 
   @Override
   public void close() {
-    for (AutoCloseable resource = resources.poll(); resource != null; resource = resources.poll()) {
-      try {
-        resource.close();
-      } catch (Exception e) {
-        LoggerFactory.getLogger(NodeContext.class).warn("Cannot close {}", resource, e);
-      }
-    }
+    resources.close();
   }
 }

@@ -8,21 +8,19 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeStatus;
+import org.wuhollow.node.ResourceStack;
 import org.wuhollow.peer.commit.ChainHead;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
@@ -52,7 +50,7 @@ public final class PeerNode implements AutoCloseable {
   private final Thread recoveryThread;
 
   /** Closed in reverse order of creation, and created again after a snapshot is installed. */
-  private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+  private final ResourceStack resources = new ResourceStack();
 
   private volatile Ledger ledger;
   private volatile LongSupplier knownHeight = () -> 0;
@@ -113,17 +111,7 @@ public final class PeerNode implements AutoCloseable {
   @Override
   public synchronized void close() {
     Threads.stopLoop(recoveryThread);
-    closeResources();
-  }
-
-  private void closeResources() {
-    for (AutoCloseable resource = resources.poll(); resource != null; resource = resources.poll()) {
-      try {
-        resource.close();
-      } catch (Exception e) {
-        LoggerFactory.getLogger(PeerNode.class).warn("Cannot close {}", resource, e);
-      }
-    }
+    resources.close();
   }
 
   /** The status shows {@code height} and {@code commitHash} until the services start. */
@@ -140,7 +128,7 @@ public final class PeerNode implements AutoCloseable {
   private void maintainLedger() throws InterruptedException {
     while (true) {
       recovery.maintainLedger(ledger, knownHeight);
-      closeResources();
+      resources.close();
       isServing = false;
       try {
         ledger = openLedger(ledger.getHeight(), ledger.getHead().commitHash().toHex());
