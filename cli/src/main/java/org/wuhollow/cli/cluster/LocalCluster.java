@@ -63,6 +63,11 @@ public final class LocalCluster {
   public void startAll(Duration timeout, Consumer<String> progress)
       throws IOException, InterruptedException {
     List<String> names = listNodeNames();
+    int stoppedCount = 0;
+    for (String name : names) {
+      stoppedCount += findPid(name).isEmpty() ? 1 : 0;
+    }
+    progress.accept("Starting %d of %d nodes".formatted(stoppedCount, names.size()));
     try {
       startNodes(names);
       waitUntilReady(names, timeout, progress);

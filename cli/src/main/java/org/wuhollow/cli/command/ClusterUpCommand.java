@@ -41,7 +41,6 @@ final class ClusterUpCommand implements Callable<Integer> {
       NetworkGenerator.generate(directory.path(), specification);
     }
     LocalCluster cluster = clusterOption.openCluster();
-    output.printProgress("Starting " + cluster.listNodeNames().size() + " nodes");
     cluster.startAll(Duration.ofSeconds(timeoutSeconds), output::printProgress);
     ClusterStatusCommand.printStatus(output, cluster.fetchStatus());
     return ExitCodes.SUCCESS;
