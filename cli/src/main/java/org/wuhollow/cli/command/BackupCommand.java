@@ -16,13 +16,7 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class BackupCommand implements Callable<Integer> {
   @Mixin private Output output = new Output();
-
-  @Option(
-      names = "--dir",
-      required = true,
-      paramLabel = "N",
-      description = "The peer's node directory.")
-  private Path path;
+  @Mixin private PeerDirectoryOption peerOption = new PeerDirectoryOption();
 
   @Option(
       names = "--to",
@@ -33,7 +27,7 @@ final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeDirectory directory = PeerCommand.requirePeerDirectory(path);
+    NodeDirectory directory = peerOption.loadDirectory();
     long height = PeerBackup.createBackup(directory, backupDirectory);
     output.printResult(
         Map.of("height", height), "Backed up through height " + height + " to " + backupDirectory);

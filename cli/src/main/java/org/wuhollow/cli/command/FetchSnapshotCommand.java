@@ -20,13 +20,7 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class FetchSnapshotCommand implements Callable<Integer> {
   @Mixin private Output output = new Output();
-
-  @Option(
-      names = "--dir",
-      required = true,
-      paramLabel = "N",
-      description = "The peer's node directory.")
-  private Path path;
+  @Mixin private PeerDirectoryOption peerOption = new PeerDirectoryOption();
 
   @Option(
       names = "--organization",
@@ -37,7 +31,7 @@ final class FetchSnapshotCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeDirectory directory = PeerCommand.requirePeerDirectory(path);
+    NodeDirectory directory = peerOption.loadDirectory();
     SigningKey adminKey = OrganizationDirectory.load(organizationDirectory).loadAdminKey();
     try (NodeContext context = NodeContext.open(directory)) {
       long height = PeerNode.fetchSnapshot(context, adminKey);

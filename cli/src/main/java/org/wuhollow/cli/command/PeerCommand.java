@@ -1,9 +1,7 @@
 package org.wuhollow.cli.command;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import org.wuhollow.node.NodeContext;
-import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeRole;
 import org.wuhollow.peer.PeerNode;
 import picocli.CommandLine.Command;
@@ -12,14 +10,6 @@ import picocli.CommandLine.Command;
 final class PeerCommand extends NodeCommand {
   PeerCommand() {
     super(NodeRole.PEER);
-  }
-
-  static NodeDirectory requirePeerDirectory(Path path) throws IOException {
-    var directory = new NodeDirectory(path);
-    if (directory.loadSettings().role() != NodeRole.PEER) {
-      throw new IllegalArgumentException(path + " is an orderer's directory; give a peer's");
-    }
-    return directory;
   }
 
   @Override

@@ -16,13 +16,7 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class RestoreCommand implements Callable<Integer> {
   @Mixin private Output output = new Output();
-
-  @Option(
-      names = "--dir",
-      required = true,
-      paramLabel = "N",
-      description = "The peer's node directory.")
-  private Path path;
+  @Mixin private PeerDirectoryOption peerOption = new PeerDirectoryOption();
 
   @Option(
       names = "--from",
@@ -33,10 +27,11 @@ final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    NodeDirectory directory = PeerCommand.requirePeerDirectory(path);
+    NodeDirectory directory = peerOption.loadDirectory();
     PeerBackup.restoreBackup(backupDirectory, directory);
     output.printResult(
-        Map.of("restored", path.toString()), "Restored " + path + "; start the peer");
+        Map.of("restored", directory.path().toString()),
+        "Restored " + directory.path() + "; start the peer");
     return ExitCodes.SUCCESS;
   }
 }
