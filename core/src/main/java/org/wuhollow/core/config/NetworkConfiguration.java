@@ -162,6 +162,10 @@ public final class NetworkConfiguration {
   }
 
   public static void requireSupportedRules(Configuration configuration) {
+    ConfigurationException.require(
+        configuration.getRulesVersion() > 0,
+        "rules_version is %d, but must be at least 1",
+        configuration.getRulesVersion());
     if (configuration.getRulesVersion() != RULES_VERSION) {
       throw new UnsupportedVersionException(
           "rules_version of configuration " + configuration.getNumber(),

@@ -92,6 +92,12 @@ class UpdateRulesTest {
         .isInstanceOf(UnsupportedVersionException.class);
   }
 
+  @Test
+  void refusesRulesVersionBelowOne() {
+    next.setRulesVersion(0);
+    assertRefused("rules_version is 0, but must be at least 1", 101, 102, 103);
+  }
+
   private void assertRefused(String expectedMessage, int... keyNumbers) {
     assertThatThrownBy(() -> network.applyUpdate(signUpdate(keyNumbers)))
         .isInstanceOf(ConfigurationException.class)
