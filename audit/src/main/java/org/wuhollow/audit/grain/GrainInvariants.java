@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.AuditObserver;
 import org.wuhollow.audit.Findings;
@@ -32,7 +33,7 @@ public final class GrainInvariants implements AuditObserver {
   private static final int WEIGHT_SCALE = 3;
 
   /** By {@code <warehouse>/<site>/<commodity>}: live receipts less stock, in thousandths. */
-  private final Map<String, BigInteger> shortfalls = new HashMap<>();
+  private final Map<String, BigInteger> shortfalls = new ConcurrentHashMap<>();
 
   private final Map<Integer, String> organizationNames = new HashMap<>();
   private StateView state = ReplayState.createEmpty();
@@ -54,7 +55,7 @@ public final class GrainInvariants implements AuditObserver {
     for (ContractDefinition definition : configuration.getContractsList()) {
       if (definition.getName().equals(CONTRACT_NAME)) {
         if (contract == null) {
-          state.scan(definition.getId(), new byte[0], new byte[0], this::checkOpeningRecord);
+          state.forEachRowInParallel(definition.getId(), this::checkOpeningRecord);
         }
         contract = definition;
       }
@@ -130,7 +131,7 @@ public final class GrainInvariants implements AuditObserver {
     new FinanceInvariant(effects, key -> state.get(contractId, key.getBytes(UTF_8))).check();
   }
 
-  private boolean checkOpeningRecord(byte[] encodedKey, StateValue value) {
+  private void checkOpeningRecord(byte[] encodedKey, StateValue value) {
     String key = new String(encodedKey, UTF_8);
     findViolation(
             () -> {
@@ -156,7 +157,6 @@ public final class GrainInvariants implements AuditObserver {
                     null,
                     0L,
                     "the initial state breaks a grain invariant: " + key + ": " + message));
-    return true;
   }
 
   private static String parseWarehouseId(String receiptKey) {

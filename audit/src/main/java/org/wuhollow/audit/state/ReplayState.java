@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.Decoder;
 
@@ -144,6 +146,20 @@ public final class ReplayState implements StateView {
     while (pageIndex < pages.size() && scanPage(pageIndex, start, rangeVisitor)) {
       pageIndex++;
     }
+  }
+
+  @Override
+  public void forEachRowInParallel(int contractId, BiConsumer<byte[], StateValue> action) {
+    RowVisitor visitor =
+        (stateKey, value) -> {
+          if (stateKey[0] == (byte) contractId && value.version() != 0) {
+            action.accept(Arrays.copyOfRange(stateKey, 1, stateKey.length), value);
+          }
+          return true;
+        };
+    IntStream.range(0, pages.size())
+        .parallel()
+        .forEach(pageIndex -> scanPage(pageIndex, new byte[0], visitor));
   }
 
   /** Visits a page's records merged with its changes, and returns false if the visitor did. */

@@ -1,5 +1,6 @@
 package org.wuhollow.audit.state;
 
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the state at the replay's current position. Use it only during an observer's callback. */
@@ -15,4 +16,7 @@ public interface StateView {
 
   /** Visits [startKey, endKey), where an empty {@code endKey} is the end of the contract's keys. */
   void scan(int contractId, byte[] startKey, byte[] endKey, RowVisitor visitor);
+
+  /** Passes every row of a contract to {@code action}, in any order and on several threads. */
+  void forEachRowInParallel(int contractId, BiConsumer<byte[], StateValue> action);
 }

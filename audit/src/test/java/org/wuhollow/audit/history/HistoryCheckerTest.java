@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -359,6 +360,11 @@ class HistoryCheckerTest {
     @Override
     public void scan(int contractId, byte[] startKey, byte[] endKey, RowVisitor visitor) {
       throw new UnsupportedOperationException("these histories have no range read");
+    }
+
+    @Override
+    public void forEachRowInParallel(int contractId, BiConsumer<byte[], StateValue> action) {
+      throw new UnsupportedOperationException("the history checker visits no whole contract");
     }
   }
 }
