@@ -151,7 +151,7 @@ final class RequestHandler {
     if (decisions.leafHashes().isEmpty()) {
       sendResponse(request, response.setEndorse(endorsement), configuration);
     } else {
-      signer.adaptWindow(configuration);
+      signer.adaptWindow(configuration, utilizationMeter.getUtilizationPercent());
       signer.signDigest(
           Endorsement.computeSubsetDigest(decisions.leafHashes()),
           signature ->
