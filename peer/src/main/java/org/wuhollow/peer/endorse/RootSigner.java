@@ -18,8 +18,8 @@ import org.wuhollow.transport.BatchingWindow;
 public final class RootSigner {
   private static final long MIN_WINDOW_MS = 5;
   private static final long MAX_WINDOW_MS = 150;
-private static final int UTILIZATION_PERCENT_PER_FACTOR = 9;
-private static final int MAX_LOAD_FACTOR = 3;
+  private static final int UTILIZATION_PERCENT_PER_FACTOR = 9;
+  private static final int MAX_LOAD_FACTOR = 3;
 
   private static final int MAX_DIGESTS_PER_ROOT = 256;
   private static final int MAX_PENDING_DIGESTS = 16_384;
@@ -54,13 +54,17 @@ private static final int MAX_LOAD_FACTOR = 3;
   /**
    * Every peer verifies every root, so the window grows with the network: one endorser per
    * organization then causes about 1,000 verifications a second in all. It also grows with the
- * utilization, at which clients spread their requests over more endorsers.
- */
- public void adaptWindow(NetworkConfiguration configuration, int utilizationPercent) {
- int factor = Math.clamp(utilizationPercent / UTILIZATION_PERCENT_PER_FACTOR, 1, MAX_LOAD_FACTOR);
+   * utilization, at which clients spread their requests over more endorsers.
+   */
+  public void adaptWindow(NetworkConfiguration configuration, int utilizationPercent) {
+    int factor =
+        Math.clamp(utilizationPercent / UTILIZATION_PERCENT_PER_FACTOR, 1, MAX_LOAD_FACTOR);
     window.setInterval(
         Duration.ofMillis(
-            Math.clamp((long) factor * configuration.getOrganizations().size(), MIN_WINDOW_MS, MAX_WINDOW_MS)));
+            Math.clamp(
+                (long) factor * configuration.getOrganizations().size(),
+                MIN_WINDOW_MS,
+                MAX_WINDOW_MS)));
   }
 
   public int getPendingCount() {
