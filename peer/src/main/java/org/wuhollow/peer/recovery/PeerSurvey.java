@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.DescribeLedgerRequest;
@@ -112,6 +113,23 @@ final class PeerSurvey {
     Map<Integer, NodeDefinition> peerByOrganization = new LinkedHashMap<>();
     peers.forEach(peer -> peerByOrganization.putIfAbsent(peer.getOrganizationId(), peer));
     return peerByOrganization.values().stream().limit(maxCount).toList();
+  }
+
+  /**
+   * Returns each organization's first peer among those with the fewest snapshots, in the order of
+   * {@code ledgers}. A source that hashes two snapshots takes twice as long for both.
+   */
+  static List<NodeDefinition> listLeastBusyPeers(Map<NodeDefinition, LedgerDescription> ledgers) {
+    Map<Integer, Map.Entry<NodeDefinition, LedgerDescription>> entryByOrganization =
+        new LinkedHashMap<>();
+    for (Map.Entry<NodeDefinition, LedgerDescription> entry : ledgers.entrySet()) {
+      entryByOrganization.merge(
+          entry.getKey().getOrganizationId(),
+          entry,
+          BinaryOperator.minBy(
+              Comparator.comparingInt(ledger -> ledger.getValue().getSnapshotHeightsCount())));
+    }
+    return entryByOrganization.values().stream().map(Map.Entry::getKey).toList();
   }
 
   /** The highest ID relays blocks and the lowest takes most endorsements, so they come last. */

@@ -130,7 +130,7 @@ final class SnapshotDownload {
             .orElse(0L);
     List<NodeDefinition> peers =
         PeerSurvey.selectOnePerOrganization(
-            height > 0 ? listHolders(ledgers, height) : ledgers.keySet(),
+            height > 0 ? listHolders(ledgers, height) : PeerSurvey.listLeastBusyPeers(ledgers),
             rule.getMinOrganizationCount() + SPARE_SIGNER_COUNT);
     if (peers.isEmpty() || (adminKey == null && !rule.isSatisfiedBy(peers))) {
       throw new SourcesUnavailableException(

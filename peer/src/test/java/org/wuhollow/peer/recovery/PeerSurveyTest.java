@@ -1,0 +1,36 @@
+package org.wuhollow.peer.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.protocol.LedgerDescription;
+import org.wuhollow.protocol.NodeDefinition;
+
+class PeerSurveyTest {
+  private final Map<NodeDefinition, LedgerDescription> ledgers = new LinkedHashMap<>();
+
+  @Test
+  void newSnapshotAvoidsPeersThatHoldAnother() {
+    addPeer(3, 31, 500L);
+    addPeer(3, 32);
+    addPeer(3, 33);
+    addPeer(4, 41);
+    addPeer(4, 42);
+    addPeer(1, 11, 500L, 600L);
+    addPeer(1, 12, 500L);
+    addPeer(2, 21, 500L);
+
+    assertThat(PeerSurvey.listLeastBusyPeers(ledgers))
+        .extracting(NodeDefinition::getId)
+        .containsExactly(32, 41, 12, 21);
+  }
+
+  private void addPeer(int organizationId, int peerId, Long... snapshotHeights) {
+    ledgers.put(
+        NodeDefinition.newBuilder().setId(peerId).setOrganizationId(organizationId).build(),
+        LedgerDescription.newBuilder().addAllSnapshotHeights(List.of(snapshotHeights)).build());
+  }
+}
