@@ -40,6 +40,12 @@ public final class PendingWork {
   /** Exceeds a normal decision time, so that nothing is forwarded under a correct leader. */
   private static final long FORWARDING_DELAY_MS = 250;
 
+  /**
+   * Idle time that counts toward later block timeouts. Transactions that arrive close together in a
+   * nearly idle network then do not wait, and the mean rate of partial blocks keeps its bound.
+   */
+  private static final long MAX_PARTIAL_BLOCK_CREDIT_MS = 75;
+
   private static final long FORWARDING_REPEAT_MS = 500;
   private static final long FORWARDING_CHECK_MS = 50;
   private static final long NEVER = Long.MAX_VALUE;
@@ -200,7 +206,9 @@ public final class PendingWork {
       announcementTimer.scheduleWithin(nextPartialBlockTimeMs - nowMs);
       selected = selected.subList(0, countInFullBlocks(selected));
     } else {
-      nextPartialBlockTimeMs = nowMs + context.getLimits().getBlockTimeoutMs();
+      long timeoutMs = context.getLimits().getBlockTimeoutMs();
+      nextPartialBlockTimeMs =
+          Math.max(nextPartialBlockTimeMs, nowMs - MAX_PARTIAL_BLOCK_CREDIT_MS) + timeoutMs;
       // The limits of a value can leave certificates for the next one.
       announcementTimer.scheduleWithin(0);
     }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Bounds the number of runs. It merges runs of one tier into a run of the next, and all runs into
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * cache. The merged runs stay on top until the last step, which makes every step a valid state.
  */
 final class Compactor {
+  private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
   private static final int TIER_FAN_IN = 5;
   private static final int BASE_SIZE_RATIO = 4;
   private static final int TABLES_PER_BASE_STEP = 4;
@@ -42,6 +45,7 @@ final class Compactor {
         && !upperRuns.isEmpty()
         && upperRuns.stream().mapToLong(Run::getSizeBytes).sum()
             >= base.getSizeBytes() / BASE_SIZE_RATIO) {
+      LOG.info("Merging {} runs into a base of {} bytes", upperRuns.size(), base.getSizeBytes());
       baseSources = upperRuns;
       nextBaseTableIndex = 0;
       nextBaseKey = Cursor.NO_BYTES;
@@ -106,6 +110,7 @@ final class Compactor {
     if (endKey == null) {
       catalog.commitEdit(List.of(), null, (runs, _) -> runs.removeAll(baseSources));
       baseSources = List.of();
+      LOG.info("Finished the merge into the base; {} runs remain", catalog.getRuns().size());
     } else {
       nextBaseTableIndex = nextIndex;
       nextBaseKey = endKey;
