@@ -25,6 +25,9 @@ final class MemTable implements SortedKeys.KeyOrder {
   private static final int TYPICAL_KEY_BYTES = 40;
   private static final int BYTES_PER_KEY = 64;
 
+  /** Each scan may have to skip this many keys that were added after its snapshot. */
+  static final int MAX_INVISIBLE_KEYS = 1024;
+
   /**
    * A key is its length and bytes. A version is the previous one's offset, a length and a value.
    */
@@ -115,9 +118,21 @@ final class MemTable implements SortedKeys.KeyOrder {
     sortedKeys.extendTo(visibleKeyCount);
   }
 
+  /** Returns sorted sequences of the first {@code visibleKeyCount} keys, and of few later ones. */
+  List<int[]> listSequences(int visibleKeyCount) {
+    List<int[]> sequences = sortedKeys.extendTo(visibleKeyCount);
+    int sortedCount = sequences.stream().mapToInt(sequence -> sequence.length).sum();
+    if (sortedCount - visibleKeyCount <= MAX_INVISIBLE_KEYS) {
+      return sequences;
+    }
+    return sequences.stream()
+        .map(sequence -> Arrays.stream(sequence).filter(n -> n < visibleKeyCount).toArray())
+        .toList();
+  }
+
   /** Adds cursors with disjoint keys, which together cover the keys from {@code startKey} on. */
-  void addCursors(byte[] startKey, int visibleBytes, int visibleKeyCount, List<Cursor> cursors) {
-    for (int[] keyNumbers : sortedKeys.extendTo(visibleKeyCount)) {
+  void addCursors(byte[] startKey, int visibleBytes, List<int[]> sequences, List<Cursor> cursors) {
+    for (int[] keyNumbers : sequences) {
       cursors.add(new SequenceCursor(keyNumbers, startKey, visibleBytes));
     }
   }
