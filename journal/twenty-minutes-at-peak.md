@@ -82,13 +82,13 @@ sources hashed only a quarter of the state in 120 s.
 A profile of a source had 125 of 137 samples in the memtable's cursor. A memtable's sorted key order is
 shared by all its snapshots, so it holds the keys added after a pin. Every page of 256 rows
 created a new cursor, which skipped such keys up to the next visible one. The cost depends on
-how full the memtable was at the pin, which explains 87 s in one attempt and over 400 s in the other.
+how full the memtable was at the pin, which probably explains 87 s in one attempt and 330 s in the other.
 A view now keeps the order that it first saw, without later keys. **That fix has a unit test, but was
 not measured under load.** Even at 87 s of hashing, the target leaves little room for the download,
 the installation and the replay that follows.
 
 Replay ran meanwhile at about 137 blocks, or 42,000 transactions, a second. Both peers were killed
-210 s after their start, while the sources hashed, and rejoined the snapshots in progress.
+210 s after their start, while the sources hashed. Both then used the snapshot that the first had requested.
 
 | | Old disk | Empty disk |
 |---|---|---|
@@ -104,9 +104,9 @@ peer with the empty disk was its organization's first, and absent for the whole 
 be the cost of its absence and not of its catch-up.
 
 Both peers reached the others' commit hash at height 85,733. Their backfill was not awaited: it had
-reached 11% after 70 s at one. Through the peer with the empty disk alone, a reference from block 2,861 gave
-`already_committed` and a new one committed. Resubmitted bundles from blocks 5,000 and 84,732 were
-flagged `OUTSIDE_WINDOW` and `DUPLICATE` there, with the same commit hash as at another peer.
+reached 11% after 70 s at one. With each as the only reachable peer of its organization, a reference from
+before block 2,900 gave `already_committed` and a new one committed. Both flagged a resubmitted bundle of
+block 5,000 `OUTSIDE_WINDOW`, and a recent one `DUPLICATE`, with the same commit hash as another peer.
 
 ## Audit
 
