@@ -55,3 +55,11 @@ dropped.
 The client's limit bounds the mean latency of its operations. The tail belongs to those that need
 the few saturated endorsers, whose validation lags by up to 3 to 5 s. Not tried: a limit per required
 organization, and moving deltas off the first peer while no exact reader exists.
+
+## Many SDK instances
+
+1,008 instances on 14 load hosts committed 8,040 of 12,000 tx/s, and some operations failed from the
+first seconds, at 1,500 tx/s, with timeouts and connections closed during the TLS handshake. Each
+instance opens a connection to every organization at once, 14,000 in all, on cold JVMs. Whether the
+handshakes, the limit on connections per organization or the load hosts' CPU is the cause was not
+examined. The audit passed, with 71,076 duplicates and 15,987 cancellations among 725,704 transactions.
