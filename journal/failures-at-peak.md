@@ -148,3 +148,25 @@ Its author changed it twice after failures.
 |---|---|
 | Directories are named instead of drawn by seed. | The assertions are unchanged, but the change also cut the damage rounds from 7 to 5, and raised the load from 30 to 50 tx/s. The two rounds are restored, and the test passes under both plugins. |
 | A deleted segment is not restored if the peer has extended an earlier one. | As strict: the audit then reads only what the peer wrote, and a gap would fail it. |
+
+## Power loss on all machines at once
+
+Two short runs followed the fixes above: `raft` at `2d9b758` and `bft` at `6639eb8`. After 15 s at
+12,000 tx/s all nodes were frozen at one instant and the generators stopped. Within about 10 s all 78
+machines lost their unsynced writes together, and all nodes were started.
+
+| | `raft` | `bft` |
+|---|---|---|
+| All 63 nodes ready, without load | 33 s | 26 s |
+| Ordered transactions | 316,458 | 314,789 |
+| A new transaction commits, and `audit --history` passes on 56 peers | yes | yes |
+
+An earlier `bft` attempt, in which most generators missed their start, also passed.
+
+## A test that was narrowed
+
+The test of finding 1 got a warm-up after it failed, and an independent check found that the warm-up
+hides a defect. A new client that starts at 4,000 operations/s while one organization is silent did not
+commit 2,743 of 20,000 unrelated operations, all in its first 2.4 s. The likely cause is the first hedge
+delay of 1 s, during which the admission slots fill. **Not fixed**; the case without the warm-up
+belongs in `PeerFaultTest` with the fix.
