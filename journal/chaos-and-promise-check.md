@@ -73,3 +73,11 @@ On 32 shared cores, with a load average of 35 to 230. The runs saw successive bu
 | raft, 3 | 8 | power loss, damaged file, old or empty disk | 8 | 4,085 | passed |
 
 Recovery after a round took 0.2 to 14.4 s, JVM starts included. No run showed a fork, a lost commit, a wrong read or a changed status.
+
+## A status below the published height
+
+`StorageFaultTest` failed once under `raft`: a restarted peer answered at
+height 346 after 347 had been visible. The logs were not kept. By reading: statuses are answered at the
+height whose listeners have run, while readiness follows the published height, which is ahead for a
+moment. A status request now waits for the height published at its arrival. That gap has a test; that it
+caused this failure is inferred, and an orderer with a damaged file restarted in the same round.

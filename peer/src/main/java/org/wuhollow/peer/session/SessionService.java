@@ -224,7 +224,8 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
           Failure.Code.UNAUTHORIZED,
           "a peer reports statuses to its own organization only");
     } else {
-      gate.admitRequest(request);
+      gate.admitRequest(
+          request.message().hasStatus() ? request.raiseMinHeight(ledger.getHeight()) : request);
     }
   }
 

@@ -30,6 +30,11 @@ final class FakeLedger implements LedgerView, LedgerSnapshot {
     this.configuration = configuration;
   }
 
+  /** Makes a height visible, as the ledger does before it calls its listeners. */
+  void publishHeight(long publishedHeight) {
+    height = publishedHeight;
+  }
+
   void commitBlock(CommittedTransaction... transactions) {
     long nextHeight = height + 1;
     height = nextHeight;

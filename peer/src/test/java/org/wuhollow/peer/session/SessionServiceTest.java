@@ -225,6 +225,15 @@ class SessionServiceTest {
   }
 
   @Test
+  void reportsNoStatusBelowThePublishedHeight() throws Exception {
+    ledger.publishHeight(1);
+    SessionResponse response =
+        sendRequest(SessionRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()));
+    assertThat(response.hasStatus()).isFalse();
+    assertThat(response.getFailure().getCode()).isEqualTo(Failure.Code.BEHIND);
+  }
+
+  @Test
   void notifiesVerdictAndExpiry() throws Exception {
     Hash decided = new Hash(1, 0, 0, 0);
     Hash expired = new Hash(2, 0, 0, 0);
