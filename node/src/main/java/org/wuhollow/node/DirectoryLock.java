@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.wuhollow.storage.DiskErrors;
 
 /**
  * Keeps a second process out of a directory, and tells others the owner's process ID. The operating
@@ -49,6 +50,8 @@ public final class DirectoryLock implements AutoCloseable {
           FILES_LOCKED_HERE.add(file);
           return new DirectoryLock(file, channel);
         }
+      } catch (IOException e) {
+        throw DiskErrors.attachPath(file, e);
       } finally {
         if (!FILES_LOCKED_HERE.contains(file)) {
           channel.close();

@@ -1,6 +1,12 @@
 package org.wuhollow.node;
 
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Describes a failure in one line for an operator. */
@@ -11,14 +17,51 @@ public final class FailureText {
 
   /** Appends the root cause, since libraries often name a full disk only there. */
   public static String describeFailure(Throwable failure) {
-    String text = getMessage(failure);
-    String rootText = getMessage(listCauses(failure).toList().getLast());
-    return text.contains(rootText) ? text : text + " (" + rootText + ")";
+    return appendRootCause(getMessage(failure), failure);
+  }
+
+  /** Describes why a node stops. A disk error gets its path, its root cause and the remedy. */
+  public static String describeNodeFailure(Throwable failure) {
+    FileSystemException diskError = findDiskError(failure).orElse(null);
+    if (diskError == null) {
+      return describeFailure(failure);
+    }
+    String text = appendRootCause(appendMessage(getMessage(failure), diskError), failure);
+    return text + (text.endsWith(".") ? " " : ". ") + getRemedy(diskError);
+  }
+
+  /** Returns the innermost disk error among the causes, which has the most specific path. */
+  public static Optional<FileSystemException> findDiskError(Throwable failure) {
+    return listCauses(failure)
+        .filter(FileSystemException.class::isInstance)
+        .map(FileSystemException.class::cast)
+        .reduce((_, inner) -> inner);
   }
 
   /** Returns {@code failure} and then its causes. */
   public static Stream<Throwable> listCauses(Throwable failure) {
     return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).limit(MAX_CAUSES);
+  }
+
+  private static String getRemedy(FileSystemException diskError) {
+    return switch (diskError) {
+      case AccessDeniedException _ ->
+          "Permission is denied. Give the node's user access to that path, then restart the node.";
+      case NoSuchFileException _ ->
+          "That path does not exist. Mount its disk or restore it, then restart the node.";
+      case FileAlreadyExistsException _, NotDirectoryException _ ->
+          "That path must be a directory. Rename the file there, then restart the node.";
+      default -> "Free or repair the disk, then restart the node.";
+    };
+  }
+
+  private static String appendRootCause(String text, Throwable failure) {
+    return appendMessage(text, listCauses(failure).toList().getLast());
+  }
+
+  private static String appendMessage(String text, Throwable cause) {
+    String message = getMessage(cause);
+    return text.contains(message) ? text : text + " (" + message + ")";
   }
 
   private static String getMessage(Throwable failure) {

@@ -6,6 +6,9 @@ import org.slf4j.LoggerFactory;
 public interface FatalErrorHandler {
   int EXIT_CODE = 70;
 
+  /** Starts the log message with the cause. Other threads can log after it, until the halt. */
+  String MESSAGE_PREFIX = "The node stops: ";
+
   /**
    * Logs the cause and halts. Shutdown hooks do not run, because they could write state that the
    * error has made inconsistent.
@@ -14,7 +17,7 @@ public interface FatalErrorHandler {
       cause -> {
         try {
           LoggerFactory.getLogger(FatalErrorHandler.class)
-              .error("The node stops: {}", FailureText.describeFailure(cause), cause);
+              .error(MESSAGE_PREFIX + "{}", FailureText.describeNodeFailure(cause), cause);
         } finally {
           Runtime.getRuntime().halt(EXIT_CODE);
         }

@@ -14,13 +14,13 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
 import java.util.function.Supplier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.storage.DiskErrors;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.RpcServer;
@@ -93,7 +93,7 @@ public final class NodeContext implements AutoCloseable {
   private void acquireResources() throws IOException {
     resources.push(DirectoryLock.acquire(directory.path()));
     checkListenPort();
-    Files.createDirectories(directory.getDataDirectory());
+    LocalFileSystem.INSTANCE.createDirectories(directory.getDataDirectory());
     resources.push(registry::close);
     registerMetrics();
     var certificateMonitor = new CertificateMonitor(transport);
@@ -205,7 +205,13 @@ public final class NodeContext implements AutoCloseable {
 
   /** Stops the node because of {@code cause}. Returns only if a test has replaced the handler. */
   public void reportFatalError(Throwable cause) {
-    fatalErrorHandler.handleFatalError(cause);
+    // The JVM reports a failed read of a memory-mapped file (SIGBUS) as this error.
+    boolean isMappedReadError =
+        FailureText.listCauses(cause)
+            .anyMatch(
+                e -> e instanceof InternalError && e.toString().contains("unsafe memory access"));
+    fatalErrorHandler.handleFatalError(
+        isMappedReadError ? DiskErrors.attachPath(getDataDirectory(), cause) : cause);
   }
 
   @Override

@@ -61,21 +61,33 @@ final class LocalFileHandle implements FileHandle {
 
   @Override
   public void truncate(long sizeBytes) throws IOException {
-    channel.truncate(sizeBytes);
+    try {
+      channel.truncate(sizeBytes);
+    } catch (IOException e) {
+      throw DiskErrors.attachPath(file, e);
+    }
   }
 
   @Override
   public void sync() throws IOException {
-    channel.force(false);
+    forceChannel(/* includeMetadata= */ false);
   }
 
   void syncWithMetadata() throws IOException {
-    channel.force(true);
+    forceChannel(/* includeMetadata= */ true);
   }
 
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  private void forceChannel(boolean includeMetadata) throws IOException {
+    try {
+      channel.force(includeMetadata);
+    } catch (IOException e) {
+      throw DiskErrors.attachPath(file, e);
+    }
   }
 
   private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
@@ -84,8 +96,7 @@ final class LocalFileHandle implements FileHandle {
 
   private int getByteCount(Future<Integer> transfer) throws IOException {
     if (transfer.state() == Future.State.FAILED) {
-      Throwable cause = transfer.exceptionNow();
-      throw new IOException(file + ": " + cause.getMessage(), cause);
+      throw DiskErrors.attachPath(file, transfer.exceptionNow());
     }
     return transfer.resultNow();
   }

@@ -390,9 +390,7 @@ public final class SegmentedLog implements AutoCloseable {
       }
     }
     throw new UncheckedIOException(
-        "Cannot write the log in %s: %s. Free or repair the disk, then restart the node."
-            .formatted(directory, cause.getMessage()),
-        cause);
+        "Cannot write the log in %s: %s".formatted(directory, cause.getMessage()), cause);
   }
 
   private interface Change {

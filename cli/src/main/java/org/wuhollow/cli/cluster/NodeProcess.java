@@ -3,13 +3,13 @@ package org.wuhollow.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.wuhollow.node.FatalErrorHandler;
 import org.wuhollow.node.NodeDirectory;
 
 /** A node that this process launched. Its output starts at {@code logOffset} in the log file. */
@@ -34,7 +34,10 @@ public record NodeProcess(NodeDirectory directory, Process process, long logOffs
     }
   }
 
-  /** Returns the last error record, or else the last plain lines, which the JVM itself writes. */
+  /**
+   * Returns the cause that the node reported. Without one, returns the last error record, or else
+   * the last plain lines, which the JVM itself writes.
+   */
   public String readExitCause() throws IOException {
     Path file = getLogFile(directory);
     List<String> lines;
@@ -42,15 +45,20 @@ public record NodeProcess(NodeDirectory directory, Process process, long logOffs
       log.skipNBytes(Math.max(logOffset, Files.size(file) - MAX_TAIL_BYTES));
       lines = new String(log.readAllBytes(), UTF_8).lines().toList();
     }
-    for (String line : lines.reversed()) {
+    String lastError = null;
+    for (String line : lines) {
+      if (line.startsWith("error: ")) {
+        return line;
+      }
       if (line.startsWith("{") && line.contains("\"level\":\"ERROR\"")) {
-        try {
-          JsonNode record = new ObjectMapper().readTree(line);
-          return record.path("formattedMessage").asText();
-        } catch (JsonProcessingException e) {
-          return line;
+        lastError = parseMessage(line);
+        if (lastError.startsWith(FatalErrorHandler.MESSAGE_PREFIX)) {
+          return lastError;
         }
       }
+    }
+    if (lastError != null) {
+      return lastError;
     }
     List<String> plainLines = lines.stream().filter(line -> !line.startsWith("{")).toList();
     return plainLines.isEmpty()
@@ -59,5 +67,13 @@ public record NodeProcess(NodeDirectory directory, Process process, long logOffs
             "\n",
             plainLines.subList(
                 Math.max(0, plainLines.size() - MAX_CAUSE_LINES), plainLines.size()));
+  }
+
+  private static String parseMessage(String line) {
+    try {
+      return new ObjectMapper().readTree(line).path("formattedMessage").asText();
+    } catch (JsonProcessingException e) {
+      return line;
+    }
   }
 }

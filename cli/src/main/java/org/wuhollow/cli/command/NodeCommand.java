@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.cli.LoggingConfigurator;
+import org.wuhollow.node.FailureText;
 import org.wuhollow.node.FatalErrorHandler;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;
@@ -53,8 +54,17 @@ abstract class NodeCommand implements Callable<Integer> {
     // A node without one of its threads would look alive and do nothing.
     Thread.setDefaultUncaughtExceptionHandler(
         (_, cause) -> FatalErrorHandler.HALT.handleFatalError(cause));
-    NodeContext context = NodeContext.open(directory, clock, fileSystem, FatalErrorHandler.HALT);
-    AutoCloseable node = startNode(context);
+    NodeContext context;
+    AutoCloseable node;
+    try {
+      context = NodeContext.open(directory, clock, fileSystem, FatalErrorHandler.HALT);
+      node = startNode(context);
+    } catch (IOException | RuntimeException e) {
+      if (FailureText.findDiskError(e).isPresent()) {
+        throw new IOException(FailureText.describeNodeFailure(e), e);
+      }
+      throw e;
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
     LoggerFactory.getLogger(NodeCommand.class)
         .info(

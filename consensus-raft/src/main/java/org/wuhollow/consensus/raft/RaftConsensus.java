@@ -2,6 +2,7 @@ package org.wuhollow.consensus.raft;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionPosition;
 import org.wuhollow.orderer.consensus.DecisionProgress;
+import org.wuhollow.storage.DiskErrors;
 
 /** The plugin's part on the orderer's event loop: hands work to the {@link Replica} and back. */
 final class RaftConsensus implements Consensus {
@@ -189,6 +191,11 @@ final class RaftConsensus implements Consensus {
   private void stopNode(Throwable cause) {
     executeOnEventLoop(
         () -> {
+          // Ratis opens no socket, so each of its I/O errors comes from the disk.
+          if (cause instanceof IOException || cause instanceof UncheckedIOException) {
+            throw new UncheckedIOException(
+                "Cannot access the Raft log", DiskErrors.attachPath(context.directory(), cause));
+          }
           throw new IllegalStateException(
               "The Raft replica in "
                   + context.directory()

@@ -99,7 +99,7 @@ final class Replica {
     try {
       state.open();
     } catch (IOException | RuntimeException e) {
-      throw new IOException(
+      throw new IllegalStateException(
           ("cannot open the log: %s. If the disk is not full, these files are damaged: move %s"
                   + " away, and the orderer rejoins as one that has lost its disk")
               .formatted(e.getMessage(), context.directory()),

@@ -2,6 +2,7 @@ package org.wuhollow.peer.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +16,13 @@ import org.wuhollow.core.transaction.StateKeys;
 
 /** Reads a RocksDB snapshot. */
 final class RocksSnapshot implements StateSnapshot {
+  private final Path directory;
   private final RocksDB database;
   private final Snapshot snapshot;
   private final ReadOptions readOptions;
 
-  RocksSnapshot(RocksDB database) {
+  RocksSnapshot(Path directory, RocksDB database) {
+    this.directory = directory;
     this.database = database;
     this.snapshot = database.getSnapshot();
     this.readOptions = createReadOptions(snapshot);
@@ -30,7 +33,7 @@ final class RocksSnapshot implements StateSnapshot {
     try {
       return RocksEncoding.decodeEntry(database.get(readOptions, key.getBytes()));
     } catch (RocksDBException e) {
-      throw RocksStateStore.translateException(e);
+      throw RocksStateStore.translateException(directory, e);
     }
   }
 
@@ -54,7 +57,7 @@ final class RocksSnapshot implements StateSnapshot {
       return readRows(
           scanOptions.setIterateUpperBound(upperBound), startKey.toByteArray(), rowLimit);
     } catch (RocksDBException e) {
-      throw RocksStateStore.translateException(e);
+      throw RocksStateStore.translateException(directory, e);
     }
   }
 

@@ -12,18 +12,21 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.wuhollow.storage.DiskErrors;
 
 /**
  * A state store in RocksDB without its write-ahead log. Memtables reach the disk whole and in
  * order, so the savepoint that survives a crash matches the changes that survive.
  */
 final class RocksStateStore implements StateStore {
+  private final Path directory;
   private final RocksTuning tuning;
   private final RocksDB database;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private @Nullable PageCacheWarmer warmer;
 
-  private RocksStateStore(RocksTuning tuning, RocksDB database) {
+  private RocksStateStore(Path directory, RocksTuning tuning, RocksDB database) {
+    this.directory = directory;
     this.tuning = tuning;
     this.database = database;
   }
@@ -31,17 +34,17 @@ final class RocksStateStore implements StateStore {
   static RocksStateStore open(Path directory, long memoryBytes) {
     RocksTuning tuning = new RocksTuning(memoryBytes);
     try {
-      return new RocksStateStore(tuning, RocksDB.open(tuning.getOptions(), directory.toString()));
+      return new RocksStateStore(
+          directory, tuning, RocksDB.open(tuning.getOptions(), directory.toString()));
     } catch (RocksDBException e) {
       tuning.close();
-      throw translateException(e);
+      throw translateException(directory, e);
     }
   }
 
-  /** Fills the empty store with table files that it writes in {@code scratchDirectory}. */
-  void load(StateStoreFactory.RowSource rows, Path scratchDirectory, byte[] savepoint)
-      throws IOException {
-    try (RocksTableWriter writer = new RocksTableWriter(tuning.getOptions(), scratchDirectory);
+  /** Fills the empty store with table files that it writes in its directory. */
+  void load(StateStoreFactory.RowSource rows, byte[] savepoint) throws IOException {
+    try (RocksTableWriter writer = new RocksTableWriter(tuning.getOptions(), directory);
         IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
       rows.writeRows(writer);
       List<String> files = writer.finish();
@@ -49,13 +52,13 @@ final class RocksStateStore implements StateStore {
         database.ingestExternalFile(files, ingestOptions.setMoveFiles(true));
       }
     } catch (RocksDBException e) {
-      throw translateException(e);
+      throw translateException(directory, e);
     }
     apply(List.of(), savepoint);
     flush(true);
   }
 
-  void startWarming(Path directory, long maxBytes) {
+  void startWarming(long maxBytes) {
     warmer = new PageCacheWarmer(directory, maxBytes);
   }
 
@@ -68,7 +71,7 @@ final class RocksStateStore implements StateStore {
       }
       return savepoint;
     } catch (RocksDBException e) {
-      throw translateException(e);
+      throw translateException(directory, e);
     }
   }
 
@@ -77,13 +80,13 @@ final class RocksStateStore implements StateStore {
     try (WriteBatch batch = new WriteBatch(RocksEncoding.encodeWriteBatch(changes, savepoint))) {
       database.write(writeOptions, batch);
     } catch (RocksDBException e) {
-      throw translateException(e);
+      throw translateException(directory, e);
     }
   }
 
   @Override
   public StateSnapshot createSnapshot() {
-    return new RocksSnapshot(database);
+    return new RocksSnapshot(directory, database);
   }
 
   @Override
@@ -107,15 +110,18 @@ final class RocksStateStore implements StateStore {
     try (FlushOptions flushOptions = new FlushOptions()) {
       database.flush(flushOptions.setWaitForFlush(shouldWait).setAllowWriteStall(true));
     } catch (RocksDBException e) {
-      throw translateException(e);
+      throw translateException(directory, e);
     }
   }
 
-  static UncheckedIOException translateException(RocksDBException exception) {
+  static UncheckedIOException translateException(Path directory, RocksDBException exception) {
     Status status = exception.getStatus();
-    String message = "state store: " + exception.getMessage();
+    String message = "state store " + directory + ": " + exception.getMessage();
     if (status != null && status.getCode() == Status.Code.Corruption) {
       return new StateDamagedException(message, exception);
+    }
+    if (status != null && status.getCode() == Status.Code.IOError) {
+      return new UncheckedIOException(message, DiskErrors.attachPath(directory, exception));
     }
     return new UncheckedIOException(message, new IOException(message, exception));
   }

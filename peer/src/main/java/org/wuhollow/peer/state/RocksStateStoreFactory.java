@@ -9,6 +9,7 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.storage.DiskErrors;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LocalFileSystem;
 
@@ -40,10 +41,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory {
     try {
       NativeLibraryLoader.getInstance().loadLibrary(libraryDirectory.toString());
     } catch (IOException e) {
-      throw new IOException(
-          "cannot unpack RocksDB into %s: %s. Free or repair the disk, then restart the node."
-              .formatted(libraryDirectory, e.getMessage()),
-          e);
+      throw new IOException("cannot unpack RocksDB", DiskErrors.attachPath(libraryDirectory, e));
     }
   }
 
@@ -55,7 +53,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory {
     }
     try {
       RocksStateStore store = RocksStateStore.open(directory, memoryBytes);
-      store.startWarming(directory, memoryBytes);
+      store.startWarming(memoryBytes);
       return Optional.of(addCache(store));
     } catch (UncheckedIOException e) {
       // RocksDB reports a missing file as corruption or as an I/O error, depending on the file.
@@ -78,10 +76,10 @@ public final class RocksStateStoreFactory implements StateStoreFactory {
     }
     RocksStateStore store = RocksStateStore.open(directory, memoryBytes);
     try {
-      store.load(rows, directory, savepoint);
+      store.load(rows, savepoint);
       FILE_SYSTEM.openForWriting(markerFile).close();
       FILE_SYSTEM.syncDirectory(directory);
-      store.startWarming(directory, memoryBytes);
+      store.startWarming(memoryBytes);
       return addCache(store);
     } catch (IOException | RuntimeException e) {
       try (store) {

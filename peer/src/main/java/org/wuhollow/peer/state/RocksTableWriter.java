@@ -42,7 +42,7 @@ final class RocksTableWriter implements StateStoreFactory.RowSink, AutoCloseable
         finishFile();
       }
     } catch (RocksDBException e) {
-      throw RocksStateStore.translateException(e);
+      throw RocksStateStore.translateException(directory, e);
     }
   }
 

@@ -138,8 +138,6 @@ public final class DuplicateIndex implements AutoCloseable {
 
   private UncheckedIOException describeFailure(IOException cause) {
     return new UncheckedIOException(
-        "Cannot use the duplicate index in %s: %s. Free or repair the disk, then restart the node."
-            .formatted(directory, cause.getMessage()),
-        cause);
+        "Cannot use the duplicate index in %s: %s".formatted(directory, cause.getMessage()), cause);
   }
 }
