@@ -170,6 +170,7 @@ public final class Benchmark {
     long startNanos = System.nanoTime() + computeStartDelay(now, startTime).toNanos();
     var statistics = new RunStatistics();
     var loop = new LoadLoop(model, clients, startNanos, statistics, progress);
+    loop.skipArrivals(Duration.between(startTime, now).toNanos());
     runningLoop = loop;
     if (organizations.size() < population.getMembers().getCount()) {
       follower.startFollowing(loop);
@@ -190,13 +191,16 @@ public final class Benchmark {
 
   private Duration computeStartDelay(Instant now, Instant startTime) {
     Duration delay = Duration.between(now, startTime);
-    if (delay.isNegative() || delay.compareTo(MAX_START_DELAY) > 0) {
+    double lateS = delay.negated().toMillis() / 1e3;
+    if (workload.getMeasuredDurationS(lateS) > 0 || delay.compareTo(MAX_START_DELAY) > 0) {
       throw new BenchException(
           "--start-at is %s, and this process was ready at %s; choose a time within the next hour"
               .formatted(startTime, now));
     }
     if (delay.isPositive()) {
       progress.accept("ready; starting in " + delay.toSeconds() + " s");
+    } else if (delay.isNegative()) {
+      progress.accept("ready after --start-at; skipping %.1f s of the warm-up".formatted(lateS));
     }
     return delay;
   }

@@ -80,6 +80,15 @@ final class LoadLoop {
     LockSupport.unpark(thread);
   }
 
+  /** Discards the arrivals before elapsedNanos, which would otherwise be sent as one burst. */
+  void skipArrivals(long elapsedNanos) {
+    for (ArrivalSchedule schedule : List.of(writes, pointReads, rangeReads)) {
+      while (schedule.getArrivalNanos() < elapsedNanos) {
+        schedule.advanceArrival();
+      }
+    }
+  }
+
   /** Sends every arrival, and returns the seconds of the schedule that were covered. */
   double sendArrivals() {
     while (!isStopRequested) {

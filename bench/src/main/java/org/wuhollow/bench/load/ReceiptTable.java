@@ -1,33 +1,29 @@
 package org.wuhollow.bench.load;
 
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.wuhollow.bench.preload.Population;
 import org.wuhollow.bench.preload.ReceiptState;
 import org.wuhollow.bench.preload.ReceiptState.Status;
 import org.wuhollow.bench.sampling.Permutation;
 
 /**
- * The generator's view of every slot, in about 24 bytes each. A slot is busy while an operation on
- * it is open. Not thread-safe.
+ * The generator's view of every slot. A slot is busy while an operation on it is open. Not
+ * thread-safe.
  */
 @SuppressWarnings("EnumOrdinal") // Ordinals index arrays that never leave the process.
 final class ReceiptTable {
-  static final int BYTES_PER_SLOT = 26;
+  /** Bounds the preparation time. The listed slots are a uniform sample of the preload. */
+  private static final int MAX_LISTED_COUNT = (1 << 20) - 1;
+
   private static final Status[] STATUSES = Status.values();
-  private static final int FIELD_BITS = 12;
-  private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
-  /** Generation, status, bank, buyer and holder, from the highest bits to the lowest. */
-  private final long[] packedStates;
-
-  private final int[] quantities;
-  private final int[] heights;
+  private final ReceiptStates states;
   private final BitSet busySlots;
   private final BitSet localOrganizations;
   private final Permutation ranking;
+  private final int listedCount;
 
   /** Indexed by actor and status. Only the pools of local organizations are filled. */
   private final ReceiptPool[][] pools;
@@ -40,38 +36,30 @@ final class ReceiptTable {
     int organizationCount = population.getMembers().getCount();
     this.localOrganizations = localOrganizations;
     this.ranking = ranking;
-    packedStates = new long[slotCount];
-    quantities = new int[slotCount];
-    heights = new int[slotCount];
+    states = new ReceiptStates(population);
     busySlots = new BitSet(slotCount);
+    listedCount = Math.min(slotCount, MAX_LISTED_COUNT);
     idleCounts = new int[organizationCount][STATUSES.length];
     pools = new ReceiptPool[organizationCount][STATUSES.length];
-    int[] positions = new int[slotCount];
-    for (ReceiptPool[] actorPools : pools) {
-      Arrays.setAll(actorPools, _ -> new ReceiptPool(ranking, zipf, positions));
+    int[] positions = new int[listedCount];
+    for (int actor = 0; actor < organizationCount; actor++) {
+      for (Status status : STATUSES) {
+        pools[actor][status.ordinal()] =
+            new ReceiptPool(slotCount, zipf, positions, createRankFilter(actor, status));
+      }
     }
-    IntStream.range(0, slotCount)
-        .parallel()
-        .forEach(slot -> storeState(slot, population.deriveReceipt(slot).state()));
-    for (int slot = 0; slot < slotCount; slot++) {
-      listSlot(slot);
+    for (int rank = 0; rank < listedCount; rank++) {
+      listSlot(ranking.getIndex(rank));
     }
   }
 
   ReceiptState getState(int slot) {
-    long packed = packedStates[slot];
-    return new ReceiptState(
-        STATUSES[(int) (packed >> (3 * FIELD_BITS)) & 3],
-        (int) packed & FIELD_MASK,
-        (int) (packed >> FIELD_BITS) & FIELD_MASK,
-        (int) (packed >> (2 * FIELD_BITS)) & FIELD_MASK,
-        (int) (packed >> (3 * FIELD_BITS + 2)),
-        quantities[slot]);
+    return states.getState(slot);
   }
 
   /** Returns the height of the slot's last known change. */
   long getHeight(int slot) {
-    return heights[slot];
+    return states.getHeight(slot);
   }
 
   int getSlotOfRank(int rank) {
@@ -86,6 +74,7 @@ final class ReceiptTable {
     return localOrganizations.get(organization);
   }
 
+  /** Counts listed slots only. */
   int getIdleCount(int actor, Status status) {
     return idleCounts[actor][status.ordinal()];
   }
@@ -97,19 +86,21 @@ final class ReceiptTable {
   /** Draws a slot that is not busy. The actor must be local, and its idle count positive. */
   int drawIdleSlot(RandomGenerator random, int actor, Status status) {
     ReceiptPool pool = pools[actor][status.ordinal()];
-    int slot = pool.drawSlot(random);
-    while (isBusy(slot)) {
+    int rank = pool.drawRank(random);
+    while (isBusy(ranking.getIndex(rank))) {
       // Removal bounds the redraws by one per operation, even if one slot has nearly all weight.
-      pool.removeSlot(slot);
+      pool.removeRank(rank);
       redrawCount++;
-      slot = pool.drawSlot(random);
+      rank = pool.drawRank(random);
     }
-    return slot;
+    return ranking.getIndex(rank);
   }
 
   void markBusy(int slot) {
-    ReceiptState state = getState(slot);
-    idleCounts[state.getActor()][state.status().ordinal()]--;
+    if (ranking.getRank(slot) < listedCount) {
+      ReceiptState state = getState(slot);
+      idleCounts[state.getActor()][state.status().ordinal()]--;
+    }
     busySlots.set(slot);
   }
 
@@ -126,39 +117,42 @@ final class ReceiptTable {
   boolean applyChange(int slot, ReceiptState state, long height) {
     int generation = getState(slot).generation();
     if (state.generation() < generation
-        || (state.generation() == generation && height <= heights[slot])) {
+        || (state.generation() == generation && height <= getHeight(slot))) {
       return false;
     }
     unlistSlot(slot);
-    storeState(slot, state);
-    heights[slot] = Math.toIntExact(height);
+    states.storeState(slot, state, height);
     listSlot(slot);
     return true;
   }
 
-  private void storeState(int slot, ReceiptState state) {
-    long packed = (long) state.generation() << 2 | state.status().ordinal();
-    packed = packed << FIELD_BITS | state.bank();
-    packed = packed << FIELD_BITS | state.buyer();
-    packedStates[slot] = packed << FIELD_BITS | state.holder();
-    quantities[slot] = state.quantity();
+  private IntPredicate createRankFilter(int actor, Status status) {
+    return rank -> {
+      int slot = ranking.getIndex(rank);
+      ReceiptState state = getState(slot);
+      return state.status() == status && state.getActor() == actor && !isBusy(slot);
+    };
   }
 
   private void listSlot(int slot) {
-    if (!isBusy(slot)) {
+    int rank = ranking.getRank(slot);
+    if (rank < listedCount && !isBusy(slot)) {
       ReceiptState state = getState(slot);
       idleCounts[state.getActor()][state.status().ordinal()]++;
       if (isLocal(state.getActor())) {
-        pools[state.getActor()][state.status().ordinal()].addSlot(slot);
+        pools[state.getActor()][state.status().ordinal()].addRank(rank);
       }
     }
   }
 
   private void unlistSlot(int slot) {
-    ReceiptState state = getState(slot);
-    pools[state.getActor()][state.status().ordinal()].removeSlot(slot);
-    if (!isBusy(slot)) {
-      idleCounts[state.getActor()][state.status().ordinal()]--;
+    int rank = ranking.getRank(slot);
+    if (rank < listedCount) {
+      ReceiptState state = getState(slot);
+      pools[state.getActor()][state.status().ordinal()].removeRank(rank);
+      if (!isBusy(slot)) {
+        idleCounts[state.getActor()][state.status().ordinal()]--;
+      }
     }
   }
 }

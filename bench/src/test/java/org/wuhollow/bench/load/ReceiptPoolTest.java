@@ -7,29 +7,24 @@ import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.wuhollow.bench.sampling.Permutation;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReceiptPoolTest {
   private static final int SLOT_COUNT = 100;
   private static final int DRAW_COUNT = 200_000;
 
   @ParameterizedTest
-  @ValueSource(doubles = {0, 0.3, 1.2, 4})
-  void drawsTheRemainingSlotsWithTheirWeightsAmongAllSlots(double zipf) {
+  @CsvSource({"0, 100", "0.3, 100", "1.2, 100", "4, 100", "0, 15", "0.3, 15", "1.2, 3", "4, 3"})
+  void drawsTheRemainingRanksWithTheirWeightsAmongAllRanks(double zipf, int listedCount) {
     var random = new SplittableRandom(1);
-    var ranking = new Permutation(SLOT_COUNT, random);
-    var pool = new ReceiptPool(ranking, zipf, new int[SLOT_COUNT]);
     IntPredicate isKept = rank -> rank % 3 != 0;
-    IntStream.range(0, SLOT_COUNT).forEach(pool::addSlot);
-    IntStream.range(0, SLOT_COUNT)
-        .filter(isKept.negate())
-        .map(ranking::getIndex)
-        .forEach(pool::removeSlot);
+    var pool = new ReceiptPool(SLOT_COUNT, zipf, new int[listedCount], isKept);
+    IntStream.range(0, listedCount).forEach(pool::addRank);
+    IntStream.range(0, listedCount).filter(isKept.negate()).forEach(pool::removeRank);
 
     double[] shares = new double[SLOT_COUNT];
     for (int i = 0; i < DRAW_COUNT; i++) {
-      shares[ranking.getRank(pool.drawSlot(random))] += 1.0 / DRAW_COUNT;
+      shares[pool.drawRank(random)] += 1.0 / DRAW_COUNT;
     }
     double total =
         IntStream.range(0, SLOT_COUNT)
