@@ -52,7 +52,7 @@ final class LoadLoop {
         new ArrivalSchedule(model.workload().phases(), Seeds.createRandom(model.hostSeed(), -1));
     pointReads = createReadSchedule(model, model.workload().reads().pointRate(), -2);
     rangeReads = createReadSchedule(model, model.workload().reads().rangeRate(), -3);
-    recorder = new RunRecorder(statistics, model.population().getMembers(), durationS);
+    recorder = new RunRecorder(statistics, model.population().getMembers(), model.workload());
     dispatcher = new Dispatcher(model, writes, sender, timing, statistics, recorder);
   }
 

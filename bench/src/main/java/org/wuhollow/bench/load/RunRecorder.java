@@ -2,11 +2,15 @@ package org.wuhollow.bench.load;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.wuhollow.bench.preload.Members;
 import org.wuhollow.bench.report.Outcome;
+import org.wuhollow.bench.report.PhaseStatistics;
 import org.wuhollow.bench.report.RunStatistics;
 import org.wuhollow.bench.report.RunStatistics.Series;
 import org.wuhollow.bench.report.Tally;
+import org.wuhollow.bench.workload.Workload;
 
 /** Assigns each call to the tallies that count it. Times are since the start of the run. */
 final class RunRecorder {
@@ -17,11 +21,20 @@ final class RunRecorder {
 
   private final RunStatistics statistics;
   private final Members members;
+  private final NavigableMap<Long, PhaseStatistics> phasesByStartNanos = new TreeMap<>();
   private final int windowCount;
   private final long endNanos;
   private Tally recentWrites = new Tally();
 
-  RunRecorder(RunStatistics statistics, Members members, double durationS) {
+  RunRecorder(RunStatistics statistics, Members members, Workload workload) {
+    double durationS = 0;
+    for (int index = 0; index < workload.phases().size(); index++) {
+      PhaseStatistics phase = statistics.getPhase(index);
+      phase.durationS = workload.phases().get(index).durationS();
+      phasesByStartNanos.put(
+          index == 0 ? Long.MIN_VALUE : (long) (durationS * SECOND_NANOS), phase);
+      durationS += phase.durationS;
+    }
     this.statistics = statistics;
     this.members = members;
     this.endNanos = (long) (durationS * SECOND_NANOS);
@@ -37,10 +50,13 @@ final class RunRecorder {
           default -> Series.WRITES;
         };
     boolean isWrite = series == Series.WRITES;
-    List<Tally> tallies = new ArrayList<>(5);
+    List<Tally> tallies = new ArrayList<>(7);
     if (isWrite) {
       int second = (int) Math.min(arrivalNanos / SECOND_NANOS, windowCount - 1);
       tallies.add(statistics.getWindow(second).arrivals);
+      PhaseStatistics phase = findPhase(arrivalNanos);
+      tallies.add(phase.arrivals);
+      tallies.add(phase.getOrganizationTally(getOrganizationName(call)));
     }
     if (isMeasured) {
       statistics.recordDelay(Series.DISPATCH_DELAY, sentNanos - arrivalNanos);
@@ -53,9 +69,16 @@ final class RunRecorder {
     return new Entry(arrivalNanos, isMeasured, isWrite, tallies);
   }
 
+  private PhaseStatistics findPhase(long timeNanos) {
+    return phasesByStartNanos.floorEntry(timeNanos).getValue();
+  }
+
+  private String getOrganizationName(Call call) {
+    return members.getOrganization(call.organization()).getName();
+  }
+
   private void addWriteTallies(Call call, List<Tally> tallies) {
-    String organization = members.getOrganization(call.organization()).getName();
-    tallies.add(statistics.getOrganizationTally(organization));
+    tallies.add(statistics.getOrganizationTally(getOrganizationName(call)));
     tallies.add(statistics.getFunctionTally(call.kind().getFunctionName()));
     switch (call.kind()) {
       case ISSUE_RECEIPT, REDEEM_RECEIPT -> tallies.add(statistics.getTally(Series.HOT));
@@ -75,6 +98,11 @@ final class RunRecorder {
     }
     if (!entry.isWrite) {
       return;
+    }
+    if (outcome == Outcome.COMMITTED && completedNanos < endNanos) {
+      findPhase(completedNanos).notifiedCommitCount++;
+    } else if (outcome == Outcome.REFUSED) {
+      findPhase(entry.arrivalNanos).recordRefusal(latencyNanos);
     }
     recentWrites.recordOffer();
     recentWrites.recordOutcome(outcome, latencyNanos, 0);

@@ -40,6 +40,8 @@ public final class ReportSummary {
     putClasses(json.putObject("functions"), statistics.getFunctions());
     json.set("failure_reasons", Report.MAPPER.valueToTree(statistics.getReasons()));
     json.set("run", Report.MAPPER.valueToTree(report.run()));
+    ArrayNode phases = json.putArray("phases");
+    statistics.getPhases().forEach(phase -> putPhase(phases.addObject(), phase));
     putWindows(json.putArray("windows"), statistics);
     return json;
   }
@@ -50,7 +52,7 @@ public final class ReportSummary {
     var text = new StringBuilder();
     for (var field : json.properties()) {
       switch (field.getKey()) {
-        case "organizations", "functions", "run", "windows" -> {}
+        case "organizations", "functions", "run", "phases", "windows" -> {}
         case "failure_reasons" -> {
           for (var reason : field.getValue().properties()) {
             text.append("%10s  %s%n".formatted(reason.getValue(), reason.getKey()));
@@ -110,6 +112,17 @@ public final class ReportSummary {
 
   private static @Nullable Double getPerTransaction(double amount, PeerUsage total) {
     return total.transactions() == 0 ? null : round(amount / total.transactions());
+  }
+
+  private static void putPhase(ObjectNode json, PhaseStatistics phase) {
+    putCounts(json, phase.arrivals)
+        .put("offered_tps", divide(phase.arrivals.getOfferedCount(), phase.durationS))
+        .put("goodput_tps", divide(phase.notifiedCommitCount, phase.durationS))
+        .put("p50_ms", phase.arrivals.getPercentileMs(50))
+        .put("p99_ms", phase.arrivals.getPercentileMs(99))
+        .put("admitted_p99_ms", phase.arrivals.getAdmittedPercentileMs(99))
+        .put("refusal_p99_ms", phase.refusalDelays.getPercentileMs(99));
+    putClasses(json.putObject("organizations"), phase.organizations);
   }
 
   private static void putWindows(ArrayNode json, RunStatistics statistics) {

@@ -53,6 +53,7 @@ public final class RunStatistics {
   private final Map<String, Long> reasons = new TreeMap<>();
   private final Map<String, PeerUsage> peers = new TreeMap<>();
   private final List<Window> windows = new ArrayList<>();
+  private final List<PhaseStatistics> phases = new ArrayList<>();
   private String lastMessage = "";
   private String lastTemplate = "";
 
@@ -75,10 +76,15 @@ public final class RunStatistics {
     return windows.get(second);
   }
 
+  public PhaseStatistics getPhase(int index) {
+    while (phases.size() <= index) {
+      phases.add(new PhaseStatistics());
+    }
+    return phases.get(index);
+  }
+
   public void recordDelay(Series name, long delayNanos) {
-    Tally tally = getTally(name);
-    tally.recordOffer();
-    tally.recordOutcome(Outcome.COMMITTED, delayNanos, 0);
+    getTally(name).recordDelay(delayNanos);
   }
 
   public void addCount(Counter counter, long count) {
@@ -126,6 +132,10 @@ public final class RunStatistics {
     return peers;
   }
 
+  List<PhaseStatistics> getPhases() {
+    return phases;
+  }
+
   List<Window> getWindows() {
     return windows;
   }
@@ -148,6 +158,7 @@ public final class RunStatistics {
     functions.forEach((name, tally) -> functionsJson.set(name, tally.toJson()));
     json.set("reasons", Report.MAPPER.valueToTree(reasons));
     json.set("peers", Report.MAPPER.valueToTree(peers));
+    json.putArray("phases").addAll(phases.stream().map(PhaseStatistics::toJson).toList());
     ArrayNode windowsJson = json.putArray("windows");
     for (Window window : windows) {
       windowsJson.add(window.arrivals.toJson().put("notified", window.notifiedCommitCount));
@@ -173,6 +184,10 @@ public final class RunStatistics {
     }
     for (var entry : json.required("peers").properties()) {
       recordPeerUsage(entry.getKey(), Report.MAPPER.treeToValue(entry.getValue(), PeerUsage.class));
+    }
+    JsonNode phasesJson = json.required("phases");
+    for (int index = 0; index < phasesJson.size(); index++) {
+      getPhase(index).addJson(phasesJson.get(index));
     }
     JsonNode windowsJson = json.required("windows");
     for (int second = 0; second < windowsJson.size(); second++) {

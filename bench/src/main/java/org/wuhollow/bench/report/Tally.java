@@ -36,6 +36,12 @@ public final class Tally {
     return new Tally(new PackedHistogram(SIGNIFICANT_DIGITS));
   }
 
+  /** Records a time that has no outcome, as a commit. */
+  void recordDelay(long delayNanos) {
+    recordOffer();
+    recordOutcome(Outcome.COMMITTED, delayNanos, 0);
+  }
+
   public void recordOffer() {
     offeredCount++;
   }

@@ -137,7 +137,7 @@ final class SimulatedRun {
             new ContractSender(),
             new Dispatcher.Timing(() -> nowNanos, 0, Runnable::run),
             statistics,
-            new RunRecorder(statistics, model.population().getMembers(), workload.getDurationS()));
+            new RunRecorder(statistics, model.population().getMembers(), workload));
     scheduleArrival(writes, dispatcher::dispatchWrite);
     double readRate = workload.reads().pointRate();
     var readPhase = new Workload.Phase(workload.getDurationS(), readRate, readRate, false);

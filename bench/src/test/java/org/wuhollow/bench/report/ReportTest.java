@@ -92,6 +92,23 @@ class ReportTest {
   }
 
   @Test
+  void mergesPhasesByIndex() throws IOException {
+    List<Report> parts = List.of(createReport("a", 0), createReport("b", 0));
+    for (Report part : parts) {
+      PhaseStatistics phase = part.statistics().getPhase(1);
+      phase.durationS = 2;
+      phase.notifiedCommitCount = 30;
+      phase.recordRefusal(500_000_000);
+      phase.getOrganizationTally(part.run().organizations().getFirst()).recordOffer();
+    }
+    JsonNode json = Report.mergeReports(parts).toJson();
+    assertThat(json.at("/phases/0/goodput_tps").asDouble()).isZero();
+    assertThat(json.at("/phases/1/goodput_tps").asDouble()).isEqualTo(30);
+    assertThat(json.at("/phases/1/refusal_p99_ms").asDouble()).isCloseTo(500, within(1.0));
+    assertThat(json.at("/phases/1/organizations/b/offered").asLong()).isEqualTo(1);
+  }
+
+  @Test
   void refusesToMergeOtherRunsOrOnePartTwice() throws IOException {
     Report first = createReport("a", 0);
     assertThatThrownBy(() -> Report.mergeReports(List.of(first, createReport("b", 1))))
