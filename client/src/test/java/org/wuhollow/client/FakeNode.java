@@ -17,6 +17,7 @@ abstract class FakeNode<Q, R> {
 
   final EventLoop loop;
   private final List<Session> sessions = new ArrayList<>();
+  private double busyUntilMs;
   private boolean isDown;
 
   FakeNode(EventLoop loop) {
@@ -24,6 +25,11 @@ abstract class FakeNode<Q, R> {
   }
 
   abstract void handleRequest(Q request, Session session);
+
+  /** Requests are served one at a time. */
+  double getServiceTimeMs(Q request) {
+    return 0;
+  }
 
   Session openSession(Connector.StreamListener<R> listener) {
     Session session = new Session(listener);
@@ -57,8 +63,9 @@ abstract class FakeNode<Q, R> {
 
     @Override
     public boolean trySend(Q request) {
+      busyUntilMs = Math.max(busyUntilMs, (double) loop.getTimeMs()) + getServiceTimeMs(request);
       loop.schedule(
-          latencyMs,
+          latencyMs + (long) busyUntilMs - loop.getTimeMs(),
           () -> {
             if (isOpen && !isPaused) {
               requestCount++;

@@ -49,6 +49,7 @@ final class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   /** Caps the height that the peer has committed. */
   long maxHeight = Long.MAX_VALUE;
 
+  double serviceTimePerProposalMs;
   long heightExaggeration;
   boolean signsWrongly;
   boolean alwaysMismatches;
@@ -65,6 +66,11 @@ final class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
     this.ledger = ledger;
     this.peerId = peerId;
     this.key = TestConfigurations.createKey(peerId);
+  }
+
+  @Override
+  double getServiceTimeMs(SessionRequest request) {
+    return serviceTimePerProposalMs * request.getEndorse().getProposalsCount();
   }
 
   void notifyWatchers() {

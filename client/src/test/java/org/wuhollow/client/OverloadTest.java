@@ -35,6 +35,36 @@ class OverloadTest extends SimulatedClientTest {
     assertAllCommitted(afterwards, 1_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {11, 21})
+  void movesRequestsFromSaturatedPeerToPromptOne(int peerId) {
+    network.getPeer(peerId).serviceTimePerProposalMs = 1;
+    assertAllCommitted(
+        network.runLoad(client, 15_000, 1_500, index -> createIncrement("k" + index, "guard", "2")),
+        500);
+    assertThat(network.getPeer(peerId).proposalCount).isGreaterThan(2_000);
+  }
+
+  @Test
+  void boundsLatencyWhenOneRequiredOrganizationIsSaturated() {
+    ledger.blockCapacity = (int) (CAPACITY_PER_SECOND * FakeLedger.BLOCK_INTERVAL_MS / 1_000);
+    network.getPeers(2).forEach(peer -> peer.serviceTimePerProposalMs = 8);
+    List<Completion> completions =
+        network.runLoad(
+            client,
+            50_000,
+            5_000,
+            index -> createIncrement("k" + index, "guard", index % 5 == 0 ? "2" : "4"));
+    List<Completion> steadyState = completions.subList(20_000, 45_000);
+    assertThat(steadyState)
+        .filteredOn(item -> item.outcome() instanceof Outcome.Refused)
+        .allMatch(item -> item.latencyMs() <= 1_000);
+    assertThat(steadyState)
+        .filteredOn(item -> item.outcome() instanceof Outcome.Committed)
+        .hasSizeGreaterThan(4 * CAPACITY_PER_SECOND)
+        .allMatch(item -> item.latencyMs() <= 3_000);
+  }
+
   @Test
   void raisesLimitWhenNetworkKeepsUp() {
     network.getOrderers().forEach(orderer -> orderer.orderingDelayMs = 300);

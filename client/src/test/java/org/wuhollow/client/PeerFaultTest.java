@@ -135,6 +135,15 @@ class PeerFaultTest extends SimulatedClientTest {
   @Test
   void silentOrganizationTakesNoCapacityFromOtherOperations() {
     network.runLoad(client, 1_000, 1_000, index -> createIncrement("a" + index, "guard", "2"));
+    assertOtherOperationsCommitDuringSilence();
+  }
+
+  @Test
+  void organizationThatIsSilentFromTheStartTakesNoCapacityFromOtherOperations() {
+    assertOtherOperationsCommitDuringSilence();
+  }
+
+  private void assertOtherOperationsCommitDuringSilence() {
     network.getPeers(2).forEach(peer -> peer.isPaused = true);
     List<Completion> completions =
         network.runLoad(client, 40_000, 4_000, PeerFaultTest::createHalfDependentOperation);

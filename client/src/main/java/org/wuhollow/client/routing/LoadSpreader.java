@@ -11,7 +11,7 @@ final class LoadSpreader {
   private static final int TARGET_LOAD_PERCENT = 15;
   private static final double STEP = 0.01;
 
-  /** The first peer also gets the requests that only it should serve. */
+  /** Applies while the first peer also gets all deltas. */
   private static final double MIN_FIRST_SHARE = 0.1;
 
   private final double[] shares;
@@ -25,6 +25,10 @@ final class LoadSpreader {
     Arrays.fill(shares, 1);
   }
 
+  boolean isRelay(int index) {
+    return index >= shares.length;
+  }
+
   int selectIndex() {
     for (int index = 0; index < shares.length - 1; index++) {
       credits[index] += shares[index];
@@ -36,10 +40,12 @@ final class LoadSpreader {
     return shares.length - 1;
   }
 
-  void recordLoad(int index, int loadPercent) {
+  void recordLoad(int index, int loadPercent, boolean areDeltasPinned) {
     if (index >= 0 && index < shares.length) {
       double minShare =
-          index == 0 && shares.length > 2 ? MIN_FIRST_SHARE : 1.0 / (shares.length - index);
+          areDeltasPinned && index == 0 && shares.length > 2
+              ? MIN_FIRST_SHARE
+              : 1.0 / (shares.length - index);
       shares[index] =
           Math.clamp(
               shares[index] + (loadPercent > TARGET_LOAD_PERCENT ? -STEP : STEP), minShare, 1);

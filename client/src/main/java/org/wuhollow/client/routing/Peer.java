@@ -21,6 +21,7 @@ public final class Peer {
   private final EventLoop loop;
   private final NodeDefinition definition;
   private final NodeHealth health = new NodeHealth();
+  private final DelayEstimator delay = new DelayEstimator();
   private final PeerConnection connection;
   private long lastMessageTimeMs = -1;
   private long lastSuccessMs = -1;
@@ -57,8 +58,33 @@ public final class Peer {
     return health.isSuspended();
   }
 
-  void recordAnswer() {
-    lastSuccessMs = loop.getTimeMs();
+  /** Sends a request. Its latency counts as the peer's delay only if {@code isMeasured}. */
+  void sendRequest(SessionRequest request, boolean isMeasured, Consumer<SessionResponse> handler) {
+    long sendTimeMs = loop.getTimeMs();
+    if (isMeasured) {
+      delay.recordSend(sendTimeMs);
+    }
+    connection.send(
+        request,
+        response -> {
+          if (!response.hasFailure()) {
+            lastSuccessMs = loop.getTimeMs();
+          }
+          if (isMeasured && response.hasFailure()) {
+            delay.recordFailure(sendTimeMs);
+          } else if (isMeasured) {
+            delay.recordAnswer(sendTimeMs, loop.getTimeMs());
+          }
+          handler.accept(response);
+        });
+  }
+
+  long getDelayMs() {
+    return delay.getDelayMs(loop.getTimeMs());
+  }
+
+  long getOldestRequestAgeMs() {
+    return delay.getOldestRequestAgeMs(loop.getTimeMs());
   }
 
   /** Returns whether the peer has answered a request successfully since {@code sinceMs}. */
@@ -84,9 +110,9 @@ public final class Peer {
       return;
     }
     isProbeOpen = true;
-    requestHeight(
-        minHeight,
-        configurationNumber,
+    sendRequest(
+        createHeightRequest(minHeight, configurationNumber),
+        /* isMeasured= */ true,
         response -> {
           isProbeOpen = false;
           if (!response.hasFailure()) {
@@ -97,11 +123,14 @@ public final class Peer {
 
   /** Sends the cheapest request that makes the peer wait for {@code minHeight}. */
   void requestHeight(long minHeight, long configurationNumber, Consumer<SessionResponse> handler) {
-    connection.send(
-        SessionRequest.newBuilder()
-            .setMinHeight(minHeight)
-            .setConfiguration(ConfigurationRequest.newBuilder().setKnownNumber(configurationNumber))
-            .build(),
-        handler);
+    sendRequest(
+        createHeightRequest(minHeight, configurationNumber), /* isMeasured= */ false, handler);
+  }
+
+  private static SessionRequest createHeightRequest(long minHeight, long configurationNumber) {
+    return SessionRequest.newBuilder()
+        .setMinHeight(minHeight)
+        .setConfiguration(ConfigurationRequest.newBuilder().setKnownNumber(configurationNumber))
+        .build();
   }
 }

@@ -14,7 +14,8 @@ import org.wuhollow.protocol.SessionResponse;
 /**
  * One request to an organization. It goes to the next healthy peer when a peer fails or is slow,
  * and the first valid response wins. Such peers are suspended, so when all are slow, hedging stops
- * and adds no load. A request that only waits in the queue of a working peer is not copied.
+ * and adds no load. A request that only waits in the queue of a working peer is copied only to a
+ * peer without a queue.
  */
 public final class PeerCall {
   private static final long MIN_HEDGE_DELAY_MS = 250;
@@ -24,7 +25,7 @@ public final class PeerCall {
   private static final long PING_INTERVAL_MS = 1_000;
   private static final long MAX_SILENCE_MS = 2_500;
   // Allows for a TLS handshake.
-  private static final long FIRST_HEDGE_DELAY_MS = 1_000;
+  private static final long FIRST_HEDGE_DELAY_MS = 750;
 
   /** Gets one call of onSuccess or onFailure, unless the call is cancelled. */
   public interface Listener {
@@ -38,7 +39,7 @@ public final class PeerCall {
     /** The failure is that of the last peer, and its message names that peer. */
     void onFailure(Failure failure);
 
-    /** A hedge delay has passed, and no other peer may be asked. */
+    /** A hedge delay has passed, and no other peer may be asked or the organization is silent. */
     default void onSlow() {}
   }
 
@@ -47,6 +48,7 @@ public final class PeerCall {
    *
    * @param latency the history of this kind of request, which sets the hedge delay
    * @param startIndex where to start in the group's order; taken modulo the peer count
+   * @param isPinned true if the request should go there even if another peer is faster
    * @param allowsFailover false confines the request to one peer
    * @param callsInstalledContract true if the latency depends on the contract more than on the peer
    */
@@ -54,15 +56,17 @@ public final class PeerCall {
       PeerGroup group,
       LatencyEstimator latency,
       int startIndex,
+      boolean isPinned,
       boolean allowsFailover,
       boolean callsInstalledContract) {
+
     public Route(
         PeerGroup group, LatencyEstimator latency, int startIndex, boolean allowsFailover) {
-      this(group, latency, startIndex, allowsFailover, false);
+      this(group, latency, startIndex, false, allowsFailover, false);
     }
 
     public Route withInstalledContract(boolean isInstalled) {
-      return new Route(group, latency, startIndex, allowsFailover, isInstalled);
+      return new Route(group, latency, startIndex, isPinned, allowsFailover, isInstalled);
     }
   }
 
@@ -87,7 +91,7 @@ public final class PeerCall {
   public static PeerCall start(
       EventLoop loop, Route route, SessionRequest request, Listener listener) {
     PeerCall call = new PeerCall(loop, route, request, listener);
-    Peer peer = route.group().selectPeer(route.startIndex());
+    Peer peer = route.group().selectPeer(route.startIndex(), route.isPinned());
     if (peer == null) {
       loop.execute(() -> call.fail(createUnavailable("the configuration lists no peer of it")));
     } else {
@@ -106,7 +110,10 @@ public final class PeerCall {
     awaitedPeers.add(peer);
     long sendTimeMs = loop.getTimeMs();
     lastSendTimeMs = sendTimeMs;
-    peer.getConnection().send(request, response -> onResponse(peer, sendTimeMs, response));
+    peer.sendRequest(
+        request,
+        !route.callsInstalledContract(),
+        response -> onResponse(peer, sendTimeMs, response));
     scheduleHedge();
   }
 
@@ -133,11 +140,7 @@ public final class PeerCall {
     }
     if (nowMs - lastSendTimeMs < MAX_HEDGE_DELAY_MS
         && slowPeer.isMakingProgress(nowMs - MIN_HEDGE_DELAY_MS)) {
-      // A copy would take capacity just when it is short. Only new requests move to another peer.
-      if (route.group().selectHealthyPeer(route.startIndex(), List.of(slowPeer)) != null) {
-        slowPeer.suspend();
-      }
-      hedgeTimer = loop.schedule(MIN_HEDGE_DELAY_MS, this::onHedgeDelay);
+      bypassQueue(slowPeer);
       return;
     }
     slowPeer.suspend();
@@ -147,15 +150,34 @@ public final class PeerCall {
       sendTo(nextPeer);
     } else {
       scheduleHedge();
+    }
+    if (nextPeer == null || route.group().isSilent()) {
+      listener.onSlow();
+    }
+  }
+
+  /** A copy to another busy peer would take capacity just when it is short. */
+  private void bypassQueue(Peer busyPeer) {
+    Peer promptPeer = route.group().findPromptPeer(awaitedPeers);
+    if (promptPeer == null) {
+      hedgeTimer = loop.schedule(MIN_HEDGE_DELAY_MS, this::onHedgeDelay);
+      return;
+    }
+    if (route.isPinned()) {
+      // Only a suspension moves pinned requests.
+      busyPeer.suspend();
+    }
+    if (route.allowsFailover()) {
+      sendTo(promptPeer);
+    } else {
+      scheduleHedge();
       listener.onSlow();
     }
   }
 
   private void onResponse(Peer peer, long sendTimeMs, SessionResponse response) {
     awaitedPeers.remove(peer);
-    if (!response.hasFailure()) {
-      peer.recordAnswer();
-    }
+
     if (isDone) {
       return;
     }
@@ -167,7 +189,7 @@ public final class PeerCall {
       cancel();
       peer.getHealth().recordSuccess();
       if (!route.callsInstalledContract()) {
-        route.group().recordLoad(peer, response.getUtilizationPercent());
+        route.group().recordResponse(peer, response);
         route.latency().recordSample(loop.getTimeMs() - sendTimeMs);
       }
       listener.onSuccess(peer, response);

@@ -3,9 +3,11 @@ package org.wuhollow.client.routing;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.protocol.SessionResponse;
 
 /**
  * The peers of one organization, by ascending node ID. Every client uses that order, so holds on
@@ -20,6 +22,9 @@ public final class PeerGroup {
   private static final long SILENCE_MS = 650;
 
   private static final long PIN_DURATION_MS = 10_000;
+  // Above the mean wait for the longest root window.
+  private static final long MAX_PROMPT_DELAY_MS = 100;
+  private static final long DELAY_PROBE_INTERVAL_MS = 200;
 
   private final EventLoop loop;
   private final String name;
@@ -29,6 +34,7 @@ public final class PeerGroup {
   private final LoadSpreader spreader;
   private long outageProbeTimeMs;
   private long pinnedUntilMs;
+  private boolean hasExactReaders;
 
   PeerGroup(EventLoop loop, String name, List<Peer> peers, Consumer<Peer> prober) {
     this.loop = loop;
@@ -47,15 +53,21 @@ public final class PeerGroup {
   }
 
   public boolean isMuchSlowerThan(PeerGroup other) {
-    return endorsementLatency.getSmoothedMs()
-        > SLOW_MARGIN_MS + 2 * other.endorsementLatency.getSmoothedMs();
+    return isSilent()
+        || endorsementLatency.getSmoothedMs()
+            > SLOW_MARGIN_MS + 2 * other.endorsementLatency.getSmoothedMs();
   }
 
   /** Returns the route of an endorsement. One that {@code needsClaims} starts at the first peer. */
   public PeerCall.Route createEndorsementRoute(boolean needsClaims, boolean allowsFailover) {
     boolean isPinned = needsClaims || loop.getTimeMs() < pinnedUntilMs;
     return new PeerCall.Route(
-        this, endorsementLatency, isPinned ? 0 : spreader.selectIndex(), allowsFailover);
+        this,
+        endorsementLatency,
+        isPinned ? 0 : spreader.selectIndex(),
+        isPinned,
+        allowsFailover,
+        /* callsInstalledContract= */ false);
   }
 
   /** Sends all endorsements to the first peer for a while. */
@@ -63,8 +75,18 @@ public final class PeerGroup {
     pinnedUntilMs = loop.getTimeMs() + PIN_DURATION_MS;
   }
 
-  void recordLoad(Peer peer, int loadPercent) {
-    spreader.recordLoad(peers.indexOf(peer), loadPercent);
+  /** Returns whether deltas must pass the first peer, so that it can give exact reads a turn. */
+  public boolean hasExactReaders() {
+    return hasExactReaders;
+  }
+
+  void recordResponse(Peer peer, SessionResponse response) {
+    int index = peers.indexOf(peer);
+    spreader.recordLoad(index, response.getUtilizationPercent(), hasExactReaders);
+    // A later peer holds the claims only while the first one is away.
+    if (index == 0 || response.getHasExactReaders()) {
+      hasExactReaders = response.getHasExactReaders();
+    }
   }
 
   /** Returns the site of the most preferred peer, or "" if there is no peer. */
@@ -86,10 +108,13 @@ public final class PeerGroup {
     return false;
   }
 
-  /** Returns whether no peer has sent anything lately. An overloaded peer still answers. */
+  /**
+   * Returns whether requests wait while no peer sends anything. An overloaded peer still answers.
+   */
   public boolean isSilent() {
     long sinceMs = loop.getTimeMs() - SILENCE_MS;
-    return peers.stream().allMatch(peer -> peer.getLastMessageTimeMs() < sinceMs);
+    return peers.stream().allMatch(peer -> peer.getLastMessageTimeMs() < sinceMs)
+        && peers.stream().anyMatch(peer -> peer.getOldestRequestAgeMs() >= SILENCE_MS);
   }
 
   /** Returns the first healthy peer from {@code startIndex} on, and probes those that it skips. */
@@ -110,9 +135,48 @@ public final class PeerGroup {
    * Falls back on the suspended peer that was heard from last, which is slow rather than dead. Null
    * only if there is no peer.
    */
-  @Nullable Peer selectPeer(int startIndex) {
-    return checkAvailability()
-        ? selectHealthyPeer(startIndex, List.of())
-        : peers.stream().max(Comparator.comparingLong(Peer::getLastMessageTimeMs)).orElse(null);
+  @Nullable Peer selectPeer(int startIndex, boolean isPinned) {
+    if (!checkAvailability()) {
+      return peers.stream().max(Comparator.comparingLong(Peer::getLastMessageTimeMs)).orElse(null);
+    }
+    Peer peer = selectHealthyPeer(startIndex, List.of());
+    return peer == null || isPinned || peer.getDelayMs() <= MAX_PROMPT_DELAY_MS
+        ? peer
+        : replaceBusyPeer(peer);
+  }
+
+  /** Returns a healthy peer at which requests hardly wait, or null. */
+  @Nullable Peer findPromptPeer(Collection<Peer> excludedPeers) {
+    Peer peer = findFastestPeer(excludedPeers);
+    return peer != null && peer.getDelayMs() <= MAX_PROMPT_DELAY_MS ? peer : null;
+  }
+
+  private Peer replaceBusyPeer(Peer busyPeer) {
+    // A peer that gets no requests would keep its last delay.
+    long staleTimeMs = loop.getTimeMs() - DELAY_PROBE_INTERVAL_MS;
+    for (Peer peer : peers) {
+      if (!peer.isSuspended()
+          && peer.getDelayMs() > MAX_PROMPT_DELAY_MS
+          && peer.getLastMessageTimeMs() < staleTimeMs) {
+        prober.accept(peer);
+      }
+    }
+    return Objects.requireNonNullElse(findFastestPeer(List.of()), busyPeer);
+  }
+
+  private @Nullable Peer findFastestPeer(Collection<Peer> excludedPeers) {
+    Peer fastestPeer = null;
+    long minDelayMs = Long.MAX_VALUE;
+    for (int index = 0; index < peers.size(); index++) {
+      Peer peer = peers.get(index);
+      // A queue at the relay would also delay the blocks of other peers.
+      long delayMs =
+          spreader.isRelay(index) ? MAX_PROMPT_DELAY_MS + 4 * peer.getDelayMs() : peer.getDelayMs();
+      if (delayMs < minDelayMs && !peer.isSuspended() && !excludedPeers.contains(peer)) {
+        fastestPeer = peer;
+        minDelayMs = delayMs;
+      }
+    }
+    return fastestPeer;
   }
 }

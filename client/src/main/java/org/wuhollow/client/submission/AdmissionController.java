@@ -11,10 +11,13 @@ import org.wuhollow.protocol.SessionResponse;
 
 /**
  * Bounds the operations in flight by an {@link InFlightLimit}. Excess load waits briefly and is
- * then refused here, before it costs a signature.
+ * then refused here, before it costs a signature. While load is refused, so is an operation that
+ * its endorsers keep too long: a new one would commit sooner.
  */
 final class AdmissionController implements Peer.Listener {
   static final long MAX_QUEUE_WAIT_MS = 500;
+  // Overload must be reported within a second.
+  private static final long MAX_UNSUBMITTED_AGE_MS = 800;
 
   // About 0.3 s of the commit rate, so draining a backlog adds at most that much latency.
   private static final int BACKLOG_LIMIT_DIVISOR = 8;
@@ -26,6 +29,7 @@ final class AdmissionController implements Peer.Listener {
   private final Consumer<OpenOperation> admitter;
   private final Consumer<OpenOperation> refuser;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private final Deque<OpenOperation> recentOperations = new ArrayDeque<>();
   // Operations whose organization has returned from an outage. Their timeouts bound the queue.
   private final SequencedSet<OpenOperation> backlog = new LinkedHashSet<>();
   private int inFlightCount;
@@ -60,7 +64,9 @@ final class AdmissionController implements Peer.Listener {
     if (inFlightCount == 0) {
       limit.recordIdle(nowMs);
     }
+    recentOperations.add(operation);
     waiters.add(new Waiter(operation, nowMs + MAX_QUEUE_WAIT_MS));
+    refuseStragglers(nowMs);
     serveWaiters();
   }
 
@@ -85,7 +91,7 @@ final class AdmissionController implements Peer.Listener {
   }
 
   void recordVerdict(OpenOperation operation) {
-    limit.recordVerdict(operation.admissionTimeMs, loop.getTimeMs());
+    limit.recordVerdict(operation.attemptStartTimeMs, loop.getTimeMs());
   }
 
   void recordOverload() {
@@ -95,14 +101,14 @@ final class AdmissionController implements Peer.Listener {
   private void serveWaiters() {
     long nowMs = loop.getTimeMs();
     // While some must be refused, the newest go first: the oldest would all have waited in full.
-    boolean isShedding = nowMs - lastRefusalMs < MAX_QUEUE_WAIT_MS;
+    boolean isShedding = isShedding(nowMs);
     while (!waiters.isEmpty() && inFlightCount < limit.getLimit()) {
       OpenOperation operation = (isShedding ? waiters.removeLast() : waiters.remove()).operation();
       if (!operation.isDone) {
-        admitOperation(operation, nowMs);
+        admitOperation(operation);
       }
     }
-    serveBacklog(nowMs);
+    serveBacklog();
     while (!waiters.isEmpty() && nowMs >= waiters.element().deadlineMs()) {
       lastRefusalMs = nowMs;
       refuser.accept(waiters.remove().operation());
@@ -113,21 +119,39 @@ final class AdmissionController implements Peer.Listener {
     }
   }
 
-  private void serveBacklog(long nowMs) {
+  private boolean isShedding(long nowMs) {
+    return nowMs - lastRefusalMs < MAX_QUEUE_WAIT_MS;
+  }
+
+  private void refuseStragglers(long nowMs) {
+    while (!recentOperations.isEmpty()
+        && nowMs - recentOperations.element().startTimeMs >= MAX_UNSUBMITTED_AGE_MS) {
+      OpenOperation operation = recentOperations.remove();
+      // One that has conflicted waits for its turn on a key, and would otherwise never get it.
+      if (isShedding(nowMs)
+          && !operation.isDone
+          && operation.orderedAttemptCount == 0
+          && !operation.hasConflicted) {
+        refuser.accept(operation);
+      }
+    }
+  }
+
+  private void serveBacklog() {
     while (!backlog.isEmpty()
         && inFlightCount < limit.getLimit()
         && readmittedCount < limit.getLimit() / BACKLOG_LIMIT_DIVISOR) {
       OpenOperation operation = backlog.removeFirst();
       operation.isReadmitted = true;
       readmittedCount++;
-      admitOperation(operation, nowMs);
+      admitOperation(operation);
     }
   }
 
-  private void admitOperation(OpenOperation operation, long nowMs) {
+  private void admitOperation(OpenOperation operation) {
     inFlightCount++;
     operation.isAdmitted = true;
-    operation.admissionTimeMs = nowMs;
+
     admitter.accept(operation);
   }
 

@@ -162,6 +162,7 @@ final class EndorsementCollector {
       // Waiting for executionHeight would add the lag of the slowest endorser to every bundle.
       long minHeight = Math.max(0, executionHeight - getMaxEndorserLag(configuration));
       boolean needsClaims = false;
+      boolean isSilent = group.isSilent();
       for (Attempt attempt : endorsedSet.getAttempts(indexes)) {
         boolean hasConflicted = attempt.operation.hasConflicted;
         minHeight =
@@ -171,10 +172,15 @@ final class EndorsementCollector {
         needsClaims =
             needsClaims
                 || attempt.hasArbitratedKey(
-                    configuration, organizationId, entry -> hasConflicted || !entry.isRead());
+                    configuration,
+                    organizationId,
+                    entry -> hasConflicted || (!entry.isRead() && group.hasExactReaders()));
         request.addProposals(
             attempt.proposal.message().toBuilder()
                 .setExpectedLeafHash(attempt.leafHash.toByteString()));
+        if (isSilent) {
+          listener.releaseCapacity(attempt.operation);
+        }
       }
       call =
           PeerCall.start(

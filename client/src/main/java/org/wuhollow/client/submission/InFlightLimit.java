@@ -21,8 +21,8 @@ final class InFlightLimit {
   private static final int MIN_CLIENT_LIMIT = 8;
   // At 2.5 times the capacity, latency peaks at about 2.5 times this value.
   private static final long CONGESTED_LATENCY_MS = 750;
-  private static final double MIN_TARGET_LATENCY_MS = 1_000;
-  private static final double MAX_TARGET_LATENCY_MS = 1_600;
+  private static final double MIN_TARGET_LATENCY_MS = 800;
+  private static final double MAX_TARGET_LATENCY_MS = 1_500;
   private static final double TARGET_MS_PER_SHARE_PERCENT = 20;
   // One saturated endorser delays only some operations, and the others must not hide that.
   private static final double CONGESTED_LATE_FRACTION = 0.1;
@@ -63,8 +63,8 @@ final class InFlightLimit {
     report = newReport;
   }
 
-  /** Records the verdict of an operation that was admitted at {@code admissionTimeMs}. */
-  void recordVerdict(long admissionTimeMs, long nowMs) {
+  /** Records the verdict of an attempt that began at {@code startTimeMs}. */
+  void recordVerdict(long startTimeMs, long nowMs) {
     long cutMs = blockTimeoutMs.getAsLong();
     double timeConstantMs = RATE_TIME_CONSTANT_MS + 2.0 * cutMs;
     if (nowMs > lastVerdictMs) {
@@ -75,7 +75,7 @@ final class InFlightLimit {
       lastVerdictMs = nowMs;
     }
     verdictsPerMs += 1 / timeConstantMs;
-    if (nowMs - admissionTimeMs > CONGESTED_LATENCY_MS + cutMs) {
+    if (nowMs - startTimeMs > CONGESTED_LATENCY_MS + cutMs) {
       lateVerdictsPerMs += 1 / timeConstantMs;
     }
     isCongested =

@@ -26,7 +26,10 @@ final class OpenOperation {
   int retryCount;
   int keyBusyCount;
   long startTimeMs;
-  long admissionTimeMs;
+
+  /** Earlier attempts waited for a key or a failed node, which is no sign of congestion. */
+  long attemptStartTimeMs;
+
   boolean hasConflicted;
   boolean isAdmitted;
   boolean isReadmitted;

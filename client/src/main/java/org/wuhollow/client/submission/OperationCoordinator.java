@@ -95,6 +95,7 @@ public final class OperationCoordinator {
     long windowMs =
         Math.min(MAX_WINDOW_MS, admission.getInFlightCount() / OPERATIONS_PER_WINDOW_MS);
     executionWindow.setInterval(Duration.ofMillis(windowMs));
+    operation.attemptStartTimeMs = loop.getTimeMs();
     executionWindow.add(operation);
   }
 

@@ -6,6 +6,15 @@ import org.junit.jupiter.api.Test;
 
 class LoadSpreaderTest {
   private final LoadSpreader spreader = new LoadSpreader(4);
+  private boolean areDeltasPinned = true;
+
+  @Test
+  void spreadsEvenlyAmongBusyPeersWithoutPinnedDeltas() {
+    areDeltasPinned = false;
+    int[] counts = countSelections(90, 90);
+    assertThat(new Integer[] {counts[0], counts[1], counts[2]})
+        .allMatch(count -> Math.abs(count - 333) <= 2);
+  }
 
   @Test
   void usesMorePeersOnlyWhileTheyReportLoad() {
@@ -21,8 +30,8 @@ class LoadSpreaderTest {
 
   private int[] countSelections(int firstLoadPercent, int secondLoadPercent) {
     for (int i = 0; i < 200; i++) {
-      spreader.recordLoad(0, firstLoadPercent);
-      spreader.recordLoad(1, secondLoadPercent);
+      spreader.recordLoad(0, firstLoadPercent, areDeltasPinned);
+      spreader.recordLoad(1, secondLoadPercent, areDeltasPinned);
     }
     int[] counts = new int[4];
     for (int i = 0; i < 1000; i++) {

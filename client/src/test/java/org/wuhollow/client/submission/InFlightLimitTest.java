@@ -14,7 +14,7 @@ class InFlightLimitTest {
     recordVerdicts(10, 300);
     assertThat(limit.getLimit()).isGreaterThan(4_000);
     recordVerdicts(10, 2_000);
-    assertThat(limit.getLimit()).isBetween(950, 1_050);
+    assertThat(limit.getLimit()).isBetween(760, 840);
   }
 
   @Test

@@ -48,6 +48,10 @@ public final class Endorser {
     this.claims = claims;
   }
 
+  public boolean hasExactReaders() {
+    return claims.hasExactReaders();
+  }
+
   public Decisions executeProposals(
       LedgerSnapshot snapshot,
       int connectionOrganizationId,

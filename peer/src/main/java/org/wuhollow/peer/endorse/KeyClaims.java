@@ -32,6 +32,8 @@ public final class KeyClaims {
   private static final long MIN_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
   private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private static final long EXACT_READER_MEMORY_NANOS = Duration.ofMinutes(1).toNanos();
+
   private record ClaimedTransaction(List<KeyState.Claim> claims, long startNanos) {}
 
   private final int organizationId;
@@ -44,11 +46,18 @@ public final class KeyClaims {
   private final LinkedHashSet<KeyState> unclaimedKeys = new LinkedHashSet<>();
 
   private long meanCommitNanos = MIN_TIMEOUT_NANOS;
+  private volatile long exactReaderEndNanos;
 
   public KeyClaims(int organizationId, ConflictSketch conflicts, LongSupplier nanoTime) {
     this.conflicts = conflicts;
     this.organizationId = organizationId;
     this.nanoTime = nanoTime;
+    exactReaderEndNanos = nanoTime.getAsLong();
+  }
+
+  /** Returns whether a transaction has lately read a key that had deltas. */
+  public boolean hasExactReaders() {
+    return exactReaderEndNanos - nanoTime.getAsLong() > 0;
   }
 
   /** Claims all arbitrated keys that the transaction changes, or none and throws KEY_BUSY. */
@@ -111,6 +120,9 @@ public final class KeyClaims {
     }
     for (KeyEntry entry : entries) {
       KeyState key = keys.get(entry.stateKey());
+      if (key != null && entry.isRead() && key.hasSeenDelta()) {
+        exactReaderEndNanos = nowNanos + EXACT_READER_MEMORY_NANOS;
+      }
       if (key != null
           && !(entry.isRead()
               ? key.admitRead(operationHash, snapshotHeight, nowNanos)

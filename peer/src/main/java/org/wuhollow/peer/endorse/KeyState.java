@@ -53,6 +53,10 @@ final class KeyState {
     return stateKey;
   }
 
+  boolean hasSeenDelta() {
+    return waitingReaders != null;
+  }
+
   boolean hasClaims() {
     return !claims.isEmpty();
   }

@@ -172,6 +172,7 @@ final class RequestHandler {
             response
                 .setRequestId(request.message().getRequestId())
                 .setConfigurationNumber(configuration.getNumber())
+                .setHasExactReaders(endorser.hasExactReaders())
                 .setUtilizationPercent(utilizationMeter.getUtilizationPercent()));
   }
 }

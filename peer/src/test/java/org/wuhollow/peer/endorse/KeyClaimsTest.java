@@ -72,6 +72,18 @@ class KeyClaimsTest {
   }
 
   @Test
+  void reportsExactReadersOnlyAfterReadMeetsDelta() {
+    assertThat(tryClaim(1, "update", UPDATE)).isTrue();
+    commitTransaction(1);
+    assertThat(tryClaim(2, "delta", DELTA)).isTrue();
+    assertThat(claims.hasExactReaders()).isFalse();
+    assertThat(tryClaim(3, "count", UPDATE)).isFalse();
+    assertThat(claims.hasExactReaders()).isTrue();
+    advanceTime(60_000);
+    assertThat(claims.hasExactReaders()).isFalse();
+  }
+
+  @Test
   void servesWaitingReadersInOrderBeforeDeltasResume() {
     tryClaim(1, "deltaA", DELTA);
     assertThat(tryClaim(2, "firstCount", UPDATE)).isFalse();
