@@ -56,6 +56,12 @@ final class DemoCommand implements Callable<Integer> {
       description = "Consensus plugin (default: ${DEFAULT-VALUE}).")
   private String orderingPlugin = NetworkConfiguration.BFT;
 
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "First of up to 16 ports (default: a free range).")
+  private int basePort;
+
   private Path directory;
 
   @Override
@@ -78,6 +84,8 @@ final class DemoCommand implements Callable<Integer> {
           "4",
           "--ordering",
           orderingPlugin,
+          "--base-port",
+          String.valueOf(basePort),
           "--workload",
           workloadFile.toString());
       runTrade();

@@ -27,7 +27,7 @@ final class NetworkOptions {
   @Option(
       names = "--orderers",
       paramLabel = "N",
-      description = "Orderers (default: 4 under bft, 3 under raft).")
+      description = "Orderers (default: 3 under raft; 4 under bft, or 1 with --orgs 3).")
   private @Nullable Integer ordererCount;
 
   @Option(
@@ -79,8 +79,14 @@ final class NetworkOptions {
 
   NetworkSpecification createSpecification(Consumer<String> progress) throws IOException {
     String plugin = Objects.requireNonNullElse(orderingPlugin, NetworkConfiguration.BFT);
-    int defaultOrdererCount = plugin.equals(NetworkConfiguration.BFT) ? 4 : 3;
+
     int organizations = checkCount("--orgs", organizationCount, 4, MIN_ORGANIZATIONS, MAX_NODES);
+    int defaultOrdererCount = plugin.equals(NetworkConfiguration.BFT) ? 4 : 3;
+    if (ordererCount == null && organizations < defaultOrdererCount) {
+      progress.accept(
+          "Using 1 orderer, which tolerates no fault; for several, pass --orgs 4 or --ordering raft");
+      defaultOrdererCount = 1;
+    }
     var specification =
         new NetworkSpecification()
             .setOrganizationCount(organizations)

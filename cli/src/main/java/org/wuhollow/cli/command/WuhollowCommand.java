@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -25,42 +26,45 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     versionProvider = WuhollowCommand.VersionProvider.class,
-    usageHelpAutoWidth = true,
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      PeerCommand.class,
-      OrdererCommand.class,
-      InvokeCommand.class,
-      QueryCommand.class,
-      ReportCommand.class,
-      ImportCommand.class,
-      ExportCommand.class,
-      StatusCommand.class,
-      EventsCommand.class,
-      ProofCommand.class,
-      IdentityCommand.class,
-      GatewayCommand.class,
-      TokenCommand.class,
-      MemberCommand.class,
-      GenesisCommand.class,
-      ConfigCommand.class,
-      DoctorCommand.class,
-      ContractCommand.class,
-      VouchCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      FetchSnapshotCommand.class,
-      BenchCommand.class,
-      AuditCommand.class,
-      ChaosCommand.class,
-    })
+    usageHelpAutoWidth = true)
 public final class WuhollowCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          PeerCommand.class,
+          OrdererCommand.class,
+          InvokeCommand.class,
+          QueryCommand.class,
+          ReportCommand.class,
+          ImportCommand.class,
+          ExportCommand.class,
+          StatusCommand.class,
+          EventsCommand.class,
+          ProofCommand.class,
+          IdentityCommand.class,
+          GatewayCommand.class,
+          TokenCommand.class,
+          MemberCommand.class,
+          GenesisCommand.class,
+          ConfigCommand.class,
+          DoctorCommand.class,
+          ContractCommand.class,
+          VouchCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          FetchSnapshotCommand.class,
+          BenchCommand.class,
+          AuditCommand.class,
+          ChaosCommand.class);
+
   private WuhollowCommand() {}
 
   /** Runs one command line and returns its exit code. */
   public static int execute(PrintWriter output, PrintWriter error, String... arguments) {
-    return new CommandLine(new WuhollowCommand())
+    var commandLine = new CommandLine(new WuhollowCommand());
+    selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+    return commandLine
         .setOut(output)
         .setErr(error)
         // An argument that starts with '@' is the user's text, not a file to read.
@@ -68,6 +72,17 @@ public final class WuhollowCommand {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception, error))
         .execute(arguments);
+  }
+
+  /** Picocli needs about 0.5 s to build the whole tree, so only a named subcommand is built. */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    String name = arguments.length == 0 ? "" : arguments[0];
+    List<Class<?>> matches =
+        SUBCOMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .limit(1)
+            .toList();
+    return matches.isEmpty() ? SUBCOMMANDS : matches;
   }
 
   static int reportFailure(Exception exception, PrintWriter error) {

@@ -35,6 +35,14 @@ class ClusterInitCommandTest {
     assertThat(configuration.findContract("grain")).isNotNull();
   }
 
+  @Test
+  void threeOrganizationsGetOneBftOrdererAndANotice() throws IOException {
+    assertThat(runInit("a.example", "--orgs=3")).isZero();
+    var cluster = new ClusterDirectory(directory.resolve("cluster"));
+    assertThat(cluster.loadGenesisConfiguration().getOrderers()).hasSize(1);
+    assertThat(error.toString()).contains("tolerates no fault", "--ordering raft");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "'', --orgs=4, names no host",
