@@ -143,7 +143,11 @@ final class Replay {
     state.setPrefetch(pending.prefetch.join());
     expectedBlocks.add(
         new ExpectedBlock(
-            statefulValidator.commitBlock(header, candidates, this::publishTransaction),
+            statefulValidator.commitBlock(
+                header,
+                pending.block.epoch().getConfiguration().getLimits(),
+                candidates,
+                this::publishTransaction),
             pending.block.epoch()));
     for (AuditObserver observer : observers) {
       if (header.isConfiguration()) {

@@ -328,6 +328,7 @@ final class TestNetwork {
     configuration.getGovernancePolicyBuilder().setMajority(true);
     configuration
         .getLimitsBuilder()
+        .setMaxBlockBytes(4 << 20)
         .setMaxBundleBytes(1 << 20)
         .setMaxBundleTransactions(10)
         .setMaxTransactionBytes(1 << 16)

@@ -41,6 +41,7 @@ public final class SequentialValidator {
       candidates =
           statelessValidator.validateBatches(epoch, header.height(), block.getPayloadsList());
     }
-    return statefulValidator.commitBlock(header, candidates, _ -> {});
+    return statefulValidator.commitBlock(
+        header, epoch.getConfiguration().getLimits(), candidates, _ -> {});
   }
 }

@@ -6,13 +6,16 @@ import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,7 @@ import org.wuhollow.audit.format.Result;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.protocol.FlagSubject;
+import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.ValidityFlag;
 
 /** Stage 2: the checks that run in block order, and the changes of valid transactions. */
@@ -34,6 +38,9 @@ public final class StatefulValidator {
 
   /** An ID binds its expiry height, and a copy past that height fails stage 1. */
   private final NavigableMap<Long, Set<ByteString>> usedIdsByExpiryHeight = new TreeMap<>();
+
+  /** The read cost of each organization's transactions so far in the current block. */
+  private final Map<Integer, Long> readUnitsByOrganizationId = new HashMap<>();
 
   private ByteString commitHash;
 
@@ -60,14 +67,19 @@ public final class StatefulValidator {
 
   /** Validates the next block. {@code listener} sees the state right after each transaction. */
   public BlockVerdict commitBlock(
-      Header header, List<Candidate> candidates, Consumer<ValidatedTransaction> listener) {
+      Header header,
+      Limits limits,
+      List<Candidate> candidates,
+      Consumer<ValidatedTransaction> listener) {
+    long budgetUnits = limits.getMaxBlockBytes() / 128L + limits.getMaxRangeRows();
+    readUnitsByOrganizationId.clear();
     usedIdsByExpiryHeight.headMap(header.height()).clear();
     List<ValidatedTransaction> transactions = new ArrayList<>(candidates.size());
     byte[] flags = new byte[candidates.size()];
     List<FlagSubject> subjects = new ArrayList<>();
     for (int index = 0; index < candidates.size(); index++) {
       ValidatedTransaction transaction =
-          commitTransaction(header.height(), index, candidates.get(index));
+          commitTransaction(header.height(), index, candidates.get(index), budgetUnits);
       Verdict verdict = transaction.verdict();
       flags[index] = (byte) verdict.flag().getNumber();
       if (verdict.subject() != Verdict.NO_SUBJECT) {
@@ -85,7 +97,8 @@ public final class StatefulValidator {
         header.blockHash(), ByteString.copyFrom(flags), List.copyOf(subjects), commitHash);
   }
 
-  private ValidatedTransaction commitTransaction(long height, int index, Candidate candidate) {
+  private ValidatedTransaction commitTransaction(
+      long height, int index, Candidate candidate, long budgetUnits) {
     Transaction transaction = candidate.transaction();
     Function<Verdict, ValidatedTransaction> reject =
         verdict -> new ValidatedTransaction(height, index, verdict, transaction, null, List.of());
@@ -93,9 +106,9 @@ public final class StatefulValidator {
       return reject.apply(candidate.verdict());
     }
     Proposal proposal = transaction.proposal();
-    if (!usedIdsByExpiryHeight
-        .computeIfAbsent(proposal.expiryHeight(), _ -> new HashSet<>())
-        .add(transaction.id())) {
+    Set<ByteString> usedIds =
+        usedIdsByExpiryHeight.computeIfAbsent(proposal.expiryHeight(), _ -> new HashSet<>());
+    if (!usedIds.add(transaction.id())) {
       return reject.apply(Verdict.of(ValidityFlag.DUPLICATE));
     }
     Result result = transaction.result();
@@ -103,6 +116,22 @@ public final class StatefulValidator {
       return reject.apply(Verdict.of(ValidityFlag.CANCELLED));
     }
     StateValue identity = state.get(IDENTITY_CONTRACT_ID, buildIdentityKey(proposal));
+    List<@Nullable StateValue> values = new ArrayList<>(result.keys().size());
+    long readUnits =
+        readUnitsByOrganizationId.getOrDefault(proposal.organizationId(), 0L)
+            + countReadUnits(identity);
+    for (int i = 0; i < result.keys().size() && readUnits <= budgetUnits; i++) {
+      values.add(state.get(proposal.contractId(), result.keys().get(i).key()));
+      readUnits += countReadUnits(values.getLast());
+    }
+    for (int i = 0; i < result.ranges().size() && readUnits <= budgetUnits; i++) {
+      readUnits += countRangeUnits(proposal.contractId(), result.ranges().get(i));
+    }
+    readUnitsByOrganizationId.put(proposal.organizationId(), readUnits);
+    if (readUnits > budgetUnits) {
+      usedIds.remove(transaction.id());
+      return reject.apply(Verdict.of(ValidityFlag.READ_BUDGET_EXCEEDED));
+    }
     if (getVersion(identity) != result.identityVersion()) {
       return reject.apply(Verdict.of(ValidityFlag.IDENTITY_CHANGED));
     }
@@ -110,8 +139,6 @@ public final class StatefulValidator {
         && state.get(IDENTITY_CONTRACT_ID, buildReferenceKey(proposal)) != null) {
       return reject.apply(Verdict.of(ValidityFlag.REFERENCE_USED));
     }
-    List<@Nullable StateValue> values = new ArrayList<>(result.keys().size());
-    result.keys().forEach(entry -> values.add(state.get(proposal.contractId(), entry.key())));
     Verdict verdict = checkReads(proposal.contractId(), result, values);
     verdict =
         verdict.isValid() ? checkGuards(result, values, candidate.unguardedKeyIndex()) : verdict;
@@ -140,19 +167,39 @@ public final class StatefulValidator {
     return Verdict.VALID;
   }
 
+  private static long countReadUnits(@Nullable StateValue value) {
+    return value == null ? 1 : 1L + value.value().length / 1_024;
+  }
+
+  private long countRangeUnits(int contractId, Result.RangeRead range) {
+    long[] units = {64};
+    visitRows(contractId, range, (_, value) -> units[0] += countReadUnits(value));
+    return units[0];
+  }
+
   private ByteString computeRangeDigest(int contractId, Result.RangeRead range) {
     Digest digest = new Digest(Digest.RANGE);
+    visitRows(
+        contractId,
+        range,
+        (key, value) -> {
+          digest.addBytes(key);
+          digest.addUvarint(value.version());
+        });
+    return digest.finish();
+  }
+
+  private void visitRows(
+      int contractId, Result.RangeRead range, BiConsumer<byte[], StateValue> visitor) {
     int[] rowCount = {0};
     state.scan(
         contractId,
         range.startKey(),
         range.endKey(),
         (key, value) -> {
-          digest.addBytes(key);
-          digest.addUvarint(value.version());
+          visitor.accept(key, value);
           return ++rowCount[0] < range.rowLimit();
         });
-    return digest.finish();
   }
 
   private static Verdict checkGuards(

@@ -39,6 +39,8 @@ public final class FlagDescriber {
       case DELTA_NOT_INTEGER -> key + " is absent or not an integer";
       case DELTA_OUT_OF_BOUNDS -> key + " would leave its bounds" + describeDeltas(entry);
       case DUPLICATE -> "an earlier copy of the transaction has the verdict";
+      case READ_BUDGET_EXCEEDED ->
+          "the creator's organization exceeded its read budget in this block; the transaction can be ordered again";
       case MALFORMED -> "the transaction or its bundle is malformed or over a limit";
       case BAD_ENDORSEMENT ->
           "its bundle has an endorsement with an unknown peer or a wrong signature";

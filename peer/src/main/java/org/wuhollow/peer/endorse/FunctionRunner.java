@@ -15,9 +15,11 @@ import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.SimulationResult;
+import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ReadBudget;
 import org.wuhollow.peer.contract.ContractFailedException;
 import org.wuhollow.peer.contract.ContractRuntime;
 import org.wuhollow.peer.contract.ContractUnavailableException;
@@ -107,12 +109,24 @@ public final class FunctionRunner {
             transactionId,
             organizations,
             configuration.getLimits().getMaxRangeRows());
+    ReadBudget budget = ReadBudget.forBlock(configuration.getLimits());
+    // Validation also reads the creator's identity record.
+    budget.chargeKey(0);
+    var state =
+        new ChargingStateReader(new SnapshotStateReader(snapshot, contract.getId()), budget);
+    SimulationResult result = callRuntime(contract, proposal, invocation, state);
+    if (budget.isExceeded() && !contract.getFunctions(proposal.functionId()).getIsQuery()) {
+      throw new RequestFailure(
+          Failure.Code.REJECTED,
+          "the transaction exceeds the read budget of a block; read fewer keys, ranges or bytes");
+    }
+    return result;
+  }
+
+  private SimulationResult callRuntime(
+      ContractDefinition contract, Proposal proposal, Invocation invocation, StateReader state) {
     try {
-      return runtime.runFunction(
-          contract,
-          proposal.functionId(),
-          invocation,
-          new SnapshotStateReader(snapshot, contract.getId()));
+      return runtime.runFunction(contract, proposal.functionId(), invocation, state);
     } catch (ContractRejection e) {
       throw new RequestFailure(Failure.Code.REJECTED, String.valueOf(e.getMessage()));
     } catch (ContractUnavailableException e) {

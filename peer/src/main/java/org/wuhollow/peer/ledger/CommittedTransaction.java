@@ -7,7 +7,8 @@ import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.ValidityFlag;
 
 /**
- * A transaction that reached stage 2. Every flag but {@code DUPLICATE} is the verdict of its ID.
+ * A transaction that reached stage 2 within its read budget. Every flag but {@code DUPLICATE} is
+ * the verdict of its ID.
  *
  * @param subject 0 if the flag has none
  * @param result null for a cancellation

@@ -40,7 +40,7 @@ final class BlockValidator {
     this.block = block;
     this.overlay = overlay;
     this.duplicateIndex = duplicateIndex;
-    validator = new StatefulValidator(overlay, snapshot);
+    validator = new StatefulValidator(overlay, snapshot, block.configuration().getLimits());
     flags = new byte[transactionCount];
     transactions = new ArrayList<>(transactionCount);
     encodedChanges =
@@ -84,6 +84,9 @@ final class BlockValidator {
         isDuplicate
             ? Verdict.of(ValidityFlag.DUPLICATE)
             : validator.validateTransaction(candidate, Versions.of(block.height(), index));
+    if (verdict.flag() == ValidityFlag.READ_BUDGET_EXCEEDED) {
+      return verdict;
+    }
     if (!isDuplicate) {
       duplicateIndex.add(
           new Decision(candidate.getId(), block.height(), index, verdict.flag(), verdict.subject()),

@@ -1,13 +1,12 @@
 package org.wuhollow.peer.validate;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.core.transaction.IntegerValues;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ReadBudget;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateKey;
@@ -22,6 +21,9 @@ final class Candidate implements StatelessOutcome {
 
   /** Bounds the values in memory at once; each can have up to {@code max_transaction_bytes}. */
   private static final int KEYS_PER_READ = 64;
+
+  /** Four times the cost of a grain transaction. Stage 2 reads what the prefetch leaves out. */
+  private static final long PREFETCH_UNITS_PER_TRANSACTION = 16;
 
   private static final @Nullable StateEntry[] NO_ENTRIES = new StateEntry[0];
 
@@ -76,7 +78,9 @@ final class Candidate implements StatelessOutcome {
         allKeys.addAll(candidate.keys);
       }
     }
-    @Nullable StateEntry[] entries = readEntries(allKeys, snapshot);
+    @Nullable StateEntry[] entries =
+        readEntries(
+            allKeys, snapshot, new ReadBudget(PREFETCH_UNITS_PER_TRANSACTION * outcomes.size()));
     for (StatelessOutcome outcome : outcomes) {
       if (outcome instanceof Candidate candidate) {
         candidate.prefetchedEntries = entries;
@@ -84,28 +88,30 @@ final class Candidate implements StatelessOutcome {
     }
   }
 
-  /** The entry's value is empty unless it is an integer. */
+  boolean isPrefetched(int keyIndex) {
+    return prefetchOffset + keyIndex < prefetchedEntries.length;
+  }
+
   @Nullable StateEntry getPrefetchedEntry(int keyIndex) {
     return prefetchedEntries[prefetchOffset + keyIndex];
   }
 
-  private static @Nullable StateEntry[] readEntries(List<StateKey> keys, StateSnapshot snapshot) {
+  /** Returns the entries of the first keys, as far as {@code budget} covers them. */
+  private static @Nullable StateEntry[] readEntries(
+      List<StateKey> keys, StateSnapshot snapshot, ReadBudget budget) {
     @Nullable StateEntry[] entries = new StateEntry[keys.size()];
     for (int start = 0; start < entries.length; start += KEYS_PER_READ) {
       int end = Math.min(start + KEYS_PER_READ, entries.length);
       int index = start;
       for (StateEntry entry : snapshot.getAll(keys.subList(start, end))) {
-        entries[index++] = entry == null ? null : dropUnusedValue(entry);
+        entries[index++] = entry;
+        budget.chargeKey(entry == null ? 0 : entry.value().size());
+      }
+      if (budget.isExceeded()) {
+        return Arrays.copyOf(entries, start);
       }
     }
     return entries;
-  }
-
-  /** Stage 2 uses only integers, and a block can read one large value thousands of times. */
-  private static StateEntry dropUnusedValue(StateEntry entry) {
-    return IntegerValues.isInteger(entry.value())
-        ? entry
-        : new StateEntry(entry.version(), entry.storedGuards(), ByteString.EMPTY);
   }
 
   private static List<StateKey> listKeys(Proposal proposal, TransactionResult result) {

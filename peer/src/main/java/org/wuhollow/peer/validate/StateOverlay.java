@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.RangeHasher;
+import org.wuhollow.core.transaction.ReadBudget;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.state.StateChange;
 import org.wuhollow.peer.state.StateEntry;
@@ -51,6 +52,11 @@ final class StateOverlay {
   @Nullable StateEntry get(StateKey key, @Nullable StateEntry prefetchedEntry) {
     Version version = versionByKey.get(key);
     return version == null ? prefetchedEntry : version.change.entry();
+  }
+
+  @Nullable StateEntry readEntry(StateKey key, StateSnapshot snapshot) {
+    Version version = versionByKey.get(key);
+    return version == null ? snapshot.get(key) : version.change.entry();
   }
 
   void put(StateChange change) {
@@ -95,13 +101,24 @@ final class StateOverlay {
     }
   }
 
-  /** Returns the range digest of the first {@code rowLimit} current rows of a range. */
-  Hash hashRange(StateSnapshot snapshot, ByteString startKey, ByteString endKey, int rowLimit) {
+  /**
+   * Returns the range digest of the first {@code rowLimit} current rows of a range, and charges
+   * them. The digest is meaningless if {@code budget} is exceeded afterwards.
+   */
+  Hash hashRange(
+      StateSnapshot snapshot,
+      ByteString startKey,
+      ByteString endKey,
+      int rowLimit,
+      ReadBudget budget) {
+    budget.chargeRange();
     RangeHasher hasher = new RangeHasher();
     ByteString pageStartKey = startKey;
     int remainingCount = rowLimit;
     int pageRowLimit = Math.min(rowLimit, StateSnapshot.PAGE_ROWS);
-    while (remainingCount > 0 && StateKeys.compare(pageStartKey, endKey) < 0) {
+    while (remainingCount > 0
+        && !budget.isExceeded()
+        && StateKeys.compare(pageStartKey, endKey) < 0) {
       List<StateRow> page = snapshot.scan(pageStartKey, endKey, pageRowLimit);
       ByteString pageEndKey =
           page.size() < pageRowLimit
@@ -110,7 +127,10 @@ final class StateOverlay {
       var changes = getSortedChanges().subMap(new StateKey(pageStartKey), new StateKey(pageEndKey));
       List<StateRow> rows = new ArrayList<>();
       mergePage(page, changes.values().iterator(), rows, remainingCount);
-      rows.forEach(row -> hasher.addRow(row.stateKey(), row.entry().version()));
+      for (StateRow row : rows) {
+        hasher.addRow(row.stateKey(), row.entry().version());
+        budget.chargeKey(row.entry().value().size());
+      }
       remainingCount -= rows.size();
       pageStartKey = pageEndKey;
     }

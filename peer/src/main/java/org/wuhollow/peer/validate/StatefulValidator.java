@@ -1,7 +1,9 @@
 package org.wuhollow.peer.validate;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
@@ -10,26 +12,32 @@ import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.IntegerValues;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.RangeRead;
+import org.wuhollow.core.transaction.ReadBudget;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.state.StateChange;
 import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.StateKey;
 import org.wuhollow.peer.state.StateSnapshot;
+import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.ValidityFlag;
 
 /** The checks of stage 2 of docs/validity.md that read the state, for one block, in block order. */
 final class StatefulValidator {
   private final StateOverlay overlay;
   private final StateSnapshot snapshot;
+  private final Limits limits;
+  private final Map<Integer, ReadBudget> budgetByOrganizationId = new HashMap<>();
 
-  /** The current entries of the key table of the transaction that is being validated. */
+  /** The current entries of the transaction's key table, followed by its identity record. */
   private final List<@Nullable StateEntry> entries = new ArrayList<>();
 
   private final List<StateChange> changes = new ArrayList<>();
 
   /** {@code snapshot} serves range reads, and must be at or above the overlay's floor. */
-  StatefulValidator(StateOverlay overlay, StateSnapshot snapshot) {
+  StatefulValidator(StateOverlay overlay, StateSnapshot snapshot, Limits limits) {
+    this.limits = limits;
     this.overlay = overlay;
     this.snapshot = snapshot;
   }
@@ -47,15 +55,23 @@ final class StatefulValidator {
     }
     int identityIndex = result.keys().size();
     int referenceIndex = identityIndex + 1;
-    if (getVersion(readEntry(candidate, identityIndex)) != result.identityVersion()) {
+    ReadBudget budget =
+        budgetByOrganizationId.computeIfAbsent(
+            candidate.getProposal().organizationId(), _ -> ReadBudget.forBlock(limits));
+    readEntries(candidate, identityIndex + 1, budget);
+    Verdict rangeFailure = checkRanges(candidate, result, budget);
+    if (budget.isExceeded()) {
+      return Verdict.of(ValidityFlag.READ_BUDGET_EXCEEDED);
+    }
+    if (getVersion(entries.get(identityIndex)) != result.identityVersion()) {
       return Verdict.of(ValidityFlag.IDENTITY_CHANGED);
     }
     boolean hasReference = !candidate.getProposal().reference().isEmpty();
     if (hasReference && readEntry(candidate, referenceIndex) != null) {
       return Verdict.of(ValidityFlag.REFERENCE_USED);
     }
-    Verdict failure = checkReads(candidate, result);
-    failure = failure != null ? failure : checkRanges(candidate, result);
+    Verdict failure = checkReads(result);
+    failure = failure != null ? failure : rangeFailure;
     failure = failure != null ? failure : checkGuards(candidate, result);
     failure = failure != null ? failure : computeChanges(candidate, result, version);
     if (failure != null) {
@@ -69,34 +85,44 @@ final class StatefulValidator {
     return Verdict.VALID;
   }
 
-  private @Nullable Verdict checkReads(Candidate candidate, TransactionResult result) {
+  private void readEntries(Candidate candidate, int keyCount, ReadBudget budget) {
     entries.clear();
+    for (int i = 0; i < keyCount && !budget.isExceeded(); i++) {
+      StateEntry entry = readEntry(candidate, i);
+      budget.chargeKey(entry == null ? 0 : entry.value().size());
+      entries.add(entry);
+    }
+  }
+
+  private @Nullable Verdict checkReads(TransactionResult result) {
     for (int i = 0; i < result.keys().size(); i++) {
       KeyEntry key = result.keys().get(i);
-      StateEntry entry = readEntry(candidate, i);
-      if (key.isRead() && getVersion(entry) != key.readVersion()) {
+      if (key.isRead() && getVersion(entries.get(i)) != key.readVersion()) {
         return new Verdict(ValidityFlag.READ_CONFLICT, i);
       }
-      entries.add(entry);
     }
     return null;
   }
 
-  private @Nullable Verdict checkRanges(Candidate candidate, TransactionResult result) {
+  /** Continues after a conflict, because every range is charged. */
+  private @Nullable Verdict checkRanges(
+      Candidate candidate, TransactionResult result, ReadBudget budget) {
     int contractId = candidate.getProposal().contractId();
-    for (int i = 0; i < result.ranges().size(); i++) {
+    Verdict failure = null;
+    for (int i = 0; i < result.ranges().size() && !budget.isExceeded(); i++) {
       RangeRead range = result.ranges().get(i);
       Hash digest =
           overlay.hashRange(
               snapshot,
               StateKeys.create(contractId, range.startKey()),
               RangeRead.createEndStateKey(contractId, range.endKey()),
-              range.rowLimit());
-      if (!digest.equals(range.digest())) {
-        return new Verdict(ValidityFlag.RANGE_CONFLICT, i);
+              range.rowLimit(),
+              budget);
+      if (failure == null && !digest.equals(range.digest())) {
+        failure = new Verdict(ValidityFlag.RANGE_CONFLICT, i);
       }
     }
-    return null;
+    return failure;
   }
 
   private @Nullable Verdict checkGuards(Candidate candidate, TransactionResult result) {
@@ -150,7 +176,10 @@ final class StatefulValidator {
   }
 
   private @Nullable StateEntry readEntry(Candidate candidate, int keyIndex) {
-    return overlay.get(candidate.getKey(keyIndex), candidate.getPrefetchedEntry(keyIndex));
+    StateKey key = candidate.getKey(keyIndex);
+    return candidate.isPrefetched(keyIndex)
+        ? overlay.get(key, candidate.getPrefetchedEntry(keyIndex))
+        : overlay.readEntry(key, snapshot);
   }
 
   private static long getVersion(@Nullable StateEntry entry) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.RangeHasher;
+import org.wuhollow.core.transaction.ReadBudget;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.fixture.TestChain;
@@ -50,7 +51,10 @@ class LargeValueTest {
               chain.endorse(readers.subList(0, 250)).encode(),
               chain.endorse(readers.subList(250, 500)).encode()));
       ledger.catchUp();
-      assertThat(ledger.getFlags(chain.getHeight())).hasSize(500).containsOnly(ValidityFlag.VALID);
+      // Each reader costs 1 + 30 * 201 of the 32,868 units of the read budget.
+      List<ValidityFlag> flags = ledger.getFlags(chain.getHeight());
+      assertThat(flags.subList(0, 5)).containsOnly(ValidityFlag.VALID);
+      assertThat(flags.subList(5, 500)).containsOnly(ValidityFlag.READ_BUDGET_EXCEEDED);
     }
   }
 
@@ -79,7 +83,8 @@ class LargeValueTest {
                   new PagedSnapshot(rows),
                   TestTransaction.createKey(""),
                   TestTransaction.createKey("z"),
-                  rowLimit))
+                  rowLimit,
+                  new ReadBudget(1_000)))
           .isEqualTo(expected.finish());
     }
   }

@@ -32,9 +32,13 @@ class PipelineEquivalenceTest {
             chain.getGenesis().getNetworkId().toByteString(),
             chain.getGenesis().getMessage(),
             ReplayState.createEmpty());
+    // ReadBudgetTest compares the two validators on READ_BUDGET_EXCEEDED.
     Set<ValidityFlag> missingFlags =
         EnumSet.complementOf(
-            EnumSet.of(ValidityFlag.UNRECOGNIZED, ValidityFlag.VALIDITY_FLAG_UNSPECIFIED));
+            EnumSet.of(
+                ValidityFlag.READ_BUDGET_EXCEEDED,
+                ValidityFlag.UNRECOGNIZED,
+                ValidityFlag.VALIDITY_FLAG_UNSPECIFIED));
     try (TestLedger stepwise = TestLedger.openInMemory(chain);
         TestLedger pipelined =
             TestLedger.openOnDisk(chain, directory.resolve("runs"), StateStoreKind.SORTED_RUNS);

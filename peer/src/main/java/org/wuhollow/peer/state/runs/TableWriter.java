@@ -24,6 +24,7 @@ final class TableWriter implements Closeable {
   /** A point read copies and verifies a whole block; each block repeats one full key. */
   static final int BLOCK_BYTES = 384;
 
+  private static final int MAX_SHARED_VALUE_BYTES = 1_024;
   private static final int WRITE_BYTES = 1 << 20;
   private static final int MAX_RECORD_OVERHEAD_BYTES = 15 + BLOCK_HEADER_BYTES + LINE_BYTES;
 
@@ -71,6 +72,10 @@ final class TableWriter implements Closeable {
 
   void addRecord(byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength)
       throws IOException {
+    // A read of a preceding key is not charged for this value, and so must not copy it.
+    if (valueLength > MAX_SHARED_VALUE_BYTES && bufferSize > blockStart) {
+      finishBlock();
+    }
     reserve(MAX_RECORD_OVERHEAD_BYTES + keyLength + valueLength);
     int sharedLength = 0;
     if (bufferSize == blockStart) {
