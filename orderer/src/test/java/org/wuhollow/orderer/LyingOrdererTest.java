@@ -112,7 +112,7 @@ class LyingOrdererTest {
           return true;
         };
     cluster.crash(1);
-    cluster.disks.get(1).wipe();
+    cluster.disks.get(1).deleteAllFiles();
     cluster.agreement.deafIds.add(1);
     cluster.start(1);
     cluster

@@ -111,7 +111,7 @@ class RecoveryTest {
     cluster.orderBlocks(2, 3, 0);
     cluster.agreement.isProposing = false;
     cluster.crash(2);
-    cluster.disks.get(2).wipe();
+    cluster.disks.get(2).deleteAllFiles();
     cluster.clockOffsetsMs.put(2, -86_400_000L);
     cluster.start(2);
     cluster.agreement.isProposing = true;
@@ -175,7 +175,7 @@ class RecoveryTest {
     cluster.events.runFor(10_000);
     cluster.agreement.prunedSequence = 40;
     cluster.crash(4);
-    cluster.disks.get(4).wipe();
+    cluster.disks.get(4).deleteAllFiles();
     cluster.start(4);
     cluster.crash(3);
     cluster.waitUntil(() -> cluster.orderers.get(4).getStatus().isCurrent());

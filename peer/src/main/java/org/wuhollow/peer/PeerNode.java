@@ -29,7 +29,6 @@ import org.wuhollow.peer.commit.MeterScope;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.index.BlockSource;
-import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.peer.recovery.Recovery;
 import org.wuhollow.peer.recovery.StripedReplay;
 import org.wuhollow.peer.report.InspectionService;
@@ -101,11 +100,6 @@ public final class PeerNode implements AutoCloseable {
   public static long fetchSnapshot(NodeContext context, SigningKey adminKey)
       throws IOException, InterruptedException {
     return new Recovery(context, createEnvironment(context)).stageSnapshotAsAdmin(adminKey);
-  }
-
-  /** Returns the current ledger. Installing a snapshot replaces it. */
-  public LedgerView getLedger() {
-    return ledger;
   }
 
   @Override

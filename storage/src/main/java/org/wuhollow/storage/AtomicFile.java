@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.zip.CRC32C;
+import org.wuhollow.core.codec.Checksums;
 
 /** A small checksummed file. After a crash it holds the old or the new payload. Has one writer. */
 public final class AtomicFile {
@@ -85,8 +85,6 @@ public final class AtomicFile {
   }
 
   private static int computeChecksum(byte[] payload) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(payload);
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(payload, 0, payload.length);
   }
 }

@@ -4,8 +4,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.Checksums;
 
 /** The names and bytes of segment files and offset files; see docs/storage-formats.md. */
 final class SegmentFormat {
@@ -88,10 +88,9 @@ final class SegmentFormat {
   }
 
   private static int computeChecksum(long index, ByteBuffer payload) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(ByteBuffer.allocate(12).putLong(index).putInt(payload.remaining()).flip());
-    checksum.update(payload.duplicate());
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(
+        ByteBuffer.allocate(12).putLong(index).putInt(payload.remaining()).flip(),
+        payload.duplicate());
   }
 
   private static String formatIndex(long index) {

@@ -56,11 +56,6 @@ public final class StateFileWriter implements AutoCloseable {
     writeChunk(chunk);
   }
 
-  /** Returns the hashes of the chunks written so far; all of them after {@link #finish}. */
-  public List<Hash> getChunkHashes() {
-    return List.copyOf(chunkHashes);
-  }
-
   /** Publishes the file and returns its hash. */
   public Hash finish() {
     flushRecords();

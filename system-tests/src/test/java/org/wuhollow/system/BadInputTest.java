@@ -80,13 +80,11 @@ class BadInputTest {
   void secondProcessOnANodeDirectoryIsRefused() throws Exception {
     Process process =
         new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "peer",
-                "--dir",
-                cluster.getDirectory().getNode(PEER).path().toString())
+                JavaProcesses.createCommand(
+                    Main.class.getName(),
+                    "peer",
+                    "--dir",
+                    cluster.getDirectory().getNode(PEER).path().toString()))
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("second.log").toFile())
             .start();
@@ -118,10 +116,10 @@ class BadInputTest {
 
   @Test
   void strangerWithAMembersNameCannotConnect() throws IOException {
-    var stranger =
-        OrganizationDirectory.create(directory.resolve("stranger"), "trader1", Instant.now());
+    var nonMember =
+        OrganizationDirectory.create(directory.resolve("nonMember"), "trader1", Instant.now());
 
-    try (Transport transport = stranger.openTransport(() -> configuration)) {
+    try (Transport transport = nonMember.openTransport(() -> configuration)) {
       for (NodeDefinition node : listNodes()) {
         var stub = DeliveryServiceGrpc.newBlockingStub(transport.getChannel(node.getId()));
         assertThatThrownBy(() -> stub.getHead(HeadRequest.getDefaultInstance()))

@@ -133,17 +133,15 @@ final class CsvTest {
     Path log = directory.resolve("import.log");
     Process process =
         new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx512m",
-                "-cp",
-                System.getProperty("java.class.path"),
-                "org.wuhollow.cli.Main",
-                "import",
-                "tickets",
-                file.toString(),
-                "--as=warehouse1",
-                "--timeout-s=120",
-                "--dir=" + cluster.getDirectory().path())
+                JavaProcesses.createCommand(
+                    "-Xmx512m",
+                    "org.wuhollow.cli.Main",
+                    "import",
+                    "tickets",
+                    file.toString(),
+                    "--as=warehouse1",
+                    "--timeout-s=120",
+                    "--dir=" + cluster.getDirectory().path()))
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())
             .start();

@@ -241,16 +241,12 @@ class ReportEventProofTest {
             "--cursor-file",
             cursorFile.toString());
     List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx256m",
-                "-cp",
-                System.getProperty("java.class.path"),
-                "org.wuhollow.cli.Main",
-                "events",
-                "--dir",
-                cluster.getDirectory().path().toString()));
+        JavaProcesses.createCommand(
+            "-Xmx256m",
+            "org.wuhollow.cli.Main",
+            "events",
+            "--dir",
+            cluster.getDirectory().path().toString());
     command.addAll(options);
     Process consumer =
         new ProcessBuilder(command)

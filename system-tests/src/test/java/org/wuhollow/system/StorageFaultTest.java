@@ -89,7 +89,12 @@ final class StorageFaultTest {
       FaultKind kind, int distanceFromLeader, long durationMs, long parameter) {
     List<Fault> faults = new ArrayList<>();
     faults.add(
-        new Fault(kind, List.of(Fault.nameOrderer(distanceFromLeader)), 0, durationMs, parameter));
+        new Fault(
+            kind,
+            List.of(Fault.formatOrdererTarget(distanceFromLeader)),
+            0,
+            durationMs,
+            parameter));
     for (String peer : PEERS) {
       faults.add(new Fault(kind, List.of(peer), 0, durationMs, parameter + 101L * faults.size()));
     }

@@ -58,7 +58,7 @@ public final class InMemoryFileSystem implements FileSystem {
   }
 
   /** Replaces the disk with an empty one. */
-  public synchronized void wipe() {
+  public synchronized void deleteAllFiles() {
     directories.clear();
     directories.put(ROOT, new Directory());
     restart();

@@ -61,7 +61,9 @@ final class MemberTrustManager extends X509ExtendedTrustManager {
     checkServerTrusted(chain, authType);
   }
 
-  /** Returns no issuers, so that a stranger does not learn the members' names from a handshake. */
+  /**
+   * Returns no issuers, so that a non-member does not learn the members' names from a handshake.
+   */
   @Override
   public X509Certificate[] getAcceptedIssuers() {
     return new X509Certificate[0];

@@ -15,7 +15,7 @@ import org.wuhollow.protocol.SignedConfigurationUpdate;
 
 /**
  * The {@code updates.bin} beside a genesis: the configuration updates known so far. It tells a node
- * or client whom to contact and trust when the nodes of the genesis are gone. Each update is
+ * or client whom to contact and trust when the nodes of the genesis are removed. Each update is
  * verified against its predecessor, so the file may come from anyone.
  */
 public final class UpdatesFile {

@@ -82,7 +82,7 @@ final class ChaosCluster implements AutoCloseable {
     Map<String, ChaosNode> targets = new HashMap<>(nodes);
     for (int distance = 0; distance < orderers.size(); distance++) {
       String name = orderers.get((leaderIndex + distance) % orderers.size()).name();
-      targets.put(Fault.nameOrderer(distance), Objects.requireNonNull(nodes.get(name)));
+      targets.put(Fault.formatOrdererTarget(distance), Objects.requireNonNull(nodes.get(name)));
     }
     return targets;
   }

@@ -6,7 +6,7 @@ import java.util.Locale;
 /**
  * One fault of a round.
  *
- * @param targets peer names, and orderers as {@link #nameOrderer} gives them
+ * @param targets peer names, and orderers as {@link #formatOrdererTarget} gives them
  * @param startMs the delay after the start of the round
  * @param parameter the clock offset in ms, the fsync delay in ms, the file size limit in bytes, or
  *     the seed of a power loss or of a damaged file; 0 for the other kinds
@@ -29,7 +29,7 @@ public record Fault(
   }
 
   /** Names an orderer by its distance from the one that leads when the round starts. */
-  public static String nameOrderer(int distanceFromLeader) {
+  public static String formatOrdererTarget(int distanceFromLeader) {
     return distanceFromLeader == 0 ? "leader" : "leader+" + distanceFromLeader;
   }
 

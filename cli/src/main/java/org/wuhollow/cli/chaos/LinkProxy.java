@@ -92,7 +92,7 @@ final class LinkProxy implements AutoCloseable {
         forwardedBytes.addAndGet(length);
       }
     } catch (IOException | InterruptedException _) {
-      // One end has gone, and closing both sockets tells the other.
+      // One end has disconnected; closing both sockets notifies the other.
     }
   }
 

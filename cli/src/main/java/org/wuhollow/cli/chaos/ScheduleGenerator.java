@@ -43,7 +43,7 @@ public final class ScheduleGenerator {
     // The first values of java.util.Random are alike for consecutive seeds.
     this.random = new Random(Long.reverse(seed * 0x9e3779b97f4a7c15L));
     this.kinds = EnumSet.copyOf(kinds);
-    this.orderers = IntStream.range(0, ordererCount).mapToObj(Fault::nameOrderer).toList();
+    this.orderers = IntStream.range(0, ordererCount).mapToObj(Fault::formatOrdererTarget).toList();
     this.peers = peers.stream().sorted().toList();
     this.maxFaultyOrderers = maxFaultyOrderers;
   }

@@ -18,6 +18,7 @@ import org.wuhollow.client.reader.EventFilter;
 import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.gateway.api.TransactionDocuments;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -136,10 +137,11 @@ final class EventsCommand implements Callable<Integer> {
               .put("height", event.cursor().height())
               .put("index", event.cursor().index())
               .put("time", time.toString());
-      output.println(TransactionDocuments.putContent(document, event.content()));
+      document.setAll(TransactionDocuments.describeContent(event.content()));
+      output.println(document);
     } else {
       output.println(
-          event.cursor() + " " + time + " " + TransactionDocuments.formatCall(event.content()));
+          event.cursor() + " " + time + " " + TransactionText.formatCall(event.content()));
     }
     // The stored cursor must not pass an event that nobody received.
     if (output.checkError() || System.out.checkError()) {

@@ -5,7 +5,6 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -28,6 +27,7 @@ final class ExportCommand implements Callable<Integer> {
   private record Summary(String file, long rowCount, long height) {}
 
   @Mixin private ClientOptions clientOptions;
+  @Mixin private ReportOptions reportOptions;
   @Mixin private Output output;
 
   @Parameters(
@@ -52,19 +52,6 @@ final class ExportCommand implements Callable<Integer> {
       description = "With comma, semicolons separate the cells (default: point).")
   private DecimalSeparator decimalSeparator = DecimalSeparator.POINT;
 
-  @Option(
-      names = "--min-height",
-      paramLabel = "H",
-      description = "Read a state that includes this block.")
-  private long minHeight;
-
-  @Option(
-      names = "--timeout-s",
-      paramLabel = "S",
-      description =
-          "Timeout of a page, which includes building an index (default: ${DEFAULT-VALUE}).")
-  private int timeoutSeconds = 300;
-
   @Override
   public Integer call() throws IOException {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
@@ -88,10 +75,9 @@ final class ExportCommand implements Callable<Integer> {
 
   private Summary writePages(ReportWriter writer) throws IOException {
     ReportQuery query =
-        ReportQuery.of(GrainContract.NAME, report, CallOptions.parseAssignments(assignments))
-            .withRowLimit(PAGE_ROW_COUNT)
-            .withMinHeight(minHeight)
-            .withTimeout(Duration.ofSeconds(timeoutSeconds));
+        reportOptions
+            .createQuery(GrainContract.NAME, report, assignments)
+            .withRowLimit(PAGE_ROW_COUNT);
     long rowCount = 0;
     ReportPage page;
     try (LedgerReader reader = clientOptions.openReader()) {

@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "fetch-snapshot",
     description =
-        "Fetches a snapshot for a stopped peer whose organization has no other, on the admin's word.")
+        "Fetches a snapshot for a stopped peer whose organization has no other, with the admin's approval.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class FetchSnapshotCommand implements Callable<Integer> {
   @Mixin private Output output = new Output();

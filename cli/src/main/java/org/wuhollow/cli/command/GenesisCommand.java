@@ -26,16 +26,10 @@ final class GenesisCommand {
   @Command(
       name = "create",
       description = "Assembles the genesis from the public files and shows it. Needs no key.")
-  void createGenesis(
-      @Option(
-              names = "--public",
-              required = true,
-              paramLabel = "P",
-              description = "Directory with network.yaml and the founders' bundles.")
-          Path publicDirectory,
-      @Mixin Output output)
+  void createGenesis(@Mixin PublicDirectoryOption publicDirectory, @Mixin Output output)
       throws IOException {
-    ConfigCommand.printConfiguration(output, createAssembler(publicDirectory).assembleGenesis());
+    ConfigCommand.printConfiguration(
+        output, createAssembler(publicDirectory.path).assembleGenesis());
   }
 
   @Command(
@@ -43,20 +37,15 @@ final class GenesisCommand {
       description = "Assembles the genesis from the public files, shows it and signs it.")
   void signGenesis(
       @Mixin ClientOptions clientOptions,
-      @Option(
-              names = "--public",
-              required = true,
-              paramLabel = "P",
-              description = "Directory with network.yaml and the founders' bundles.")
-          Path publicDirectory,
+      @Mixin PublicDirectoryOption publicDirectory,
       @Mixin Output output)
       throws IOException {
     Member member = clientOptions.loadMember();
-    NetworkConfiguration genesis = createAssembler(publicDirectory).signGenesis(member);
+    NetworkConfiguration genesis = createAssembler(publicDirectory.path).signGenesis(member);
     ConfigCommand.printConfiguration(output, genesis);
     output.printProgress(
         "Signed network %s; compare that ID with the other founders, and send them %s/genesis.%s.approval"
-            .formatted(genesis.getNetworkId().toHex(), publicDirectory, member.getName()));
+            .formatted(genesis.getNetworkId().toHex(), publicDirectory.path, member.getName()));
   }
 
   @Command(

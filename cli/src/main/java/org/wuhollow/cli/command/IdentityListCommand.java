@@ -1,12 +1,11 @@
 package org.wuhollow.cli.command;
 
 import java.io.IOException;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.IdentityAdministration;
 import org.wuhollow.client.LedgerClient;
-import org.wuhollow.client.Query;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,11 +21,13 @@ final class IdentityListCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClientIdentity admin = clientOptions.loadIdentity(ClientIdentity.ADMIN_NAME);
-    Map<String, String> arguments = after == null ? Map.of() : Map.of("after", after);
+
     try (LedgerClient client = clientOptions.openClient()) {
+      var identities = new IdentityAdministration(client, admin);
       QueryCommand.printQueryResult(
           output,
-          client.evaluate(Query.of(admin, "identity", "list_identities", arguments)).join());
+          (after == null ? identities.listIdentities() : identities.listIdentitiesAfter(after))
+              .join());
     }
     return ExitCodes.SUCCESS;
   }

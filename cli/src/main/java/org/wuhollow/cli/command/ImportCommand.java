@@ -1,22 +1,15 @@
 package org.wuhollow.cli.command;
 
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.cli.csv.ControlTotal;
 import org.wuhollow.cli.csv.CsvTable;
-import org.wuhollow.cli.csv.DecimalSeparator;
 import org.wuhollow.cli.csv.ImportKind;
 import org.wuhollow.cli.csv.ImportPlanner;
 import org.wuhollow.cli.csv.PlannedReceipt;
@@ -50,6 +43,8 @@ final class ImportCommand implements Callable<Integer> {
       List<RowError> errors) {}
 
   @Mixin private ClientOptions clientOptions;
+  @Mixin private CsvFormatOptions formatOptions;
+  @Mixin private ControlTotalOptions totalOptions;
   @Mixin private Output output;
 
   @Parameters(index = "0", paramLabel = "tickets|receipts", description = "Kind of the rows.")
@@ -60,36 +55,6 @@ final class ImportCommand implements Callable<Integer> {
 
   @Option(names = "--dry-run", description = "Check the file against the ledger; issue nothing.")
   private boolean isDryRun;
-
-  @Option(names = "--encoding", paramLabel = "NAME", description = "Default: ${DEFAULT-VALUE}.")
-  private Charset encoding = StandardCharsets.UTF_8;
-
-  @Option(
-      names = "--decimal-separator",
-      paramLabel = "point|comma",
-      description = "Required if a number such as 1,234 is ambiguous.")
-  private @Nullable DecimalSeparator decimalSeparator;
-
-  @Option(names = "--column", paramLabel = "HEADER=NAME", description = "Read HEADER as NAME.")
-  private Map<String, String> columnsByHeader = new LinkedHashMap<>();
-
-  @Option(names = "--ignore-column", paramLabel = "HEADER", description = "Omit this column.")
-  private List<String> ignoredHeaders = new ArrayList<>();
-
-  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Value of an absent column.")
-  private Map<String, String> constantsByColumn = new LinkedHashMap<>();
-
-  @Option(names = "--expect-rows", paramLabel = "N", description = "Control total of rows.")
-  private @Nullable Long expectedRowCount;
-
-  @Option(
-      names = "--expect-gross",
-      paramLabel = "W",
-      description = "Control total of gross weight.")
-  private @Nullable BigDecimal expectedGross;
-
-  @Option(names = "--expect-net", paramLabel = "W", description = "Control total of net weight.")
-  private @Nullable BigDecimal expectedNet;
 
   @Option(
       names = "--identity",
@@ -110,9 +75,7 @@ final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var options =
-        new ReadOptions(
-            kind, encoding, decimalSeparator, columnsByHeader, ignoredHeaders, constantsByColumn);
+    ReadOptions options = formatOptions.createReadOptions(kind);
     CsvTable table = CsvTable.read(file, options);
     long rowCount = table.rows().size() + (long) table.errors().size();
     output.printProgress("Checking " + rowCount + " rows");
@@ -130,7 +93,7 @@ final class ImportCommand implements Callable<Integer> {
       List<ControlTotal> totals = List.of();
       if (errors.isEmpty()) {
         totals = ControlTotal.computeTotals(plan.receipts());
-        checkTotals(rowCount, totals);
+        totalOptions.checkTotals(rowCount, totals);
       }
       List<PlannedReceipt> absentRows = runPhase("Checked", plan.receipts(), ledger::compareRow);
       if (errors.isEmpty() && !isDryRun) {
@@ -167,36 +130,6 @@ final class ImportCommand implements Callable<Integer> {
       }
     }
     return absentRows;
-  }
-
-  private void checkTotals(long rowCount, List<ControlTotal> totals) {
-    if (expectedRowCount != null && expectedRowCount != rowCount) {
-      throw new IllegalArgumentException(
-          "--expect-rows is %d, but the file has %d rows; nothing was imported"
-              .formatted(expectedRowCount, rowCount));
-    }
-    checkWeight("--expect-gross", expectedGross, totals, ControlTotal::gross);
-    checkWeight("--expect-net", expectedNet, totals, ControlTotal::net);
-  }
-
-  private static void checkWeight(
-      String option,
-      @Nullable BigDecimal expected,
-      List<ControlTotal> totals,
-      Function<ControlTotal, BigDecimal> weight) {
-    if (expected == null) {
-      return;
-    }
-    if (totals.stream().map(ControlTotal::unit).distinct().count() > 1) {
-      throw new IllegalArgumentException(
-          option + " cannot sum sites that weigh in lb and in kg; import them from separate files");
-    }
-    BigDecimal actual = totals.stream().map(weight).reduce(BigDecimal.ZERO, BigDecimal::add);
-    if (actual.compareTo(expected) != 0) {
-      throw new IllegalArgumentException(
-          "%s is %s, but the rows sum to %s; nothing was imported"
-              .formatted(option, expected, actual));
-    }
   }
 
   private void printSummary(long rowCount, long height, List<ControlTotal> totals)

@@ -37,12 +37,7 @@ final class MemberCommand {
               paramLabel = "M",
               description = "New directory for its private files.")
           Path path,
-      @Option(
-              names = "--public",
-              required = true,
-              paramLabel = "P",
-              description = "Directory of the files that members exchange.")
-          Path publicDirectory,
+      @Mixin PublicDirectoryOption publicDirectory,
       @Option(
               names = "--roles",
               split = ",",
@@ -54,7 +49,7 @@ final class MemberCommand {
       @Mixin Output output)
       throws IOException {
     Path bundleFile =
-        Member.create(path, name, roles, nodeOptions.createRequests(), publicDirectory);
+        Member.create(path, name, roles, nodeOptions.createRequests(), publicDirectory.path);
     output.printResult(
         Map.of("bundle", bundleFile.toString()),
         "Wrote " + bundleFile + "; send it to the other members");
@@ -66,12 +61,7 @@ final class MemberCommand {
           "Installs a network from its public files, and creates the directories of the admitted nodes.")
   void joinNetwork(
       @Mixin ClientOptions clientOptions,
-      @Option(
-              names = "--public",
-              required = true,
-              paramLabel = "P",
-              description = "Directory of the files that members exchange.")
-          Path publicDirectory,
+      @Mixin PublicDirectoryOption publicDirectory,
       @Option(
               names = "--network-id",
               paramLabel = "HASH",
@@ -82,7 +72,7 @@ final class MemberCommand {
     Member member = clientOptions.loadMember();
     List<String> effects =
         new NetworkInstaller(member)
-            .joinNetwork(publicDirectory, networkId == null ? null : Hash.fromHex(networkId));
+            .joinNetwork(publicDirectory.path, networkId == null ? null : Hash.fromHex(networkId));
     printEffects(output, UpdatesFile.readConfiguration(member.organization().getPath()), effects);
   }
 
@@ -102,18 +92,14 @@ final class MemberCommand {
       description = "Writes the public files with which others find the network.")
   void exportNetwork(
       @Mixin ClientOptions clientOptions,
-      @Option(
-              names = "--public",
-              required = true,
-              paramLabel = "P",
-              description = "Directory to write to.")
-          Path publicDirectory,
+      @Mixin PublicDirectoryOption publicDirectory,
       @Mixin Output output)
       throws IOException, InterruptedException {
     Member member = clientOptions.loadMember();
     NetworkConfiguration configuration = member.fetchConfiguration(0);
-    new NetworkInstaller(member).exportNetwork(configuration, publicDirectory);
-    printEffects(output, configuration, List.of("Wrote the public files to " + publicDirectory));
+    new NetworkInstaller(member).exportNetwork(configuration, publicDirectory.path);
+    printEffects(
+        output, configuration, List.of("Wrote the public files to " + publicDirectory.path));
   }
 
   @Command(

@@ -11,6 +11,7 @@ import org.wuhollow.client.reader.ProofVerifier;
 import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.client.reader.VerifiedProof;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.gateway.api.TransactionDocuments;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -62,14 +63,11 @@ final class ProofVerifyCommand implements Callable<Integer> {
     String claim =
         switch (proof.claim()) {
           case VerifiedProof.ValidTransaction(int index, TransactionContent content) -> {
-            TransactionDocuments.putContent(
-                document.putObject("transaction").put("index", index), content);
+            document.set(
+                "transaction", TransactionDocuments.describeContent(content).put("index", index));
             yield "Transaction %s is valid at %s, index %d:%n%s"
                 .formatted(
-                    content.id().toHex(),
-                    position,
-                    index,
-                    TransactionDocuments.formatCall(content));
+                    content.id().toHex(), position, index, TransactionText.formatCall(content));
           }
           case VerifiedProof.ReportAnswer answer -> {
             JsonNode value = Output.JSON.readTree(answer.json());

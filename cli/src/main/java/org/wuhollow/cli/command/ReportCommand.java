@@ -3,7 +3,6 @@ package org.wuhollow.cli.command;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -23,6 +22,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class ReportCommand implements Callable<Integer> {
   @Mixin private ClientOptions clientOptions;
+  @Mixin private ReportOptions reportOptions;
   @Mixin private Output output;
 
   @Parameters(index = "0", paramLabel = "CONTRACT", description = "Such as grain.")
@@ -50,26 +50,13 @@ final class ReportCommand implements Callable<Integer> {
   @Option(names = "--height", paramLabel = "H", description = "Read at exactly this height.")
   private @Nullable Long height;
 
-  @Option(
-      names = "--min-height",
-      paramLabel = "H",
-      description = "Read a state that includes this block.")
-  private long minHeight;
-
-  @Option(
-      names = "--timeout-s",
-      paramLabel = "S",
-      description = "Timeout, which includes building an index (default: ${DEFAULT-VALUE}).")
-  private int timeoutSeconds = 300;
-
   @Override
   public Integer call() throws IOException {
     ReportQuery query =
-        ReportQuery.of(contract, report, CallOptions.parseAssignments(assignments))
+        reportOptions
+            .createQuery(contract, report, assignments)
             .withRowLimit(rowLimit)
-            .withCursor(cursor)
-            .withMinHeight(minHeight)
-            .withTimeout(Duration.ofSeconds(timeoutSeconds));
+            .withCursor(cursor);
     ReportPage page;
     try (LedgerReader reader = clientOptions.openReader()) {
       page =

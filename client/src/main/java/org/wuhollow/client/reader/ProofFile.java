@@ -3,9 +3,9 @@ package org.wuhollow.client.reader;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.codec.Checksums;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.protocol.NodeSignature;
@@ -35,7 +35,7 @@ record ProofFile(
     return writer
         .writeRaw(
             ByteBuffer.allocate(Integer.BYTES)
-                .putInt(computeChecksum(writer.asByteBuffer()))
+                .putInt(Checksums.computeCrc32c(writer.asByteBuffer()))
                 .array())
         .toByteArray();
   }
@@ -53,7 +53,7 @@ record ProofFile(
           "the format version is " + version + ", but this release reads " + FORMAT_VERSION);
     }
     if (ByteBuffer.wrap(bytes).getInt(checksumOffset)
-        != computeChecksum(ByteBuffer.wrap(bytes, 0, checksumOffset))) {
+        != Checksums.computeCrc32c(ByteBuffer.wrap(bytes, 0, checksumOffset))) {
       throw new MalformedDataException("the checksum is wrong: the file was changed or truncated");
     }
     ByteReader reader =
@@ -71,11 +71,5 @@ record ProofFile(
                         .build()));
     reader.requireEnd();
     return file;
-  }
-
-  private static int computeChecksum(ByteBuffer content) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(content);
-    return (int) checksum.getValue();
   }
 }

@@ -97,8 +97,8 @@ final class FaultInjector {
                 from.getOrdererId() == leaderId || to.getOrdererId() == leaderId ? DROP : 0,
             1_000 + durationMs);
       }
-      case DROP_MESSAGE_KIND -> disturbMessageKind(DROP, durationMs);
-      case DELAY_MESSAGE_KIND -> disturbMessageKind(random.nextInt(2_000), durationMs);
+      case DROP_MESSAGE_KIND -> dropOrDelayMessageKind(DROP, durationMs);
+      case DELAY_MESSAGE_KIND -> dropOrDelayMessageKind(random.nextInt(2_000), durationMs);
       case CRASH -> machine.crash(durationMs);
       case CRASH_AFTER_VOTE -> machine.runAfterNextCommitVote(() -> machine.crash(durationMs));
       case CRASH_ALL -> machines.forEach(each -> each.crash(random.nextLong(durationMs + 1)));
@@ -107,9 +107,9 @@ final class FaultInjector {
       case OLD_DISK_AFTER_VOTE ->
           machine.runAfterNextCommitVote(
               () -> replaceDisk(machine, machine::restoreBackup, durationMs / 10));
-      case EMPTY_DISK -> replaceDisk(machine, machine::wipeDisk, durationMs);
+      case EMPTY_DISK -> replaceDisk(machine, machine::eraseDisk, durationMs);
       case PAUSE -> machine.pause(durationMs);
-      case SLOW_DISK -> machine.slowDisk(random.nextInt(10, 300), durationMs);
+      case SLOW_DISK -> machine.delayDisk(random.nextInt(10, 300), durationMs);
     }
     if (random.nextInt(4) == 0) {
       select(machines).takeBackup();
@@ -125,7 +125,7 @@ final class FaultInjector {
         durationMs);
   }
 
-  private void disturbMessageKind(long delayMs, long durationMs) {
+  private void dropOrDelayMessageKind(long delayMs, long durationMs) {
     BiPredicate<OrdererMessage, Message> kind = select(MESSAGE_KINDS);
     int sparedIndex = random.nextInt(machines.size());
     Predicate<Machine> isAffected =

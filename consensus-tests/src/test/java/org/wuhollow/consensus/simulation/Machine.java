@@ -170,7 +170,7 @@ final class Machine implements OrdererListener {
     }
   }
 
-  void slowDisk(long delayMs, long durationMs) {
+  void delayDisk(long delayMs, long durationMs) {
     slowDiskDelayMs = delayMs;
     slowDiskEndTimeMs = world.events().getTimeMs() + durationMs;
   }
@@ -189,7 +189,7 @@ final class Machine implements OrdererListener {
     replaceDisk(backup.copy());
   }
 
-  void wipeDisk() {
+  void eraseDisk() {
     replaceDisk(new InMemoryFileSystem());
   }
 
@@ -204,7 +204,7 @@ final class Machine implements OrdererListener {
   }
 
   /** Ends all faults of this machine. */
-  void heal() {
+  void clearFaults() {
     commitVoteAction = null;
     slowDiskEndTimeMs = 0;
     if (isDiskFailing) {

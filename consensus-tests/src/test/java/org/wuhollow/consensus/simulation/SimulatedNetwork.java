@@ -63,7 +63,7 @@ final class SimulatedNetwork {
     events.schedule(durationMs, () -> rules.remove(rule));
   }
 
-  void heal() {
+  void clearFaults() {
     rules.clear();
     jitterMs = 2;
     lossProbability = 0;

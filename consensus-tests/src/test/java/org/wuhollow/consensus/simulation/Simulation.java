@@ -61,8 +61,8 @@ final class Simulation {
     machines.forEach(machine -> events.schedule(random.nextInt(100), machine::start));
     runFaultPhase();
     LOGGER.info("{} ms: healing", events.getTimeMs());
-    network.heal();
-    machines.forEach(Machine::heal);
+    network.clearFaults();
+    machines.forEach(Machine::clearFaults);
     List<Machine> members =
         machines.stream()
             .filter(

@@ -1,11 +1,9 @@
 package org.wuhollow.gateway.api;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import org.wuhollow.client.reader.BlockView;
 import org.wuhollow.client.reader.LedgerEvent;
-import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.client.reader.TransactionView;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.gateway.http.Json;
@@ -46,7 +44,9 @@ final class LedgerDocuments {
             .put("index", transaction.index())
             .put("flag", transaction.flag().name())
             .put("explanation", transaction.explanation());
-    transaction.content().ifPresent(content -> json.set("content", describeContent(content)));
+    transaction
+        .content()
+        .ifPresent(content -> json.set("content", TransactionDocuments.describeContent(content)));
     return json;
   }
 
@@ -56,37 +56,6 @@ final class LedgerDocuments {
         .put("height", Long.toString(event.cursor().height()))
         .put("index", event.cursor().index())
         .put("time", Instant.ofEpochMilli(event.timeMs()).toString())
-        .setAll(describeContent(event.content()));
-  }
-
-  private static ObjectNode describeContent(TransactionContent content) {
-    ObjectNode json =
-        Json.createObject()
-            .put("transaction_id", content.id().toHex())
-            .put("organization", content.organization())
-            .put("identity", content.identity())
-            .put("contract", content.contract())
-            .put("function", content.function());
-    content.arguments().forEach(json.putObject("arguments")::put);
-    if (!content.reference().isEmpty()) {
-      json.put("reference", content.reference());
-    }
-    ArrayNode changes = json.putArray("changes");
-    for (TransactionContent.KeyChange change : content.changes()) {
-      ObjectNode item =
-          changes
-              .addObject()
-              .put("key", change.key())
-              .put("kind", Json.formatConstant(change.kind()));
-      if (change.kind() == TransactionContent.KeyChange.Kind.ADD) {
-        item.put("amount", Long.toString(change.amount()));
-      }
-    }
-    ArrayNode events = json.putArray("events");
-    content
-        .events()
-        .forEach(
-            event -> Json.putResult(events.addObject().put("name", event.name()), event.payload()));
-    return Json.putResult(json, content.returnValue());
+        .setAll(TransactionDocuments.describeContent(event.content()));
   }
 }

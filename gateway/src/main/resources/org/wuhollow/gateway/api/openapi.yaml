@@ -301,7 +301,11 @@ components:
               items:
                 type: object
                 required: [key, kind]
-                properties: {key: {type: string}, kind: {type: string, enum: [write, delete, add]}, amount: {type: string}}
+                properties:
+                  key: {type: string}
+                  kind: {type: string, enum: [write, delete, add]}
+                  value_base64: {type: string}
+                  amount: {type: string}
             events:
               type: array
               items:

@@ -22,9 +22,13 @@ import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.core.codec.Hex;
 import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.ConfigurationDefaults;
+import org.wuhollow.core.config.PolicyText;
 import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.protocol.ClientRecord;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.FunctionDefinition;
 
 /** Lets an organization's admin enroll and revoke its client identities. */
 public final class IdentityContract implements Contract {
@@ -34,23 +38,28 @@ public final class IdentityContract implements Contract {
 
   @Override
   public ContractDescriptor getDescriptor() {
+    ContractDefinition definition = ConfigurationDefaults.IDENTITY_CONTRACT;
     return new ContractDescriptor(
-        "identity",
-        1,
-        "AnyOf(1)",
-        List.of(GuardRule.of("client", 1)),
-        List.of(
-            ContractFunction.ofTransaction(
-                "enroll", IdentityContract::enrollIdentity, "name", "public_key", "roles"),
-            ContractFunction.ofTransaction("revoke", IdentityContract::revokeIdentity, "name"),
-            ContractFunction.ofQuery(
-                "get_identity", IdentityContract::getIdentity, "name", "organization"),
-            ContractFunction.ofQuery(
-                "list_identities",
-                IdentityContract::listIdentities,
-                "organization",
-                "after",
-                "limit")));
+        definition.getName(),
+        definition.getVersion(),
+        PolicyText.format(definition.getPolicy(), List.of()),
+        definition.getGuardRulesList().stream()
+            .map(rule -> new GuardRule(rule.getKeyType(), rule.getOrganizationSegmentsList()))
+            .toList(),
+        definition.getFunctionsList().stream().map(IdentityContract::bindFunction).toList());
+  }
+
+  private static ContractFunction bindFunction(FunctionDefinition function) {
+    ContractFunction.Handler handler =
+        switch (function.getName()) {
+          case "enroll" -> IdentityContract::enrollIdentity;
+          case "revoke" -> IdentityContract::revokeIdentity;
+          case "get_identity" -> IdentityContract::getIdentity;
+          case "list_identities" -> IdentityContract::listIdentities;
+          default -> throw new IllegalStateException("no handler for " + function.getName());
+        };
+    return new ContractFunction(
+        function.getName(), function.getParameterNamesList(), function.getIsQuery(), handler);
   }
 
   private static void enrollIdentity(ContractContext context) {

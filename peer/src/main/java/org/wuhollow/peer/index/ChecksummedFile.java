@@ -6,8 +6,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.zip.CRC32C;
 import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.codec.Checksums;
 
 /**
  * A file of an index: "WHQI", a u32 version, the content, and the CRC32C of all that. It is never
@@ -24,7 +24,7 @@ final class ChecksummedFile {
 
   /** Writes the bytes of a writer from {@link #createWriter}. */
   static void writeFile(Path file, ByteWriter writer) throws IOException {
-    writeInt(writer, computeChecksum(writer.asByteBuffer()));
+    writeInt(writer, Checksums.computeCrc32c(writer.asByteBuffer()));
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.write(temporaryFile, writer.toByteArray());
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
@@ -37,7 +37,7 @@ final class ChecksummedFile {
       int endOffset = bytes.limit() - Integer.BYTES;
       if (endOffset < Long.BYTES
           || bytes.getLong(0) != HEADER
-          || bytes.getInt(endOffset) != computeChecksum(bytes.slice(0, endOffset))) {
+          || bytes.getInt(endOffset) != Checksums.computeCrc32c(bytes.slice(0, endOffset))) {
         throw new IOException(file + " is damaged or has another format version");
       }
       return bytes.slice(0, endOffset).position(Long.BYTES);
@@ -46,11 +46,5 @@ final class ChecksummedFile {
 
   static void writeInt(ByteWriter writer, int value) {
     writer.writeRaw(ByteBuffer.allocate(Integer.BYTES).putInt(value).array());
-  }
-
-  private static int computeChecksum(ByteBuffer bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
   }
 }

@@ -5,7 +5,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.wuhollow.protocol.NodeDefinition;
 
-/** Decides whose word a peer takes for what it has not validated itself. */
+/** Decides whose signatures a peer requires for data that it has not validated itself. */
 record TrustRule(int organizationCount, int ownOrganizationId, boolean needsOwnOrganization) {
   int getMinOrganizationCount() {
     return organizationCount / 3 + 1;

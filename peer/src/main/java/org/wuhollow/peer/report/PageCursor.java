@@ -4,9 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
-import java.util.zip.CRC32C;
+import java.nio.ByteBuffer;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.codec.Checksums;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.protocol.ReportCall;
 
@@ -62,9 +63,8 @@ record PageCursor(long height, long timeMs, long number, String term, ByteString
             .writeUvarint(number)
             .writeBytes(term.getBytes(UTF_8))
             .writeBytes(key);
-    CRC32C checksum = new CRC32C();
-    checksum.update(writer.asByteBuffer());
-    checksum.update(call.toByteArray());
-    return writer.writeUvarint(checksum.getValue()).toByteString();
+    int checksum =
+        Checksums.computeCrc32c(writer.asByteBuffer(), ByteBuffer.wrap(call.toByteArray()));
+    return writer.writeUvarint(Integer.toUnsignedLong(checksum)).toByteString();
   }
 }

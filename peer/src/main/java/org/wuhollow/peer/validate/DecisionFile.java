@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.Checksums;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.protocol.ValidityFlag;
@@ -88,8 +88,7 @@ final class DecisionFile {
   }
 
   private static int computeChecksum(ByteBuffer buffer, int start, int entryNumber) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(buffer.array(), buffer.arrayOffset() + start, CHECKED_BYTES);
-    return (int) checksum.getValue() ^ entryNumber;
+    return Checksums.computeCrc32c(buffer.array(), buffer.arrayOffset() + start, CHECKED_BYTES)
+        ^ entryNumber;
   }
 }

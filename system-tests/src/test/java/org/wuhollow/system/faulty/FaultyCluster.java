@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +18,7 @@ import java.util.stream.IntStream;
 import org.wuhollow.cli.Main;
 import org.wuhollow.cli.cluster.NodeReport;
 import org.wuhollow.node.NodeRole;
+import org.wuhollow.system.JavaProcesses;
 import org.wuhollow.system.TestCluster;
 
 /** Seven {@link FaultyOrderer} processes and their peers, under a constant load. */
@@ -82,17 +82,13 @@ final class FaultyCluster implements AutoCloseable {
   private void startProcess(String name, Class<?> mainClass, String... arguments)
       throws IOException {
     List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx400m",
-                "-XX:ActiveProcessorCount=2",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:+UseSerialGC",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-cp",
-                System.getProperty("java.class.path"),
-                mainClass.getName()));
+        JavaProcesses.createCommand(
+            "-Xmx400m",
+            "-XX:ActiveProcessorCount=2",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:+UseSerialGC",
+            "-XX:+ExitOnOutOfMemoryError",
+            mainClass.getName());
     command.addAll(List.of(arguments));
     processes.put(
         name,

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.cli.Main;
 import org.wuhollow.gateway.http.Json;
+import org.wuhollow.system.JavaProcesses;
 import org.wuhollow.system.TestCluster;
 
 /** The gateway as curl, a generated TypeScript client and a browser use it. */
@@ -169,22 +170,20 @@ class WebClientsTest {
 
     Process gateway =
         new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx256m",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "gateway",
-                "--dir",
-                cluster.getDirectory().path().toString(),
-                "--as",
-                "bank1",
-                "--port",
-                "0",
-                "--tls-certificate",
-                certificate,
-                "--tls-key",
-                directory.resolve("own.key").toString())
+                JavaProcesses.createCommand(
+                    "-Xmx256m",
+                    Main.class.getName(),
+                    "gateway",
+                    "--dir",
+                    cluster.getDirectory().path().toString(),
+                    "--as",
+                    "bank1",
+                    "--port",
+                    "0",
+                    "--tls-certificate",
+                    certificate,
+                    "--tls-key",
+                    directory.resolve("own.key").toString()))
             .redirectError(directory.resolve("gateway.log").toFile())
             .start();
     try {

@@ -35,10 +35,6 @@ public final class DecisionLog {
     this.log = log;
   }
 
-  public long getNextSequence() {
-    return log.getNextIndex();
-  }
-
   /** Returns null if the decision is pruned, damaged or not yet made. */
   public @Nullable Decision findDecision(long sequence) {
     if (sequence < log.getFirstIndex() || sequence >= log.getNextIndex()) {

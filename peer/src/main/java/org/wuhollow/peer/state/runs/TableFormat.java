@@ -4,7 +4,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.zip.CRC32C;
+import org.wuhollow.core.codec.Checksums;
 
 /** The constants and checksums of a table file: data blocks, and then lines of 15 integers. */
 final class TableFormat {
@@ -53,8 +53,8 @@ final class TableFormat {
    */
   static int computeChecksum(
       long tableNumber, int fileOffset, byte[] buffer, int start, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(buffer, start + Integer.BYTES, length - Integer.BYTES);
-    return (int) checksum.getValue() ^ fileOffset ^ ((int) tableNumber * 0x9e3779b9);
+    return Checksums.computeCrc32c(buffer, start + Integer.BYTES, length - Integer.BYTES)
+        ^ fileOffset
+        ^ ((int) tableNumber * 0x9e3779b9);
   }
 }

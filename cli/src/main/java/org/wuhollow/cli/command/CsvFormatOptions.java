@@ -1,0 +1,39 @@
+package org.wuhollow.cli.command;
+
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.cli.csv.DecimalSeparator;
+import org.wuhollow.cli.csv.ImportKind;
+import org.wuhollow.cli.csv.ReadOptions;
+import picocli.CommandLine.Option;
+
+/** The options that describe the notation and columns of an import file. */
+final class CsvFormatOptions {
+  @Option(names = "--encoding", paramLabel = "NAME", description = "Default: ${DEFAULT-VALUE}.")
+  private Charset encoding = StandardCharsets.UTF_8;
+
+  @Option(
+      names = "--decimal-separator",
+      paramLabel = "point|comma",
+      description = "Required if a number such as 1,234 is ambiguous.")
+  private @Nullable DecimalSeparator decimalSeparator;
+
+  @Option(names = "--column", paramLabel = "HEADER=NAME", description = "Read HEADER as NAME.")
+  private Map<String, String> columnsByHeader = new LinkedHashMap<>();
+
+  @Option(names = "--ignore-column", paramLabel = "HEADER", description = "Omit this column.")
+  private List<String> ignoredHeaders = new ArrayList<>();
+
+  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Value of an absent column.")
+  private Map<String, String> constantsByColumn = new LinkedHashMap<>();
+
+  ReadOptions createReadOptions(ImportKind kind) {
+    return new ReadOptions(
+        kind, encoding, decimalSeparator, columnsByHeader, ignoredHeaders, constantsByColumn);
+  }
+}

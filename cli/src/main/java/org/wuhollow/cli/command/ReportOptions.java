@@ -1,0 +1,28 @@
+package org.wuhollow.cli.command;
+
+import java.time.Duration;
+import java.util.List;
+import org.wuhollow.client.reader.ReportQuery;
+import picocli.CommandLine.Option;
+
+/** The options that {@code report} and {@code export} share. */
+final class ReportOptions {
+  @Option(
+      names = "--min-height",
+      paramLabel = "H",
+      description = "Read a state that includes this block.")
+  private long minHeight;
+
+  @Option(
+      names = "--timeout-s",
+      paramLabel = "S",
+      description =
+          "Timeout of a page, which includes building an index (default: ${DEFAULT-VALUE}).")
+  private int timeoutSeconds = 300;
+
+  ReportQuery createQuery(String contract, String report, List<String> assignments) {
+    return ReportQuery.of(contract, report, CallOptions.parseAssignments(assignments))
+        .withMinHeight(minHeight)
+        .withTimeout(Duration.ofSeconds(timeoutSeconds));
+  }
+}
