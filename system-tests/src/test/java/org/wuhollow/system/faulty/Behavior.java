@@ -28,6 +28,12 @@ enum Behavior {
   FLOOD_MESSAGES,
   /** Fills its lane with replayed bundles, regardless of the peers' lag. */
   FLOOD_LANE,
+  /**
+   * Fills its lane with copies of ordered bundles, each with another wrong endorsement signature.
+   */
+  FLOOD_GARBAGE,
+  /** Fills its lane with random bundles of 1 MiB that declare one transaction. */
+  FLOOD_BYTES,
   /** Claims to rejoin all the time, which asks for view changes. */
   FORCE_VIEW_CHANGES
 }

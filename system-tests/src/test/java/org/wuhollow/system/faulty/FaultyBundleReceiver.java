@@ -3,6 +3,8 @@ package org.wuhollow.system.faulty;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.transaction.Bundle;
@@ -54,25 +56,49 @@ final class FaultyBundleReceiver implements BundleReceiver {
 
   private void injectBundles() {
     var _ = environment.scheduler().schedule(INJECTION_INTERVAL_MS, this::injectBundles);
-    boolean isFlooding = faults.isActive(Behavior.FLOOD_LANE);
-    if (!isFlooding && !faults.isActive(Behavior.BAD_BUNDLES)) {
-      return;
-    }
-    Block head = blocks.findCachedBlock(blocks.getHeight());
-    if (head == null
-        || BlockHeader.decode(head.getSignedHeader().getHeader()).kind()
-            != BlockHeader.Kind.BATCHES) {
-      return;
-    }
-    ByteString ordered = Batches.decode(head.getPayloads(0)).getLast();
-    List<ByteString> bundles =
-        isFlooding
-            ? Collections.nCopies(FLOOD_BUNDLE_COUNT, ordered)
-            : List.of(ordered.substring(0, ordered.size() / 2), createRandomBundle(), ordered);
+    List<ByteString> bundles = createBundles();
     for (int index = 0; index < bundles.size(); index++) {
       var _ =
           delegate.submitBundle(FIRST_INVENTED_ORGANIZATION_ID + index % 200, bundles.get(index));
     }
+  }
+
+  private List<ByteString> createBundles() {
+    if (faults.isActive(Behavior.FLOOD_BYTES)) {
+      return List.of(createRandomBundle(1, 1 << 20));
+    }
+    Block head = blocks.findCachedBlock(blocks.getHeight());
+    if (!faults.isFaulty(environment.selfId())
+        || head == null
+        || BlockHeader.decode(head.getSignedHeader().getHeader()).kind()
+            != BlockHeader.Kind.BATCHES) {
+      return List.of();
+    }
+    ByteString ordered = Batches.decode(head.getPayloads(0)).getLast();
+    if (faults.isActive(Behavior.FLOOD_LANE)) {
+      return Collections.nCopies(FLOOD_BUNDLE_COUNT, ordered);
+    }
+    if (faults.isActive(Behavior.FLOOD_GARBAGE)) {
+      return Stream.generate(() -> corruptSignature(ordered)).limit(FLOOD_BUNDLE_COUNT).toList();
+    }
+    return faults.isActive(Behavior.BAD_BUNDLES)
+        ? List.of(ordered.substring(0, ordered.size() / 2), createRandomBundle(2, 300), ordered)
+        : List.of();
+  }
+
+  /**
+   * A bundle ends with a signature. Its scalar stays canonical, so a peer must verify it in full.
+   */
+  private static ByteString corruptSignature(ByteString bundle) {
+    byte[] bytes = new byte[Long.BYTES];
+    ThreadLocalRandom.current().nextBytes(bytes);
+    int offset = bundle.size() - 2 * bytes.length;
+    return offset < 1
+        ? bundle
+        : bundle
+            .substring(0, offset)
+            .concat(ByteString.copyFrom(bytes))
+            .concat(bundle.substring(offset + bytes.length));
   }
 
   private static ByteString stripEndorsement(ByteString bytes) {
@@ -80,10 +106,10 @@ final class FaultyBundleReceiver implements BundleReceiver {
     return new Bundle(bundle.entries(), bundle.endorsements().stream().skip(1).toList()).encode();
   }
 
-  private ByteString createRandomBundle() {
-    byte[] bytes = new byte[300];
-    environment.random().nextBytes(bytes);
-    bytes[0] = 2; // The transaction count, which is all that an orderer reads.
+  private ByteString createRandomBundle(int transactionCount, int sizeBytes) {
+    byte[] bytes = new byte[sizeBytes];
+    ThreadLocalRandom.current().nextBytes(bytes);
+    bytes[0] = (byte) transactionCount; // An orderer reads nothing else.
     return ByteString.copyFrom(bytes);
   }
 }
