@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.orderer.admission.Admission;
+import org.wuhollow.orderer.admission.WasteThrottle;
+import org.wuhollow.orderer.assembly.AssembledBlock;
 import org.wuhollow.orderer.assembly.BlockAssembler;
 import org.wuhollow.orderer.assembly.BlockFinalizer;
 import org.wuhollow.orderer.assembly.PendingWork;
@@ -50,6 +52,7 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
   private final BlockStore store;
   private final StatusExchange statusExchange;
   private final Host host;
+  private final WasteThrottle wasteThrottle;
   private final BlockAssembler assembler;
   private final PendingWork pendingWork;
   private final BlockFinalizer finalizer;
@@ -68,16 +71,18 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
       EpochContext context,
       BlockStore store,
       Admission admission,
+      WasteThrottle wasteThrottle,
       StatusExchange statusExchange,
       Host host) {
     this.context = context;
     this.store = store;
     this.statusExchange = statusExchange;
     this.host = host;
+    this.wasteThrottle = wasteThrottle;
     assembler = new BlockAssembler(context.getConfiguration(), store.getTip());
     pendingWork = new PendingWork(context, assembler, () -> getConsensus().onWorkPending());
-    finalizer = new BlockFinalizer(context, store, host::commitBlock);
-    acceptor = new BatchAcceptor(context, store, admission.getLaneThrottle(), this);
+    finalizer = new BlockFinalizer(context, store, this::commitBlock);
+    acceptor = new BatchAcceptor(context, store, admission.getLaneThrottle(), wasteThrottle, this);
     ownLane =
         new OwnLane(
             context,
@@ -154,6 +159,12 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
       case PAYLOAD_RESPONSE -> finalizer.acceptPayload(message.getPayloadResponse());
       default -> false;
     };
+  }
+
+  private void commitBlock(AssembledBlock assembled, Block block) {
+    wasteThrottle.recordFinalBlock(
+        assembled.tip().height(), assembled.listBatches(), context.getTimeMs());
+    host.commitBlock(block);
   }
 
   /** Follows the store's new head, which may have come from another orderer. */

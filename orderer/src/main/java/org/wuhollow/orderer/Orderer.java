@@ -17,6 +17,7 @@ import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.admission.Admission;
 import org.wuhollow.orderer.admission.AdmissionQueue;
+import org.wuhollow.orderer.admission.WasteThrottle;
 import org.wuhollow.orderer.catchup.BlockFetcher;
 import org.wuhollow.orderer.catchup.BlockServer;
 import org.wuhollow.orderer.catchup.StatusExchange;
@@ -30,6 +31,7 @@ import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockSource;
 import org.wuhollow.orderer.store.BlockStore;
 import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.PayloadWaste;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SubmitResponse;
 import org.wuhollow.protocol.replication.OrdererMessage;
@@ -51,6 +53,7 @@ public final class Orderer implements AutoCloseable {
   private final OrdererListener listener;
   private final BlockStore store;
   private final Admission admission;
+  private final WasteThrottle wasteThrottle;
   private final StatusExchange statusExchange;
   private final BlockFetcher fetcher;
   private final BlockServer server;
@@ -88,6 +91,7 @@ public final class Orderer implements AutoCloseable {
     latestKnownConfiguration = environment.genesisConfiguration();
     store = new BlockStore(environment, new StoreListener());
     admission = new Admission(environment.metrics());
+    wasteThrottle = new WasteThrottle(environment.selfId());
     statusExchange = new StatusExchange(environment, store);
     fetcher = new BlockFetcher(environment, store, this::commitBlock);
     server = new BlockServer(environment, store);
@@ -150,6 +154,11 @@ public final class Orderer implements AutoCloseable {
   public void reportPeerHeight(int organizationId, long height) {
     admission.getPeerProgress().recordReport(organizationId, height, getTimeMs());
     pruningTimer.scheduleWithin(PRUNING_INTERVAL_MS);
+  }
+
+  /** Records what that peer found wasted in the blocks up to {@code height}. */
+  public void reportPeerWaste(int organizationId, long height, List<PayloadWaste> waste) {
+    wasteThrottle.recordReport(organizationId, height, waste);
   }
 
   /**
@@ -272,6 +281,7 @@ public final class Orderer implements AutoCloseable {
                 new EpochContext(environment, configuration),
                 store,
                 admission,
+                wasteThrottle,
                 statusExchange,
                 new EpochHost());
         epoch = started;
@@ -312,6 +322,10 @@ public final class Orderer implements AutoCloseable {
     deleteEndedEpochs();
     statusExchange.broadcastIfDue();
     fetcher.fetchIfBehind(!status.isCurrent());
+    if (wasteThrottle.updateLimits(getConfiguration(), getTimeMs())) {
+      environment.metrics().countEvent("lane_limited");
+      admission.getLaneThrottle().cancelReductions(getTimeMs());
+    }
     admission.updateThrottle(getConfiguration(), getTimeMs());
     publishStatus();
     tickTimer.scheduleWithin(TICK_MS);

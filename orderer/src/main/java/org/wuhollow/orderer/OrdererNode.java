@@ -31,6 +31,7 @@ import org.wuhollow.orderer.runtime.OrdererSettings;
 import org.wuhollow.orderer.store.BlockSource;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.PayloadWaste;
 import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.transport.RpcServer;
 
@@ -44,13 +45,19 @@ public final class OrdererNode implements AutoCloseable {
    * @param environmentDecorator may replace the sender, the plugins or any other input of the core
    * @param deliveryDecorator may replace the blocks that subscribers get
    * @param submissionDecorator may replace the bundles that reach the core
+   * @param wasteDecorator may replace the waste that peers report
    */
   public record Wiring(
       UnaryOperator<OrdererEnvironment> environmentDecorator,
       UnaryOperator<BlockSource> deliveryDecorator,
-      UnaryOperator<BundleReceiver> submissionDecorator) {
+      UnaryOperator<BundleReceiver> submissionDecorator,
+      UnaryOperator<List<PayloadWaste>> wasteDecorator) {
     public static final Wiring STANDARD =
-        new Wiring(UnaryOperator.identity(), UnaryOperator.identity(), UnaryOperator.identity());
+        new Wiring(
+            UnaryOperator.identity(),
+            UnaryOperator.identity(),
+            UnaryOperator.identity(),
+            UnaryOperator.identity());
   }
 
   private final NodeContext context;
@@ -71,6 +78,7 @@ public final class OrdererNode implements AutoCloseable {
         new DeliveryEndpoint(
             wiring.deliveryDecorator().apply(orderer.getBlockSource()),
             orderer,
+            wiring.wasteDecorator(),
             context::getConfiguration,
             loop,
             environment.metrics());

@@ -210,7 +210,10 @@ class MembershipPartitionTest {
         OrdererNode.start(
             context,
             new OrdererNode.Wiring(
-                addPartition, UnaryOperator.identity(), UnaryOperator.identity()));
+                addPartition,
+                UnaryOperator.identity(),
+                UnaryOperator.identity(),
+                UnaryOperator.identity()));
     resources.add(node);
     nodes.put(context.getNodeId(), node);
   }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.Policies;
@@ -13,6 +14,7 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.Genesis;
+import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
@@ -84,11 +86,17 @@ record Topology(
   }
 
   private static NetworkConfiguration createGenesis(int ordererCount) {
+    // Small blocks make one decision span several of them.
+    return createGenesis(
+        ordererCount, limits -> limits.setMaxBlockTransactions(8).setMaxBundleTransactions(4));
+  }
+
+  static NetworkConfiguration createGenesis(
+      int ordererCount, Consumer<Limits.Builder> limitsEditor) {
     Configuration.Builder builder =
         ConfigurationDefaults.createBuilder(NetworkConfiguration.BFT)
             .setGovernancePolicy(Policies.requireAny(1));
-    // Small blocks make one decision span several of them.
-    builder.getLimitsBuilder().setMaxBlockTransactions(8).setMaxBundleTransactions(4);
+    limitsEditor.accept(builder.getLimitsBuilder());
     for (int id = 1; id <= ordererCount; id++) {
       addMember(builder, id);
     }

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.PriorityQueue;
 
 /**
- * Accepted bundles that wait for a batch. Organizations are served in turn by transaction count, so
- * one that offers less than its share neither waits nor is refused.
+ * Accepted bundles that wait for a batch. Organizations are served in turn by transactions and
+ * bytes, so one that offers less than its share neither waits nor is refused.
  */
 public final class AdmissionQueue {
   private static final long MAX_TOTAL_BYTES = 16 << 20;
@@ -32,7 +32,7 @@ public final class AdmissionQueue {
     final Deque<Entry> entries = new ArrayDeque<>();
     long sizeBytes;
 
-    /** Start-time fair queueing: the transactions served, counted from the time of joining. */
+    /** Start-time fair queueing: the cost served, counted from the time of joining. */
     long virtualTime;
 
     OrganizationQueue(int organizationId, long virtualTime) {
@@ -87,7 +87,7 @@ public final class AdmissionQueue {
     OrganizationQueue queue = nonEmptyQueues.remove();
     Entry entry = queue.entries.removeFirst();
     virtualTime = queue.virtualTime;
-    queue.virtualTime += entry.transactionCount();
+    queue.virtualTime += WasteAccount.computeCost(entry.transactionCount(), entry.bundle().size());
     queue.sizeBytes -= entry.getChargedBytes();
     sizeBytes -= entry.getChargedBytes();
     transactionCount -= entry.transactionCount();

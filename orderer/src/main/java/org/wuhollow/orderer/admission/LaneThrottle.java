@@ -32,6 +32,7 @@ public final class LaneThrottle {
 
   private static final long REDUCTION_MEMORY_MS = 60_000;
   private static final double DRAIN_TIME_MS = 2_000;
+  private static final long FLOOD_BACKLOG_MS = 4_000;
 
   private static final class Lane {
     final TokenBucket bucket;
@@ -45,8 +46,20 @@ public final class LaneThrottle {
 
   private final Map<Integer, Lane> lanes = new TreeMap<>();
   private double laneRate = INITIAL_LANE_RATE;
+  private double unreducedLaneRate = INITIAL_LANE_RATE;
   private long slowGrowthEndTimeMs = Long.MIN_VALUE;
+  private long nextReductionTimeMs = Long.MIN_VALUE;
   private long updateTimeMs;
+
+  /**
+   * Ends the reductions for a flood that the {@link WasteThrottle} now limits. The correct lanes
+   * take over its clients, and would be the busiest while its backlog drains.
+   */
+  public void cancelReductions(long nowMs) {
+    laneRate = Math.max(laneRate, unreducedLaneRate);
+    slowGrowthEndTimeMs = Long.MIN_VALUE;
+    nextReductionTimeMs = nowMs + FLOOD_BACKLOG_MS;
+  }
 
   /** Adjusts the limit. Expects a call about every 250 ms. */
   void updateLimit(PeerProgress.Sample peers, int maxFaultyCount, long nowMs) {
@@ -62,7 +75,7 @@ public final class LaneThrottle {
     double correctRate =
         rates.length > maxFaultyCount ? rates[rates.length - 1 - maxFaultyCount] : 0;
     double minRate = Math.max(MIN_LANE_RATE, 2 * correctRate);
-    if (peers.lagMs() > REDUCTION_LAG_MS) {
+    if (peers.lagMs() > REDUCTION_LAG_MS && nowMs >= nextReductionTimeMs) {
       double share = Math.max(0.25, 1 - peers.lagMs() / DRAIN_TIME_MS);
       double fairRate = computeFairRate(rates, share * peers.transactionsPerSecond());
       if (Math.max(fairRate, minRate) < highestRate) {
@@ -74,7 +87,8 @@ public final class LaneThrottle {
       boolean isCautious = nowMs < slowGrowthEndTimeMs && highestRate > laneRate / 2;
       laneRate *= isCautious ? SLOW_GROWTH_PER_UPDATE : FAST_GROWTH_PER_UPDATE;
     }
-    laneRate = Math.clamp(laneRate, minRate, Math.max(INITIAL_LANE_RATE, 3 * highestRate));
+    unreducedLaneRate = Math.max(INITIAL_LANE_RATE, 3 * highestRate);
+    laneRate = Math.clamp(laneRate, minRate, unreducedLaneRate);
   }
 
   /** Returns the limit at which the ascending {@code rates} add up to {@code totalRate}. */

@@ -96,7 +96,7 @@ public final class PeerProgress {
     return new Sample(lags[lags.length - 1 - majorityIndex], rates[rates.length / 2]);
   }
 
-  private static int countOrganizationsWithPeers(NetworkConfiguration configuration) {
+  static int countOrganizationsWithPeers(NetworkConfiguration configuration) {
     return (int)
         configuration.getOrganizations().stream()
             .filter(organization -> !configuration.getPeers(organization.getId()).isEmpty())

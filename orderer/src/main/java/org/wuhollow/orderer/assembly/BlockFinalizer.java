@@ -9,7 +9,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.VerifyingKey;
@@ -73,7 +73,7 @@ public final class BlockFinalizer {
   private final EpochContext context;
   private final MessageSigner signer;
   private final BlockStore store;
-  private final Consumer<Block> onFinal;
+  private final BiConsumer<AssembledBlock, Block> onFinal;
   private final CoalescingTimer completionTimer;
   private final CoalescingTimer retryTimer;
   private final NavigableMap<Long, Candidate> candidates = new TreeMap<>();
@@ -84,7 +84,8 @@ public final class BlockFinalizer {
   private final NavigableMap<Long, Map<Integer, ByteString>> unverifiedSignatures = new TreeMap<>();
 
   /** {@code onFinal} must append to {@code store}. It runs from a timer. */
-  public BlockFinalizer(EpochContext context, BlockStore store, Consumer<Block> onFinal) {
+  public BlockFinalizer(
+      EpochContext context, BlockStore store, BiConsumer<AssembledBlock, Block> onFinal) {
     this.context = context;
     this.signer = context.createSigner(SignatureDomain.BLOCK_HEADER);
     this.store = store;
@@ -180,7 +181,7 @@ public final class BlockFinalizer {
           .recordStage(
               OrdererMetrics.Stage.FINALIZATION, context.getTimeMs() - candidate.decisionTimeMs);
       candidates.pollFirstEntry();
-      onFinal.accept(block);
+      onFinal.accept(candidate.block, block);
     }
   }
 

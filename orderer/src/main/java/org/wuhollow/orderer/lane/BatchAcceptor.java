@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.wuhollow.orderer.admission.LaneThrottle;
+import org.wuhollow.orderer.admission.WasteThrottle;
 import org.wuhollow.orderer.chain.BatchId;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
 import org.wuhollow.orderer.runtime.EpochContext;
@@ -38,7 +39,7 @@ public final class BatchAcceptor {
   }
 
   private final class Lane {
-    /** Stored batches whose receipts wait for the lane throttle. The lane's budget bounds them. */
+    /** Stored batches whose receipts wait for a throttle. The lane's budget bounds them. */
     final NavigableMap<BatchId, BatchDescriptor> deferredBatches = new TreeMap<>();
 
     final CoalescingTimer deferralTimer =
@@ -58,10 +59,17 @@ public final class BatchAcceptor {
   private final Certificates certificates;
   private final BlockStore store;
   private final LaneThrottle throttle;
+  private final WasteThrottle wasteThrottle;
   private final Host host;
   private final Map<Integer, Lane> lanes = new TreeMap<>();
 
-  public BatchAcceptor(EpochContext context, BlockStore store, LaneThrottle throttle, Host host) {
+  public BatchAcceptor(
+      EpochContext context,
+      BlockStore store,
+      LaneThrottle throttle,
+      WasteThrottle wasteThrottle,
+      Host host) {
+    this.wasteThrottle = wasteThrottle;
     this.throttle = throttle;
     this.context = context;
     this.certificates = new Certificates(context);
@@ -106,7 +114,9 @@ public final class BatchAcceptor {
       boolean isStored = store.getPayloads().findPayload(batch) != null;
       long delayMs =
           isStored && context.getConfiguration().isByzantine()
-              ? throttle.getDelayMs(batch.getLaneId(), context.getTimeMs())
+              ? Math.max(
+                  throttle.getDelayMs(batch.getLaneId(), context.getTimeMs()),
+                  getWasteDelayMs(batch.getLaneId()))
               : 0;
       if (delayMs > 0) {
         context.getMetrics().countEvent("receipt_deferred");
@@ -140,6 +150,10 @@ public final class BatchAcceptor {
     acknowledgeWhenDurable(batch, onReceipt);
   }
 
+  long getWasteDelayMs(int laneId) {
+    return wasteThrottle.getDelayMs(laneId, context.getTimeMs());
+  }
+
   /** Returns the number of lanes that produced a batch recently. */
   int countActiveLanes() {
     long minTimeMs = context.getTimeMs() - ACTIVITY_TIMEOUT_MS;
@@ -148,6 +162,7 @@ public final class BatchAcceptor {
 
   private void acknowledgeWhenDurable(BatchDescriptor batch, Consumer<StorageReceipt> onReceipt) {
     throttle.chargeBatch(batch, context.getTimeMs());
+    wasteThrottle.chargeBatch(batch, context.getTimeMs());
     store
         .getPayloads()
         .requestSync(

@@ -46,6 +46,9 @@ public final class OwnLane {
    */
   private static final int INITIAL_WINDOW_DIVISOR = 8;
 
+  /** A client can declare many transactions in a few bytes. */
+  private static final long MIN_BURST_BYTES_PER_TRANSACTION = 256;
+
   /** No batch is cut while an earlier one has been uncertified for this long. */
   private static final long MAX_CERTIFICATION_DELAY_MS = 500;
 
@@ -159,7 +162,9 @@ public final class OwnLane {
     long windowMs =
         Math.clamp(
             acceptor.countActiveLanes() * WINDOW_PER_ACTIVE_LANE_MS, MIN_WINDOW_MS, MAX_WINDOW_MS);
-    return Math.max(batchRate.getDelayMs(nowMs), isFull ? 0 : lastCutTimeMs + windowMs - nowMs);
+    long limitDelayMs =
+        Math.max(batchRate.getDelayMs(nowMs), acceptor.getWasteDelayMs(context.getSelfId()));
+    return Math.max(limitDelayMs, isFull ? 0 : lastCutTimeMs + windowMs - nowMs);
   }
 
   private int getTargetTransactionCount() {
@@ -190,7 +195,26 @@ public final class OwnLane {
             : INITIAL_WINDOW_DIVISOR;
     return inFlightBytes < context.getEnvironment().settings().laneWindowBytes() / divisor
         && batchesBySequence.size() < MAX_BATCHES_IN_FLIGHT / divisor
-        && batchesBySequence.values().stream().noneMatch(this::isOverdue);
+        && batchesBySequence.values().stream().noneMatch(this::isOverdue)
+        && isWithinBurstLimit();
+  }
+
+  /**
+   * Lets the uncertified bytes grow only with the certified ones, as in TCP's slow start. A burst
+   * of the whole window would queue ahead of this orderer's votes and proposals.
+   */
+  private boolean isWithinBurstLimit() {
+    long excessBytes = 0;
+    for (InFlightBatch batch : batchesBySequence.values()) {
+      BatchDescriptor descriptor = batch.message.getBatch();
+      long sizeBytes =
+          Math.max(
+              descriptor.getSizeBytes(),
+              MIN_BURST_BYTES_PER_TRANSACTION * descriptor.getTransactionCount());
+      excessBytes += batch.certificate == null ? sizeBytes : -sizeBytes;
+    }
+    return excessBytes
+        < context.getEnvironment().settings().laneWindowBytes() / INITIAL_WINDOW_DIVISOR;
   }
 
   private boolean isOverdue(InFlightBatch batch) {

@@ -2,6 +2,7 @@ package org.wuhollow.orderer.rpc;
 
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -10,6 +11,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.Orderer;
@@ -22,6 +24,7 @@ import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.PayloadWaste;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.transport.CallerIdentity;
 import org.wuhollow.transport.StreamWriter;
@@ -40,6 +43,7 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
 
   private final BlockSource source;
   private final Orderer orderer;
+  private final UnaryOperator<List<PayloadWaste>> wasteDecorator;
   private final Supplier<NetworkConfiguration> configurationSupplier;
   private final Scheduler scheduler;
   private final OrdererMetrics metrics;
@@ -55,11 +59,13 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
   public DeliveryEndpoint(
       BlockSource source,
       Orderer orderer,
+      UnaryOperator<List<PayloadWaste>> wasteDecorator,
       Supplier<NetworkConfiguration> configurationSupplier,
       Scheduler scheduler,
       OrdererMetrics metrics) {
     this.source = source;
     this.orderer = orderer;
+    this.wasteDecorator = wasteDecorator;
     this.configurationSupplier = configurationSupplier;
     this.scheduler = scheduler;
     this.metrics = metrics;
@@ -105,8 +111,12 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
       var _ =
           reportInbox.offer(
               caller.organizationId(),
-              0,
-              () -> orderer.reportPeerHeight(caller.organizationId(), height));
+              request.getSerializedSize(),
+              () -> {
+                orderer.reportPeerHeight(caller.organizationId(), height);
+                orderer.reportPeerWaste(
+                    caller.organizationId(), height, wasteDecorator.apply(request.getWasteList()));
+              });
     }
     HeadResponse.Builder response = HeadResponse.newBuilder().setNonce(request.getNonce());
     if (!request.getNeedsSequences()) {

@@ -50,6 +50,7 @@ final class HeadMonitor {
   private final ScheduledExecutorService scheduler;
   private final Consumer<Throwable> onFatalError;
   private final ReadinessTracker readiness;
+  private final RecentWaste recentWaste = new RecentWaste();
   private final SecureRandom random = new SecureRandom();
   private final Set<Integer> pendingNodeIds = new HashSet<>();
 
@@ -86,6 +87,7 @@ final class HeadMonitor {
   }
 
   void start() {
+    ledger.addCommitListener(block -> recentWaste.recordBlock(block.height(), block.storedBlock()));
     schedule(this::checkHeads, Duration.ZERO);
   }
 
@@ -201,6 +203,8 @@ final class HeadMonitor {
         HeadRequest.newBuilder()
             .setNonce(ByteString.copyFrom(nonce))
             .setCommittedHeight(ledger.getHeight())
+            .addAllWaste(
+                configuration.findOrderer(nodeId) == null ? List.of() : recentWaste.listPayloads())
             .setNeedsSequences(readiness.isWaitingFor(nodeId))
             .build();
     var _ =

@@ -1,5 +1,6 @@
 package org.wuhollow.system.faulty;
 
+import java.util.List;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.OrdererNode;
 import org.wuhollow.orderer.consensus.Consensus;
@@ -27,7 +28,9 @@ final class FaultyWiring {
           trueBlocks = source;
           return new FaultyBlockSource(faults, source, new BlockForger(environment));
         },
-        receiver -> FaultyBundleReceiver.start(faults, receiver, trueBlocks, environment));
+        receiver -> FaultyBundleReceiver.start(faults, receiver, trueBlocks, environment),
+        // A faulty orderer limits neither its own lane nor that of its accomplice.
+        waste -> faults.isFaulty(environment.selfId()) ? List.of() : waste);
   }
 
   private OrdererEnvironment decorateEnvironment(OrdererEnvironment original) {

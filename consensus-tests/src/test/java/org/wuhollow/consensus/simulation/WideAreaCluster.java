@@ -1,0 +1,221 @@
+package org.wuhollow.consensus.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.wuhollow.consensus.bft.BftConsensusFactory;
+import org.wuhollow.core.block.Batches;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.orderer.Orderer;
+import org.wuhollow.orderer.OrdererListener;
+import org.wuhollow.orderer.runtime.OrdererEnvironment;
+import org.wuhollow.orderer.runtime.OrdererMetrics;
+import org.wuhollow.orderer.runtime.OrdererSettings;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.PayloadWaste;
+import org.wuhollow.protocol.SubmitResponse;
+import org.wuhollow.protocol.replication.OrdererMessage;
+import org.wuhollow.testsupport.EventQueue;
+import org.wuhollow.testsupport.InMemoryFileSystem;
+
+/**
+ * Seven {@code bft} orderers with default limits under load, in simulated time: four sites 20 to 60
+ * ms apart by round trip, 1 Gbit/s and 3 ms fsyncs. Computing takes no time, and the peers commit
+ * at once.
+ */
+final class WideAreaCluster {
+  private static final int ORDERER_COUNT = 7;
+  private static final int[][] SITE_DELAYS_MS = {
+    {0, 10, 20, 30}, {10, 0, 15, 25}, {20, 15, 0, 20}, {30, 25, 20, 0}
+  };
+  private static final double LINK_BYTES_PER_MS = 125_000;
+  private static final long REPORT_INTERVAL_MS = 500;
+  private static final NetworkConfiguration GENESIS =
+      Topology.createGenesis(ORDERER_COUNT, _ -> {});
+
+  /** Bundles of one organization for one orderer, with Poisson arrivals. */
+  record Load(
+      int ordererId,
+      int organizationId,
+      int bundlesPerSecond,
+      int transactionCount,
+      int sizeBytes,
+      boolean isWaste) {}
+
+  /**
+   * Rates per second. The latencies are those of useful bundles, until they are final at the last
+   * orderer.
+   */
+  record Measurement(
+      long usefulTransactions,
+      long wastedTransactions,
+      long wastedBytes,
+      int refusedUsefulCount,
+      long p50Ms,
+      long p99Ms) {}
+
+  private final EventQueue events = new EventQueue();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<Integer, Orderer> orderers = new TreeMap<>();
+  private final double[] linkIdleTimesMs = new double[ORDERER_COUNT + 1];
+  private final Set<Integer> faultyIds;
+  private final List<PayloadWaste> unreportedWaste = new ArrayList<>();
+  private final List<Long> latenciesMs = new ArrayList<>();
+  private long usefulCount;
+  private long wastedCount;
+  private long wastedBytes;
+  private int refusedCount;
+
+  /** The orderers {@code faultyIds} ignore the peers' reports, and have twice the window. */
+  WideAreaCluster(Set<Integer> faultyIds) {
+    this.faultyIds = faultyIds;
+    for (int id = 1; id <= ORDERER_COUNT; id++) {
+      orderers.put(id, createOrderer(id));
+    }
+    orderers.values().forEach(Orderer::start);
+    assertThat(
+            events.runUntil(
+                () ->
+                    orderers.values().stream().allMatch(orderer -> orderer.getStatus().isCurrent()),
+                10_000))
+        .isTrue();
+    sendReports();
+  }
+
+  /** Offers {@code load} for {@code durationMs} from now. */
+  void addLoad(Load load, long durationMs) {
+    double meanIntervalMs = 1000.0 / load.bundlesPerSecond();
+    for (double delayMs = 0;
+        delayMs < durationMs;
+        delayMs += random.nextExponential() * meanIntervalMs) {
+      events.schedule((long) delayMs, () -> submitBundle(load));
+    }
+  }
+
+  Measurement runFor(int durationS) {
+    latenciesMs.clear();
+    usefulCount = 0;
+    wastedCount = 0;
+    wastedBytes = 0;
+    refusedCount = 0;
+    events.runFor(1000L * durationS);
+    assertThat(latenciesMs).as("latencies of useful bundles").isNotEmpty();
+    Collections.sort(latenciesMs);
+    return new Measurement(
+        usefulCount / durationS,
+        wastedCount / durationS,
+        wastedBytes / durationS,
+        refusedCount,
+        latenciesMs.get(latenciesMs.size() / 2),
+        latenciesMs.get(latenciesMs.size() * 99 / 100));
+  }
+
+  int getLeaderId() {
+    return orderers.get(ORDERER_COUNT).getStatus().consensus().leaderId();
+  }
+
+  private Orderer createOrderer(int id) {
+    OrdererSettings settings =
+        new OrdererSettings(
+            OrdererSettings.DEFAULT.laneWindowBytes() * (faultyIds.contains(id) ? 2 : 1),
+            1 << 20,
+            1 << 20,
+            0);
+    return new Orderer(
+        new OrdererEnvironment(
+            id,
+            GENESIS,
+            settings,
+            List.of(new BftConsensusFactory()),
+            new SimulatedSigner(id),
+            new SimulatedScheduler(
+                events,
+                1_800_000_000_000L,
+                () -> 2,
+                failure -> {
+                  throw failure;
+                }),
+            (recipientId, message) -> sendMessage(id, recipientId, message),
+            new InMemoryFileSystem(),
+            Path.of("/data"),
+            random.split(),
+            new OrdererMetrics(new CompositeMeterRegistry())),
+        new OrdererListener() {
+          @Override
+          public void onFinalBlock(long height, Block block) {
+            for (int index = 0; id == ORDERER_COUNT && index < block.getPayloadsCount(); index++) {
+              commitPayload(height, index, block.getPayloads(index));
+            }
+          }
+        });
+  }
+
+  private void sendMessage(int senderId, int recipientId, OrdererMessage message) {
+    double queueDelayMs =
+        Math.max(0, linkIdleTimesMs[senderId] - events.getTimeMs())
+            + message.getSerializedSize() / LINK_BYTES_PER_MS;
+    linkIdleTimesMs[senderId] = events.getTimeMs() + queueDelayMs;
+    events.schedule(
+        (long) queueDelayMs + SITE_DELAYS_MS[(senderId - 1) / 2][(recipientId - 1) / 2],
+        () -> orderers.get(recipientId).handleMessage(senderId, message));
+  }
+
+  private void submitBundle(Load load) {
+    ByteString bundle =
+        new ByteWriter()
+            .writeUvarint(load.transactionCount())
+            .writeByte(load.isWaste() ? 1 : 0)
+            .writeUvarint(events.getTimeMs())
+            .writeRaw(new byte[load.sizeBytes()])
+            .toByteString();
+    SubmitResponse response =
+        orderers.get(load.ordererId()).submitBundle(load.organizationId(), bundle);
+    if (!load.isWaste() && response.getStatus() != SubmitResponse.Status.ACCEPTED) {
+      refusedCount++;
+    }
+  }
+
+  private void commitPayload(long height, int index, ByteString payload) {
+    PayloadWaste.Builder waste = PayloadWaste.newBuilder().setHeight(height).setPayloadIndex(index);
+    for (ByteString bundle : Batches.decode(payload)) {
+      ByteReader reader = new ByteReader(bundle);
+      int transactionCount = reader.readInt();
+      if (reader.readByte() == 1) {
+        waste.setTransactionCount(waste.getTransactionCount() + transactionCount);
+        waste.setSizeBytes(waste.getSizeBytes() + bundle.size());
+      } else {
+        usefulCount += transactionCount;
+        latenciesMs.add(events.getTimeMs() - reader.readUvarint());
+      }
+    }
+    wastedCount += waste.getTransactionCount();
+    wastedBytes += waste.getSizeBytes();
+    unreportedWaste.add(waste.build());
+  }
+
+  private void sendReports() {
+    long height = orderers.get(ORDERER_COUNT).getBlockSource().getHeight();
+    orderers.forEach(
+        (id, orderer) -> {
+          for (int organizationId = 1;
+              !faultyIds.contains(id) && organizationId <= ORDERER_COUNT;
+              organizationId++) {
+            orderer.reportPeerHeight(organizationId, height);
+            orderer.reportPeerWaste(organizationId, height, unreportedWaste);
+          }
+        });
+    unreportedWaste.clear();
+    events.schedule(REPORT_INTERVAL_MS, this::sendReports);
+  }
+}

@@ -1,0 +1,62 @@
+package org.wuhollow.orderer.admission;
+
+import org.wuhollow.orderer.runtime.DecayingRate;
+import org.wuhollow.protocol.PayloadWaste;
+import org.wuhollow.protocol.replication.BatchDescriptor;
+
+/** One lane's wasted and useful cost, by the reports of one organization. */
+final class WasteAccount {
+  /** A batch's receipts, certificate and messages. */
+  static final double BATCH_COST = 32;
+
+  private static final int BYTES_PER_COST_UNIT = 512;
+
+  /** About a second of peak load, which leaves room for the resubmissions after an outage. */
+  private static final double FLOODING_DEBT = 20_000;
+
+  private static final double FORGIVEN_COST_PER_SECOND = 1_000;
+
+  private final DecayingRate usefulCost = new DecayingRate();
+
+  /** Wasted minus useful cost. Reaching {@link #FLOODING_DEBT} starts a flood, and 0 ends it. */
+  private double debt;
+
+  private boolean isFlooding;
+  private long updateTimeMs;
+
+  WasteAccount(long timeMs) {
+    updateTimeMs = timeMs;
+  }
+
+  /** Counts bytes too, since a declared transaction count can be false. */
+  static long computeCost(int transactionCount, int sizeBytes) {
+    return (long) transactionCount + sizeBytes / BYTES_PER_COST_UNIT;
+  }
+
+  void recordBatch(BatchDescriptor batch, PayloadWaste waste, long finalTimeMs) {
+    double cost = (double) computeCost(batch.getTransactionCount(), batch.getSizeBytes());
+    double wastedShare =
+        Math.clamp(computeCost(waste.getTransactionCount(), waste.getSizeBytes()) / cost, 0, 1);
+    double useful = (1 - wastedShare) * cost;
+    isFlooding = isFlooding(finalTimeMs);
+    debt =
+        Math.clamp(
+            getDebt(finalTimeMs) + wastedShare * (cost + BATCH_COST) - useful, 0, FLOODING_DEBT);
+    isFlooding |= debt >= FLOODING_DEBT;
+    updateTimeMs = finalTimeMs;
+    usefulCost.add(useful, finalTimeMs);
+  }
+
+  boolean isFlooding(long nowMs) {
+    return isFlooding && getDebt(nowMs) > 0;
+  }
+
+  /** Returns the rate at the last reported batch, so that a report's age does not lower it. */
+  double getUsefulCostPerSecond() {
+    return usefulCost.getPerSecond(updateTimeMs);
+  }
+
+  private double getDebt(long nowMs) {
+    return Math.max(0, debt - (nowMs - updateTimeMs) * FORGIVEN_COST_PER_SECOND / 1000);
+  }
+}
