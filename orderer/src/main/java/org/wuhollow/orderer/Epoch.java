@@ -1,5 +1,6 @@
 package org.wuhollow.orderer;
 
+import org.wuhollow.protocol.replication.BatchDescriptor;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -90,7 +91,7 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
             admission.getQueue(),
             acceptor,
             this::isCurrent,
-            pendingWork::addVerifiedCertificate);
+            pendingWork::publishOwnCertificate);
     statusTimer = new CoalescingTimer(context.getScheduler(), host::publishStatus);
   }
 
@@ -133,8 +134,7 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
   private void sendConsensusMessage(int ordererId, ByteString message) {
     if (ordererId == context.getSelfId()) {
       context.getScheduler().execute(() -> getConsensus().onMessage(ordererId, message));
-    } else {
-      context.send(ordererId, OrdererMessage.newBuilder().setConsensus(message));
+    } else { ownLane.scheduleEarlyCut(); context.send(ordererId, OrdererMessage.newBuilder().setConsensus(message));
     }
   }
 
@@ -162,8 +162,10 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
   }
 
   private void commitBlock(AssembledBlock assembled, Block block) {
-    wasteThrottle.recordFinalBlock(
-        assembled.tip().height(), assembled.listBatches(), context.getTimeMs());
+    List<BatchDescriptor> batches = assembled.listBatches();
+context.recordOrderedTransactions(batches.stream().mapToInt(BatchDescriptor::getTransactionCount).sum());
+wasteThrottle.recordFinalBlock(
+        assembled.tip().height(), batches, context.getTimeMs());
     host.commitBlock(block);
   }
 

@@ -40,6 +40,11 @@ public final class OwnLane {
   private static final long MAX_WINDOW_MS = 20;
   private static final int BATCHES_PER_FULL_BLOCK = 4;
 
+/** Between these shares of the window, a batch leaves together with a consensus message. */
+private static final double EARLY_WINDOW_SHARE = 0.75;
+
+private static final double LATE_WINDOW_SHARE = 1.25;
+
   /**
    * An incarnation uses this fraction of its window until one of its batches is final, so that
    * repeated crashes do not fill the lane's budget with batches that are never decided.
@@ -86,6 +91,7 @@ public final class OwnLane {
   private final BooleanSupplier isCurrent;
   private final Consumer<BatchCertificate> onCertified;
   private final CoalescingTimer cutTimer;
+private final CoalescingTimer earlyCutTimer;
   private final CoalescingTimer retransmissionTimer;
   private final TokenBucket batchRate;
   private final NavigableMap<Long, InFlightBatch> batchesBySequence = new TreeMap<>();
@@ -114,18 +120,22 @@ public final class OwnLane {
     this.acceptor = acceptor;
     this.isCurrent = isCurrent;
     this.onCertified = onCertified;
-    cutTimer = new CoalescingTimer(context.getScheduler(), this::cutBatches);
+    cutTimer = new CoalescingTimer(context.getScheduler(), () -> cutBatches(LATE_WINDOW_SHARE));
+earlyCutTimer = new CoalescingTimer(context.getScheduler(), () -> cutBatches(EARLY_WINDOW_SHARE));
     retransmissionTimer = new CoalescingTimer(context.getScheduler(), this::retransmit);
     batchRate = new TokenBucket(MAX_BATCHES_PER_SECOND, MAX_BATCHES_IN_FLIGHT, context.getTimeMs());
-    lastCutTimeMs = context.getTimeMs() - MAX_WINDOW_MS;
+    lastCutTimeMs = context.getTimeMs() - 2 * MAX_WINDOW_MS;
   }
 
   /** Schedules the next batch, if bundles wait. */
   public void scheduleCut() {
     if (hasBundles()) {
-      cutTimer.scheduleWithin(getCutDelayMs());
-    }
-  }
+      cutTimer.scheduleWithin(getCutDelayMs(LATE_WINDOW_SHARE)); } }
+
+/** Cuts a batch that is nearly due, so that it shares the envelopes of a message about to be sent. */
+public void scheduleEarlyCut() {
+if (hasBundles()) { earlyCutTimer.scheduleWithin(0); }
+}
 
   /** Returns the bundles of the batches that are not final, and forgets the batches. */
   public List<AdmissionQueue.Entry> removeUnorderedBundles() {
@@ -153,15 +163,13 @@ public final class OwnLane {
     return !carriedBundles.isEmpty() || !queue.isEmpty();
   }
 
-  private long getCutDelayMs() {
+  private long getCutDelayMs(double windowShare) {
     long nowMs = context.getTimeMs();
     boolean isFull =
         !carriedBundles.isEmpty()
             || queue.getTransactionCount() >= getTargetTransactionCount()
             || queue.getSizeBytes() >= getTargetBytes();
-    long windowMs =
-        Math.clamp(
-            acceptor.countActiveLanes() * WINDOW_PER_ACTIVE_LANE_MS, MIN_WINDOW_MS, MAX_WINDOW_MS);
+    long windowMs = Math.round(windowShare * context.getIntervalFactor() * Math.clamp(acceptor.countActiveLanes() * WINDOW_PER_ACTIVE_LANE_MS, MIN_WINDOW_MS, MAX_WINDOW_MS));
     long limitDelayMs =
         Math.max(batchRate.getDelayMs(nowMs), acceptor.getWasteDelayMs(context.getSelfId()));
     return Math.max(limitDelayMs, isFull ? 0 : lastCutTimeMs + windowMs - nowMs);
@@ -175,9 +183,9 @@ public final class OwnLane {
     return context.getLimits().getMaxBlockBytes() / BATCHES_PER_FULL_BLOCK;
   }
 
-  private void cutBatches() {
+  private void cutBatches(double windowShare) {
     while (hasBundles() && isCurrent.getAsBoolean() && hasWindowSpace()) {
-      if (getCutDelayMs() > 0) {
+      if (getCutDelayMs(windowShare) > 0) {
         scheduleCut();
         return;
       }
@@ -350,7 +358,7 @@ public final class OwnLane {
     context
         .getMetrics()
         .recordStage(OrdererMetrics.Stage.CERTIFICATION, batch.sendTimeMs - batch.cutTimeMs);
-    context.broadcast(OrdererMessage.newBuilder().setCertificate(certificate));
+    
     onCertified.accept(certificate);
     scheduleCut();
   }

@@ -1,5 +1,8 @@
 package org.wuhollow.orderer.runtime;
 
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -12,10 +15,20 @@ import org.wuhollow.protocol.replication.OrdererMessage;
 
 /** What the components of one epoch share. Closing it ends their timers and messaging. */
 public final class EpochContext {
-  private final OrdererEnvironment environment;
+  private static final long MAX_MESSAGE_DEFERRAL_MS = 30;
+
+/** Above this many transactions a second, CPU time is scarcer than latency. */
+private static final double BUSY_RATE = 15_000;
+
+private record DeferredMessages(long dueTimeMs, List<OrdererMessage> messages) {}
+
+private final OrdererEnvironment environment;
   private final NetworkConfiguration configuration;
   private final List<Integer> ordererIds;
   private final ScopedScheduler scheduler;
+private final DecayingRate orderedTransactions = new DecayingRate();
+private final Map<Integer, DeferredMessages> deferredByRecipient = new TreeMap<>();
+private final CoalescingTimer deferralTimer;
 
   public EpochContext(OrdererEnvironment environment, NetworkConfiguration configuration) {
     this.environment = environment;
@@ -23,6 +36,7 @@ public final class EpochContext {
     this.ordererIds =
         configuration.getOrderers().stream().map(NodeDefinition::getId).sorted().toList();
     this.scheduler = new ScopedScheduler(environment.scheduler());
+this.deferralTimer = new CoalescingTimer(scheduler, this::sendOverdueMessages);
   }
 
   public OrdererEnvironment getEnvironment() {
@@ -62,7 +76,16 @@ public final class EpochContext {
     return environment.metrics();
   }
 
-  public MessageSigner createSigner(SignatureDomain domain) {
+  public void recordOrderedTransactions(int transactionCount) {
+orderedTransactions.add(transactionCount, getTimeMs());
+}
+
+/** Returns the factor, from 1 to 2, by which the load lengthens the intervals between batches and between blocks. Most of an orderer's CPU time is a fixed cost of each of them. */
+public double getIntervalFactor() {
+return Math.clamp(orderedTransactions.getPerSecond(getTimeMs()) / BUSY_RATE, 1, 2);
+}
+
+public MessageSigner createSigner(SignatureDomain domain) {
     return new MessageSigner() {
       @Override
       public ByteString sign(ByteString payload) {
@@ -80,9 +103,34 @@ public final class EpochContext {
   /** Sends {@code message} with this epoch's number, unless the recipient is this orderer. */
   public void send(int ordererId, OrdererMessage.Builder message) {
     if (ordererId != getSelfId() && !scheduler.isClosed()) {
-      environment.sender().send(ordererId, message.setEpoch(getEpoch()).build());
-    }
-  }
+      sendDeferredMessages(ordererId);
+environment.sender().send(ordererId, message.setEpoch(getEpoch()).build()); } }
+
+/** Like {@link #send}, but waits briefly to share an envelope with the recipient's next message. */
+public void sendDeferred(int ordererId, OrdererMessage.Builder message) {
+if (ordererId != getSelfId()) {
+deferredByRecipient.computeIfAbsent(ordererId, _ -> new DeferredMessages(getTimeMs() + MAX_MESSAGE_DEFERRAL_MS, new ArrayList<>())).messages().add(message.setEpoch(getEpoch()).build());
+deferralTimer.scheduleWithin(MAX_MESSAGE_DEFERRAL_MS);
+}
+}
+
+private void sendOverdueMessages() {
+for (int ordererId : ordererIds) {
+DeferredMessages deferred = deferredByRecipient.get(ordererId);
+if (deferred != null && deferred.dueTimeMs() > getTimeMs()) {
+deferralTimer.scheduleWithin(deferred.dueTimeMs() - getTimeMs());
+} else {
+sendDeferredMessages(ordererId);
+}
+}
+}
+
+private void sendDeferredMessages(int ordererId) {
+DeferredMessages deferred = deferredByRecipient.remove(ordererId);
+if (deferred != null) {
+deferred.messages().forEach(message -> environment.sender().send(ordererId, message));
+}
+}
 
   public void broadcast(OrdererMessage.Builder message) {
     ordererIds.forEach(ordererId -> send(ordererId, message));
