@@ -1,6 +1,5 @@
 package org.wuhollow.orderer;
 
-import org.wuhollow.protocol.replication.BatchDescriptor;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,6 +32,7 @@ import org.wuhollow.orderer.runtime.EpochContext;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockStore;
 import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.replication.BatchDescriptor;
 import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.protocol.replication.OrderingValue;
 
@@ -134,7 +134,9 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
   private void sendConsensusMessage(int ordererId, ByteString message) {
     if (ordererId == context.getSelfId()) {
       context.getScheduler().execute(() -> getConsensus().onMessage(ordererId, message));
-    } else { ownLane.scheduleEarlyCut(); context.send(ordererId, OrdererMessage.newBuilder().setConsensus(message));
+    } else {
+      ownLane.scheduleEarlyCut();
+      context.send(ordererId, OrdererMessage.newBuilder().setConsensus(message));
     }
   }
 
@@ -163,9 +165,9 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
 
   private void commitBlock(AssembledBlock assembled, Block block) {
     List<BatchDescriptor> batches = assembled.listBatches();
-context.recordOrderedTransactions(batches.stream().mapToInt(BatchDescriptor::getTransactionCount).sum());
-wasteThrottle.recordFinalBlock(
-        assembled.tip().height(), batches, context.getTimeMs());
+    context.recordOrderedTransactions(
+        batches.stream().mapToInt(BatchDescriptor::getTransactionCount).sum());
+    wasteThrottle.recordFinalBlock(assembled.tip().height(), batches, context.getTimeMs());
     host.commitBlock(block);
   }
 

@@ -14,11 +14,11 @@ final class WasteAccount {
   /** About a second of peak load, which leaves room for the resubmissions after an outage. */
   private static final double FLOODING_DEBT = 20_000;
 
-  private static final double FORGIVEN_COST_PER_SECOND = 1_000;
+  private static final double FORGIVEN_COST_PER_SECOND = 500;
 
   private final DecayingRate usefulCost = new DecayingRate();
 
-  /** Wasted minus useful cost. Reaching {@link #FLOODING_DEBT} starts a flood, and 0 ends it. */
+  /** Wasted minus useful cost. A flood starts at {@link #FLOODING_DEBT}, and ends at half of it. */
   private double debt;
 
   private boolean isFlooding;
@@ -48,7 +48,7 @@ final class WasteAccount {
   }
 
   boolean isFlooding(long nowMs) {
-    return isFlooding && getDebt(nowMs) > 0;
+    return isFlooding && getDebt(nowMs) > FLOODING_DEBT / 2;
   }
 
   /** Returns the rate at the last reported batch, so that a report's age does not lower it. */

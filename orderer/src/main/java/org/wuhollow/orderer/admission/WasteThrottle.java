@@ -67,7 +67,7 @@ public final class WasteThrottle {
     }
     for (BatchDescriptor batch : batches) {
       LaneLimit limit = limitsByLane.get(batch.getLaneId());
-      if (limit != null) {
+      if (limit != null && batch.getLaneId() != selfId) {
         chargeBucket(limit.finalized(), batch, nowMs);
       }
     }
@@ -149,7 +149,7 @@ public final class WasteThrottle {
                     new TokenBucket(rate, capacity, nowMs),
                     new TokenBucket(rate, capacity, nowMs)));
     limit.acknowledged().setRate(rate, capacity);
-    limit.finalized().setRate(rate, rate * OTHER_BURST_SECONDS);
+    limit.finalized().setRate(rate, capacity);
   }
 
   /** Returns how long the lane's next batch or receipt must wait, or 0. */

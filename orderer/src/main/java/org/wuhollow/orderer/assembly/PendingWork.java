@@ -47,9 +47,9 @@ public final class PendingWork {
   private static final long MAX_PARTIAL_BLOCK_CREDIT_MS = 75;
 
   /** Far below {@link #FORWARDING_DELAY_MS}, which must cover it. */
-private static final long MAX_TIMEOUT_EXTENSION_MS = 25;
+  private static final long MAX_TIMEOUT_EXTENSION_MS = 25;
 
-private static final long FORWARDING_REPEAT_MS = 500;
+  private static final long FORWARDING_REPEAT_MS = 500;
   private static final long FORWARDING_CHECK_MS = 50;
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -100,15 +100,19 @@ private static final long FORWARDING_REPEAT_MS = 500;
   }
 
   /** Only the leader needs a new certificate at once; a follower keeps it to watch the leader. */
-public void publishOwnCertificate(BatchCertificate certificate) {
-OrdererMessage.Builder message = OrdererMessage.newBuilder().setCertificate(certificate);
-for (int ordererId : context.getOrdererIds()) {
-if (ordererId == leaderId) { context.send(ordererId, message); } else { context.sendDeferred(ordererId, message); }
-}
-addVerifiedCertificate(certificate);
-}
+  public void publishOwnCertificate(BatchCertificate certificate) {
+    OrdererMessage.Builder message = OrdererMessage.newBuilder().setCertificate(certificate);
+    for (int ordererId : context.getOrdererIds()) {
+      if (ordererId == leaderId) {
+        context.send(ordererId, message);
+      } else {
+        context.sendDeferred(ordererId, message);
+      }
+    }
+    addVerifiedCertificate(certificate);
+  }
 
-private void addVerifiedCertificate(BatchCertificate certificate) {
+  private void addVerifiedCertificate(BatchCertificate certificate) {
     BatchId id = BatchId.of(certificate.getBatch());
     if (getCursors().hasPassed(id) || findItem(id) != null) {
       return;
@@ -219,7 +223,9 @@ private void addVerifiedCertificate(BatchCertificate certificate) {
       selected = selected.subList(0, countInFullBlocks(selected));
     } else {
       long timeoutMs = context.getLimits().getBlockTimeoutMs();
-timeoutMs += Math.min(MAX_TIMEOUT_EXTENSION_MS, (long) (timeoutMs * (context.getIntervalFactor() - 1)));
+      timeoutMs +=
+          Math.min(
+              MAX_TIMEOUT_EXTENSION_MS, (long) (timeoutMs * (context.getIntervalFactor() - 1)));
       nextPartialBlockTimeMs =
           Math.max(nextPartialBlockTimeMs, nowMs - MAX_PARTIAL_BLOCK_CREDIT_MS) + timeoutMs;
       // The limits of a value can leave certificates for the next one.

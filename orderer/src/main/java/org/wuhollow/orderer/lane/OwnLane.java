@@ -40,10 +40,10 @@ public final class OwnLane {
   private static final long MAX_WINDOW_MS = 20;
   private static final int BATCHES_PER_FULL_BLOCK = 4;
 
-/** Between these shares of the window, a batch leaves together with a consensus message. */
-private static final double EARLY_WINDOW_SHARE = 0.75;
+  /** Between these shares of the window, a batch leaves together with a consensus message. */
+  private static final double EARLY_WINDOW_SHARE = 0.75;
 
-private static final double LATE_WINDOW_SHARE = 1.25;
+  private static final double LATE_WINDOW_SHARE = 1.25;
 
   /**
    * An incarnation uses this fraction of its window until one of its batches is final, so that
@@ -91,7 +91,7 @@ private static final double LATE_WINDOW_SHARE = 1.25;
   private final BooleanSupplier isCurrent;
   private final Consumer<BatchCertificate> onCertified;
   private final CoalescingTimer cutTimer;
-private final CoalescingTimer earlyCutTimer;
+  private final CoalescingTimer earlyCutTimer;
   private final CoalescingTimer retransmissionTimer;
   private final TokenBucket batchRate;
   private final NavigableMap<Long, InFlightBatch> batchesBySequence = new TreeMap<>();
@@ -121,7 +121,8 @@ private final CoalescingTimer earlyCutTimer;
     this.isCurrent = isCurrent;
     this.onCertified = onCertified;
     cutTimer = new CoalescingTimer(context.getScheduler(), () -> cutBatches(LATE_WINDOW_SHARE));
-earlyCutTimer = new CoalescingTimer(context.getScheduler(), () -> cutBatches(EARLY_WINDOW_SHARE));
+    earlyCutTimer =
+        new CoalescingTimer(context.getScheduler(), () -> cutBatches(EARLY_WINDOW_SHARE));
     retransmissionTimer = new CoalescingTimer(context.getScheduler(), this::retransmit);
     batchRate = new TokenBucket(MAX_BATCHES_PER_SECOND, MAX_BATCHES_IN_FLIGHT, context.getTimeMs());
     lastCutTimeMs = context.getTimeMs() - 2 * MAX_WINDOW_MS;
@@ -130,12 +131,18 @@ earlyCutTimer = new CoalescingTimer(context.getScheduler(), () -> cutBatches(EAR
   /** Schedules the next batch, if bundles wait. */
   public void scheduleCut() {
     if (hasBundles()) {
-      cutTimer.scheduleWithin(getCutDelayMs(LATE_WINDOW_SHARE)); } }
+      cutTimer.scheduleWithin(getCutDelayMs(LATE_WINDOW_SHARE));
+    }
+  }
 
-/** Cuts a batch that is nearly due, so that it shares the envelopes of a message about to be sent. */
-public void scheduleEarlyCut() {
-if (hasBundles()) { earlyCutTimer.scheduleWithin(0); }
-}
+  /**
+   * Cuts a batch that is nearly due, so that it shares the envelopes of a message about to be sent.
+   */
+  public void scheduleEarlyCut() {
+    if (hasBundles()) {
+      earlyCutTimer.scheduleWithin(0);
+    }
+  }
 
   /** Returns the bundles of the batches that are not final, and forgets the batches. */
   public List<AdmissionQueue.Entry> removeUnorderedBundles() {
@@ -169,7 +176,14 @@ if (hasBundles()) { earlyCutTimer.scheduleWithin(0); }
         !carriedBundles.isEmpty()
             || queue.getTransactionCount() >= getTargetTransactionCount()
             || queue.getSizeBytes() >= getTargetBytes();
-    long windowMs = Math.round(windowShare * context.getIntervalFactor() * Math.clamp(acceptor.countActiveLanes() * WINDOW_PER_ACTIVE_LANE_MS, MIN_WINDOW_MS, MAX_WINDOW_MS));
+    long windowMs =
+        Math.round(
+            windowShare
+                * context.getIntervalFactor()
+                * Math.clamp(
+                    acceptor.countActiveLanes() * WINDOW_PER_ACTIVE_LANE_MS,
+                    MIN_WINDOW_MS,
+                    MAX_WINDOW_MS));
     long limitDelayMs =
         Math.max(batchRate.getDelayMs(nowMs), acceptor.getWasteDelayMs(context.getSelfId()));
     return Math.max(limitDelayMs, isFull ? 0 : lastCutTimeMs + windowMs - nowMs);
@@ -358,7 +372,7 @@ if (hasBundles()) { earlyCutTimer.scheduleWithin(0); }
     context
         .getMetrics()
         .recordStage(OrdererMetrics.Stage.CERTIFICATION, batch.sendTimeMs - batch.cutTimeMs);
-    
+
     onCertified.accept(certificate);
     scheduleCut();
   }

@@ -1,10 +1,10 @@
 package org.wuhollow.orderer.runtime;
 
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.orderer.consensus.MessageSigner;
@@ -17,18 +17,18 @@ import org.wuhollow.protocol.replication.OrdererMessage;
 public final class EpochContext {
   private static final long MAX_MESSAGE_DEFERRAL_MS = 30;
 
-/** Above this many transactions a second, CPU time is scarcer than latency. */
-private static final double BUSY_RATE = 15_000;
+  /** Above this many transactions a second, CPU time is scarcer than latency. */
+  private static final double BUSY_RATE = 15_000;
 
-private record DeferredMessages(long dueTimeMs, List<OrdererMessage> messages) {}
+  private record DeferredMessages(long dueTimeMs, List<OrdererMessage> messages) {}
 
-private final OrdererEnvironment environment;
+  private final OrdererEnvironment environment;
   private final NetworkConfiguration configuration;
   private final List<Integer> ordererIds;
   private final ScopedScheduler scheduler;
-private final DecayingRate orderedTransactions = new DecayingRate();
-private final Map<Integer, DeferredMessages> deferredByRecipient = new TreeMap<>();
-private final CoalescingTimer deferralTimer;
+  private final DecayingRate orderedTransactions = new DecayingRate();
+  private final Map<Integer, DeferredMessages> deferredByRecipient = new TreeMap<>();
+  private final CoalescingTimer deferralTimer;
 
   public EpochContext(OrdererEnvironment environment, NetworkConfiguration configuration) {
     this.environment = environment;
@@ -36,7 +36,7 @@ private final CoalescingTimer deferralTimer;
     this.ordererIds =
         configuration.getOrderers().stream().map(NodeDefinition::getId).sorted().toList();
     this.scheduler = new ScopedScheduler(environment.scheduler());
-this.deferralTimer = new CoalescingTimer(scheduler, this::sendOverdueMessages);
+    this.deferralTimer = new CoalescingTimer(scheduler, this::sendOverdueMessages);
   }
 
   public OrdererEnvironment getEnvironment() {
@@ -77,15 +77,18 @@ this.deferralTimer = new CoalescingTimer(scheduler, this::sendOverdueMessages);
   }
 
   public void recordOrderedTransactions(int transactionCount) {
-orderedTransactions.add(transactionCount, getTimeMs());
-}
+    orderedTransactions.add(transactionCount, getTimeMs());
+  }
 
-/** Returns the factor, from 1 to 2, by which the load lengthens the intervals between batches and between blocks. Most of an orderer's CPU time is a fixed cost of each of them. */
-public double getIntervalFactor() {
-return Math.clamp(orderedTransactions.getPerSecond(getTimeMs()) / BUSY_RATE, 1, 2);
-}
+  /**
+   * Returns the factor, from 1 to 2, by which the load lengthens the intervals between batches and
+   * between blocks. Most of an orderer's CPU time is a fixed cost of each of them.
+   */
+  public double getIntervalFactor() {
+    return Math.clamp(orderedTransactions.getPerSecond(getTimeMs()) / BUSY_RATE, 1, 2);
+  }
 
-public MessageSigner createSigner(SignatureDomain domain) {
+  public MessageSigner createSigner(SignatureDomain domain) {
     return new MessageSigner() {
       @Override
       public ByteString sign(ByteString payload) {
@@ -104,33 +107,42 @@ public MessageSigner createSigner(SignatureDomain domain) {
   public void send(int ordererId, OrdererMessage.Builder message) {
     if (ordererId != getSelfId() && !scheduler.isClosed()) {
       sendDeferredMessages(ordererId);
-environment.sender().send(ordererId, message.setEpoch(getEpoch()).build()); } }
+      environment.sender().send(ordererId, message.setEpoch(getEpoch()).build());
+    }
+  }
 
-/** Like {@link #send}, but waits briefly to share an envelope with the recipient's next message. */
-public void sendDeferred(int ordererId, OrdererMessage.Builder message) {
-if (ordererId != getSelfId()) {
-deferredByRecipient.computeIfAbsent(ordererId, _ -> new DeferredMessages(getTimeMs() + MAX_MESSAGE_DEFERRAL_MS, new ArrayList<>())).messages().add(message.setEpoch(getEpoch()).build());
-deferralTimer.scheduleWithin(MAX_MESSAGE_DEFERRAL_MS);
-}
-}
+  /**
+   * Like {@link #send}, but waits briefly to share an envelope with the recipient's next message.
+   */
+  public void sendDeferred(int ordererId, OrdererMessage.Builder message) {
+    if (ordererId != getSelfId()) {
+      deferredByRecipient
+          .computeIfAbsent(
+              ordererId,
+              _ -> new DeferredMessages(getTimeMs() + MAX_MESSAGE_DEFERRAL_MS, new ArrayList<>()))
+          .messages()
+          .add(message.setEpoch(getEpoch()).build());
+      deferralTimer.scheduleWithin(MAX_MESSAGE_DEFERRAL_MS);
+    }
+  }
 
-private void sendOverdueMessages() {
-for (int ordererId : ordererIds) {
-DeferredMessages deferred = deferredByRecipient.get(ordererId);
-if (deferred != null && deferred.dueTimeMs() > getTimeMs()) {
-deferralTimer.scheduleWithin(deferred.dueTimeMs() - getTimeMs());
-} else {
-sendDeferredMessages(ordererId);
-}
-}
-}
+  private void sendOverdueMessages() {
+    for (int ordererId : ordererIds) {
+      DeferredMessages deferred = deferredByRecipient.get(ordererId);
+      if (deferred != null && deferred.dueTimeMs() > getTimeMs()) {
+        deferralTimer.scheduleWithin(deferred.dueTimeMs() - getTimeMs());
+      } else {
+        sendDeferredMessages(ordererId);
+      }
+    }
+  }
 
-private void sendDeferredMessages(int ordererId) {
-DeferredMessages deferred = deferredByRecipient.remove(ordererId);
-if (deferred != null) {
-deferred.messages().forEach(message -> environment.sender().send(ordererId, message));
-}
-}
+  private void sendDeferredMessages(int ordererId) {
+    DeferredMessages deferred = deferredByRecipient.remove(ordererId);
+    if (deferred != null) {
+      deferred.messages().forEach(message -> environment.sender().send(ordererId, message));
+    }
+  }
 
   public void broadcast(OrdererMessage.Builder message) {
     ordererIds.forEach(ordererId -> send(ordererId, message));
