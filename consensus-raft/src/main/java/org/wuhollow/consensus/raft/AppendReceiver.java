@@ -43,6 +43,8 @@ final class AppendReceiver {
       // A quorum elected this leader, so the next term may exist. Ratis's refusal deposes it.
       state.raiseTerm(leaderTerm + 1);
     } else if (leaderTerm >= state.getTerm()) {
+      // Inside an append, Ratis would adopt the term without making it durable.
+      state.raiseTerm(leaderTerm);
       state.yieldToTerm(leaderTerm);
       election.onLeaderContact(leaderId, leaderTerm);
       gate.onLeaderContact();

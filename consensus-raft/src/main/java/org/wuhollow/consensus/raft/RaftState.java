@@ -1,11 +1,9 @@
 package org.wuhollow.consensus.raft;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Objects;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.storage.FileSystem;
 
 /** A replica's durable Raft state and role, held by a Ratis server. */
 final class RaftState implements AutoCloseable {
@@ -14,21 +12,15 @@ final class RaftState implements AutoCloseable {
     RatisServer startServer(LogBase base) throws IOException;
   }
 
-  private final FileSystem fileSystem;
-  private final Path storageDirectory;
+  private final RatisDirectory directory;
   private final LogBase base;
   private final VoteCalls voteCalls;
   private final ServerStarter serverStarter;
   private @Nullable RatisServer server;
 
   RaftState(
-      FileSystem fileSystem,
-      Path storageDirectory,
-      LogBase base,
-      VoteCalls voteCalls,
-      ServerStarter serverStarter) {
-    this.fileSystem = fileSystem;
-    this.storageDirectory = storageDirectory;
+      RatisDirectory directory, LogBase base, VoteCalls voteCalls, ServerStarter serverStarter) {
+    this.directory = directory;
     this.base = base;
     this.voteCalls = voteCalls;
     this.serverStarter = serverStarter;
@@ -37,11 +29,10 @@ final class RaftState implements AutoCloseable {
   void open() throws IOException {
     base.load();
     if (base.isLogObsolete()) {
-      RatisServer.deleteSegments(fileSystem, storageDirectory);
+      directory.deleteSegments();
       base.save(base.getPosition(), /* isObsolete= */ false);
     }
-    SegmentRepair.deleteDamagedSuffix(
-        fileSystem, RatisServer.getSegmentDirectory(storageDirectory));
+    directory.prepareStart(getBaseIndex());
     server = serverStarter.startServer(base);
     raiseTerm(base.getPosition().term());
   }
@@ -95,6 +86,7 @@ final class RaftState implements AutoCloseable {
     // Ratis waits for its election thread, which waits for these calls.
     voteCalls.cancelCalls();
     getServer().getRoleChanges().becomeFollower(term);
+    var _ = getServer().getDurableTerm();
   }
 
   /** Prepares for a vote request or append of {@code term}, which ends any lower role. */
@@ -114,7 +106,7 @@ final class RaftState implements AutoCloseable {
    * Purges the entries more than {@code retainedEntryCount} before {@code finalIndex}, in steps of
    * that size, since each step costs fsyncs.
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // Ratis logs a failure, and the next step retries.
+  @SuppressWarnings("FutureReturnValueIgnored") // The next start deletes what remains.
   void purgeLog(long finalIndex, int retainedEntryCount) {
     long purgeIndex =
         Math.min(finalIndex, getServer().getInfo().getLastAppliedIndex()) - retainedEntryCount;

@@ -2,7 +2,7 @@ package org.wuhollow.consensus.raft;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -24,29 +24,33 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ProtoUtils;
 import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
-import org.wuhollow.storage.FileSystem;
 
 /** One run of a Ratis server on a replica's directory, behind the operations the replica needs. */
 final class RatisServer implements AutoCloseable {
   // Each epoch has its own directory and message namespace, so one group ID serves all.
-  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
 
+  private final RatisDirectory directory;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RatisRoleChanges roleChanges;
   private final ThreadGroup threadGroup;
   private final ClientId clientId = ClientId.randomId();
   private long nextCallId;
+  private long durableTerm = -1;
 
   RatisServer(
       Membership membership,
+      RatisDirectory directory,
       RaftProperties properties,
       RatisTunnel tunnel,
       SignalingStateMachine stateMachine)
       throws IOException {
+    this.directory = directory;
     List<RaftPeer> peers =
         membership.ordererIds().stream()
             .map(id -> RaftPeer.newBuilder().setId(Membership.toPeerId(id)).build())
@@ -64,27 +68,13 @@ final class RatisServer implements AutoCloseable {
             .build();
     try {
       server.start();
+      directory.syncParents();
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
     }
     division = server.getDivision(GROUP_ID);
     roleChanges = new RatisRoleChanges(division);
-  }
-
-  static Path getSegmentDirectory(Path storageDirectory) {
-    return storageDirectory.resolve(GROUP_ID.getUuid().toString()).resolve("current");
-  }
-
-  /** Deletes the log of a stopped server, and keeps its term and vote. */
-  static void deleteSegments(FileSystem fileSystem, Path storageDirectory) throws IOException {
-    Path directory = getSegmentDirectory(storageDirectory);
-    for (String name : fileSystem.listNames(directory)) {
-      if (name.startsWith("log_")) {
-        fileSystem.deleteIfExists(directory.resolve(name));
-      }
-    }
-    fileSystem.syncDirectory(directory);
   }
 
   DivisionInfo getInfo() {
@@ -99,10 +89,29 @@ final class RatisServer implements AutoCloseable {
     return roleChanges;
   }
 
-  /** Ratis changes and persists the term under this lock, so the result is durable. */
+  /** Returns the current term, and first makes it durable if it has changed. */
   long getDurableTerm() {
+    // Ratis changes and writes the term under this lock.
     synchronized (division) {
-      return division.getInfo().getCurrentTerm();
+      long term = getInfo().getCurrentTerm();
+      if (term != durableTerm) {
+        persistTerm(term);
+        durableTerm = term;
+      }
+      return term;
+    }
+  }
+
+  private void persistTerm(long term) {
+    try {
+      // Ratis's own threads only log a failed write, and keep the term. No vote request has left
+      // then.
+      if (getLog().loadMetadata().getTerm() != term) {
+        getLog().persistMetadata(RaftStorageMetadata.valueOf(term, null));
+      }
+      directory.syncEntries();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write term " + term, e);
     }
   }
 
@@ -127,14 +136,23 @@ final class RatisServer implements AutoCloseable {
     if (!request.logEnd().isEmpty()) {
       proto.setCandidateLastEntry(request.logEnd().toTermIndex().toProto());
     }
-    return server.requestVote(proto.build()).getServerReply().getSuccess();
+    boolean isGranted = server.requestVote(proto.build()).getServerReply().getSuccess();
+    if (isGranted) {
+      directory.syncEntries();
+      durableTerm = request.term();
+    }
+    return isGranted;
   }
 
   // The next two methods call the division, not the server, whose thread pools could reorder calls.
 
   CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    return ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
+    boolean mayTruncate =
+        request.getEntriesCount() > 0 && request.getEntries(0).getIndex() < getLog().getNextIndex();
+    CompletableFuture<AppendEntriesReplyProto> result =
+        ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
+    return mayTruncate ? result.thenApply(this::syncTruncation) : result;
   }
 
   CompletableFuture<RaftClientReply> submitValue(ByteString value) throws IOException {
@@ -148,6 +166,16 @@ final class RatisServer implements AutoCloseable {
                 .setType(RaftClientRequest.writeRequestType())
                 .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(value.toByteArray())))
                 .build());
+  }
+
+  private AppendEntriesReplyProto syncTruncation(AppendEntriesReplyProto reply) {
+    try {
+      directory.syncEntries();
+      return reply;
+    } catch (IOException e) {
+      division.getStateMachine().event().notifyLogFailed(e, null);
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -33,10 +33,12 @@ final class RatisTunnel implements ServerFactory, RaftServerRpc {
   }
 
   private final VoteCalls voteCalls;
+  private final RatisDirectory directory;
   private final AppenderFactory appenderFactory;
 
-  RatisTunnel(VoteCalls voteCalls, AppenderFactory appenderFactory) {
+  RatisTunnel(VoteCalls voteCalls, RatisDirectory directory, AppenderFactory appenderFactory) {
     this.voteCalls = voteCalls;
+    this.directory = directory;
     this.appenderFactory = appenderFactory;
   }
 
@@ -58,6 +60,8 @@ final class RatisTunnel implements ServerFactory, RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    // The candidate's term and its vote for itself must be durable before any voter learns of them.
+    directory.syncEntries();
     return voteCalls.requestVote(request);
   }
 

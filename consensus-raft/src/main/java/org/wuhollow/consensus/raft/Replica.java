@@ -2,7 +2,6 @@ package org.wuhollow.consensus.raft;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +57,7 @@ final class Replica {
   private final Membership membership;
   private final Messenger messenger;
   private final VoteCalls voteCalls;
+  private final RatisDirectory directory;
   private final RaftState state;
   private final RejoinGate gate;
   private final Election election;
@@ -85,9 +85,8 @@ final class Replica {
     membership = new Membership(context.selfId(), context.ordererIds());
     messenger = new Messenger(context);
     voteCalls = new VoteCalls(messenger);
-    state =
-        new RaftState(
-            context.fileSystem(), getStorageDirectory(), base, voteCalls, this::startServer);
+    directory = new RatisDirectory(context.fileSystem(), context.directory().resolve("ratis"));
+    state = new RaftState(directory, base, voteCalls, this::startServer);
     gate = new RejoinGate(membership, state, messenger, marker, random);
     election = new Election(membership, state, gate, messenger, random);
     appendReceiver = new AppendReceiver(state, gate, election, messenger);
@@ -267,16 +266,13 @@ final class Replica {
     }
   }
 
-  private Path getStorageDirectory() {
-    return context.directory().resolve("ratis");
-  }
-
   private RatisServer startServer(LogBase base) throws IOException {
     return new RatisServer(
         membership,
-        RatisSettings.createProperties(getStorageDirectory(), retainedEntryCount),
-        new RatisTunnel(voteCalls, this::createAppender),
-        new SignalingStateMachine(base, this::wakeUp, listener::onFailure));
+        directory,
+        RatisSettings.createProperties(directory.getRoot(), retainedEntryCount),
+        new RatisTunnel(voteCalls, directory, this::createAppender),
+        new SignalingStateMachine(base, directory, this::wakeUp, listener::onFailure));
   }
 
   private FollowerAppender createAppender(

@@ -1,10 +1,10 @@
 package org.wuhollow.consensus.raft;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
@@ -13,55 +13,104 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.util.SizeInBytes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.storage.FileHandle;
 import org.wuhollow.storage.FileSystem;
 
 /**
- * Ends a stopped server's log before its first damaged closed segment. Ratis cuts off only a
+ * Ends a stopped server's log before its first damaged or missing segment. Ratis cuts off only a
  * damaged open segment. The rejoin rule treats the shorter log like any old disk.
  */
 final class SegmentRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentRepair.class);
-  private static final Pattern CLOSED_SEGMENT_NAME = Pattern.compile("log_(\\d+)-(\\d+)");
+  private static final Pattern SEGMENT_NAME =
+      Pattern.compile("log_(?:(\\d{1,18})-(\\d{1,18})|inprogress_(\\d{1,18}))");
 
-  private SegmentRepair() {}
-
-  static void deleteDamagedSuffix(FileSystem fileSystem, Path directory) throws IOException {
-    if (!fileSystem.exists(directory)) {
-      return;
-    }
-    List<LogSegmentPath> segments =
-        fileSystem.listNames(directory).stream()
-            .map(name -> LogSegmentPath.matchLogSegment(directory.resolve(name)))
-            .filter(Objects::nonNull)
-            .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
-            .toList();
-    int intactCount = (int) segments.stream().takeWhile(SegmentRepair::isIntact).count();
-    // Newest first, so that a crash in between leaves no gap.
-    for (LogSegmentPath segment : segments.subList(intactCount, segments.size()).reversed()) {
-      LOGGER.warn("Deleting {}, which is damaged or follows a damaged segment", segment.getPath());
-      fileSystem.deleteIfExists(segment.getPath());
-      fileSystem.syncDirectory(directory);
+  /** The last index of an open segment is {@link Long#MAX_VALUE}. */
+  private record Segment(Path file, long firstIndex, long lastIndex) {
+    boolean isOpen() {
+      return lastIndex == Long.MAX_VALUE;
     }
   }
 
-  private static boolean isIntact(LogSegmentPath segment) {
-    Matcher name = CLOSED_SEGMENT_NAME.matcher(segment.getPath().getFileName().toString());
-    if (!name.matches()) {
-      return true;
+  private SegmentRepair() {}
+
+  /** Keeps the intact segments that continue without a gap from {@code baseIndex}. */
+  static void repairLog(FileSystem fileSystem, Path directory, long baseIndex) throws IOException {
+    List<Segment> segments = listSegments(fileSystem, directory);
+    int purgedCount =
+        (int) segments.stream().takeWhile(segment -> segment.lastIndex <= baseIndex).count();
+    int endIndex = purgedCount;
+    for (Segment segment : segments.subList(purgedCount, segments.size())) {
+      boolean isContiguous =
+          endIndex == purgedCount
+              ? segment.firstIndex <= baseIndex + 1
+              : segment.firstIndex - 1 == segments.get(endIndex - 1).lastIndex;
+      if (!isContiguous
+          || !hasEntriesThrough(
+              fileSystem, segment, segment.isOpen() ? baseIndex : segment.lastIndex)) {
+        break;
+      }
+      if (segment.isOpen()) {
+        rewriteFile(fileSystem, segment.file);
+      }
+      endIndex++;
     }
+    for (Segment segment : segments.subList(0, purgedCount)) {
+      fileSystem.deleteIfExists(segment.file);
+    }
+    for (Segment segment : segments.subList(endIndex, segments.size())) {
+      LOGGER.warn(
+          "Deleting {}, which is damaged or follows a damaged or missing segment", segment.file);
+      fileSystem.deleteIfExists(segment.file);
+    }
+    fileSystem.syncDirectory(directory);
+  }
+
+  private static List<Segment> listSegments(FileSystem fileSystem, Path directory)
+      throws IOException {
+    return fileSystem.listNames(directory).stream()
+        .map(SEGMENT_NAME::matcher)
+        .filter(Matcher::matches)
+        .map(name -> parseSegment(directory, name))
+        .sorted(Comparator.comparingLong(Segment::firstIndex))
+        .toList();
+  }
+
+  private static Segment parseSegment(Path directory, Matcher name) {
+    Path file = directory.resolve(name.group());
+    return name.group(3) == null
+        ? new Segment(file, Long.parseLong(name.group(1)), Long.parseLong(name.group(2)))
+        : new Segment(file, Long.parseLong(name.group(3)), Long.MAX_VALUE);
+  }
+
+  private static boolean hasEntriesThrough(FileSystem fileSystem, Segment segment, long lastIndex)
+      throws IOException {
+    // Ratis reports a file that it cannot open as empty, which must not cause a deletion.
+    fileSystem.openForReading(segment.file).close();
     try {
       int entryCount =
           LogSegment.readSegmentFile(
-              segment.getPath().toFile(),
-              segment.getStartEnd(),
+              segment.file.toFile(),
+              LogSegmentPath.matchLogSegment(segment.file).getStartEnd(),
               SizeInBytes.valueOf(RatisSettings.MAX_ENTRY_BYTES),
               CorruptionPolicy.WARN_AND_RETURN,
               null,
               _ -> {});
-      return entryCount == Long.parseLong(name.group(2)) - Long.parseLong(name.group(1)) + 1;
-    } catch (IOException | IllegalStateException e) {
-      LOGGER.warn("Cannot read {}: {}", segment.getPath(), e.getMessage());
+      return segment.firstIndex + entryCount > lastIndex;
+    } catch (IllegalStateException | IndexOutOfBoundsException | NegativeArraySizeException e) {
+      LOGGER.warn("Cannot read {}: {}", segment.file, e.toString());
       return false;
+    }
+  }
+
+  /**
+   * Ratis counts every entry that it reads at a start as durable. After a kill some can be in the
+   * page cache only, and after a failed fsync Linux has marked their pages clean.
+   */
+  private static void rewriteFile(FileSystem fileSystem, Path file) throws IOException {
+    try (FileHandle handle = fileSystem.openForWriting(file)) {
+      handle.write(0, ByteBuffer.wrap(handle.readBytes(0, Math.toIntExact(handle.getSize()))));
+      handle.sync();
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.wuhollow.consensus.raft;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -18,11 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class SignalingStateMachine extends BaseStateMachine {
   private final LogBase base;
+  private final RatisDirectory directory;
   private final Runnable onCommit;
   private final Consumer<Throwable> onLogFailure;
 
-  SignalingStateMachine(LogBase base, Runnable onCommit, Consumer<Throwable> onLogFailure) {
+  SignalingStateMachine(
+      LogBase base, RatisDirectory directory, Runnable onCommit, Consumer<Throwable> onLogFailure) {
     this.base = base;
+    this.directory = directory;
     this.onCommit = onCommit;
     this.onLogFailure = onLogFailure;
     if (!base.getPosition().isEmpty()) {
@@ -47,6 +51,17 @@ final class SignalingStateMachine extends BaseStateMachine {
   public void notifyTermIndexUpdated(long term, long index) {
     super.notifyTermIndexUpdated(term, index);
     onCommit.run();
+  }
+
+  /** Ratis counts no entry as durable before the result completes, and reports its failure. */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    try {
+      directory.syncEntriesIfSegmentIsNew();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   @Override

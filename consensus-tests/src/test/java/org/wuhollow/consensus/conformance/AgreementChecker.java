@@ -32,4 +32,11 @@ final class AgreementChecker {
       throw new AssertionError("An orderer failed: " + failures.getFirst(), failures.getFirst());
     }
   }
+
+  /** Returns the failures so far, and forgets them. */
+  synchronized List<Throwable> takeFailures() {
+    List<Throwable> taken = List.copyOf(failures);
+    failures.clear();
+    return taken;
+  }
 }

@@ -4,15 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.consensus.raft.RaftConsensusFactory;
+import org.wuhollow.node.FailureText;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
+import org.wuhollow.storage.FileSystem;
+import org.wuhollow.storage.LocalFileSystem;
 
 final class RaftConformanceTest extends ConformanceSuite {
   private static final int RETAINED_ENTRY_COUNT = 4;
@@ -139,6 +148,124 @@ final class RaftConformanceTest extends ConformanceSuite {
     cluster.decideValues(allIds, 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void restartsAndLeadsWithAMissingSegment(int segmentIndex) throws IOException {
+    List<Integer> allIds = startCluster(3);
+    // Each term has its own segment.
+    for (int i = 0; i < 3; i++) {
+      cluster.decideValues(allIds, 1);
+      cluster.stopOrderers(allIds);
+      cluster.startOrderers(allIds);
+    }
+    List<String> values = cluster.decideValues(allIds, 1);
+    cluster.stopOrderers(List.of(1));
+    Files.delete(listSegments(1).get(segmentIndex));
+    cluster.startOrderers(List.of(1));
+    cluster.waitUntilRejoined(allIds);
+    cluster.stopOrderers(List.of(3));
+    cluster.getOrderer(2).startCensoring();
+
+    cluster.decideValues(List.of(1, 2), 1);
+    assertThat(cluster.getOrderer(1).getAppliedValues()).containsAll(values);
+  }
+
+  @Test
+  void restartsWithALogThatEndsBeforeItsBase() throws IOException {
+    List<Integer> allIds = startCluster(3);
+    for (int i = 0; i < 3; i++) {
+      cluster.decideValues(allIds, TestOrderer.DURABLE_GROUP_SIZE);
+    }
+    cluster.waitUntil(
+        "the base is saved",
+        () -> Files.exists(cluster.getDisk(1).directory().resolve("epoch-0/log_base")));
+    cluster.stopOrderers(List.of(1));
+    Path segment = listSegments(1).getLast();
+    Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), 150));
+    cluster.startOrderers(List.of(1));
+    cluster.waitUntilRejoined(allIds);
+    cluster.stopOrderers(List.of(2));
+
+    List<String> values = cluster.decideValues(List.of(1, 3), 3);
+    assertThat(cluster.getDecidedValues()).containsAll(values);
+  }
+
+  @Test
+  void failedWriteOfTheLogNamesPathCauseAndRemedy() throws IOException {
+    List<Integer> allIds = startCluster(1);
+    cluster.decideValues(allIds, 1);
+    for (int index = 2; index < getPruningDistance(); index++) {
+      Path segment = getSegmentDirectory(1).resolve("log_inprogress_" + index);
+      Files.createSymbolicLink(segment, segment);
+    }
+    cluster.submitValues(allIds, getPruningDistance());
+
+    assertThat(FailureText.describeNodeFailure(cluster.waitForFailure()))
+        .contains(getSegmentDirectory(1) + "/log_inprogress_", "symbolic link", "repair the disk");
+  }
+
+  @Test
+  void candidateThatCannotWriteItsTermStops() throws IOException {
+    List<Integer> allIds = startCluster(3);
+    cluster.decideValues(allIds, 1);
+    cluster.waitUntilRejoined(allIds);
+    List<Integer> leaderIds = getIdsFromLeader(1);
+    for (int id : cluster.getIdsExcept(leaderIds)) {
+      Files.createDirectories(getSegmentDirectory(id).resolve("raft-meta.tmp/content"));
+    }
+    cluster.stopOrderers(leaderIds);
+
+    assertThat(FailureText.describeNodeFailure(cluster.waitForFailure()))
+        .contains("current/raft-meta.tmp: ", "repair the disk");
+  }
+
+  @Test
+  void syncsTheDirectoryForEachTermVoteAndSegment() throws IOException {
+    Map<Path, String> syncedContents = new ConcurrentHashMap<>();
+    InvocationHandler recorder =
+        (_, method, arguments) -> {
+          if (method.getName().equals("syncDirectory")
+              && arguments[0] instanceof Path path
+              && path.endsWith("current")) {
+            syncedContents.compute(path, (_, _) -> describeDirectory(path));
+          }
+          return method.invoke(LocalFileSystem.INSTANCE, arguments);
+        };
+    List<Integer> allIds = startCluster(3);
+    cluster.stopOrderers(allIds);
+    cluster.setFileSystem(
+        (FileSystem)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {FileSystem.class}, recorder));
+    cluster.startOrderers(allIds);
+    cluster.decideValues(allIds, 3);
+
+    for (int id : allIds) {
+      Path directory = getSegmentDirectory(id);
+      cluster.waitUntil(
+          id + " has synced its directory",
+          () -> describeDirectory(directory).equals(syncedContents.get(directory)));
+      assertThat(syncedContents.get(directory)).contains("log_inprogress_", "term=");
+    }
+  }
+
+  private static String describeDirectory(Path directory) {
+    try {
+      return Arrays.toString(
+              directory.toFile().list((_, name) -> name.startsWith("log_inprogress_")))
+          + Files.readString(directory.resolve("raft-meta"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Path getSegmentDirectory(int ordererId) {
+    return cluster
+        .getDisk(ordererId)
+        .directory()
+        .resolve("epoch-0/ratis/00000000-0000-0000-0000-000000000001/current");
+  }
+
   private boolean haveAllAnswers(List<Integer> ordererIds) {
     return ordererIds.stream()
         .map(id -> cluster.getOrderer(id).getStatus())
@@ -146,13 +273,11 @@ final class RaftConformanceTest extends ConformanceSuite {
   }
 
   private List<Path> listSegments(int ordererId) {
-    Path logDirectory =
-        cluster
-            .getDisk(ordererId)
-            .directory()
-            .resolve("epoch-0/ratis/00000000-0000-0000-0000-000000000001/current");
-    try (Stream<Path> paths = Files.list(logDirectory)) {
-      return paths.filter(path -> path.getFileName().toString().startsWith("log_")).toList();
+    try (Stream<Path> paths = Files.list(getSegmentDirectory(ordererId))) {
+      return paths
+          .filter(path -> path.getFileName().toString().startsWith("log_"))
+          .sorted()
+          .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
+import org.wuhollow.storage.FileSystem;
+import org.wuhollow.storage.LocalFileSystem;
 
 /** Orderers of one plugin, with their disks. Only the test's own thread may use it. */
 final class TestCluster implements AutoCloseable {
@@ -33,6 +36,7 @@ final class TestCluster implements AutoCloseable {
   private final AgreementChecker checker = new AgreementChecker();
   private final Map<Integer, TestOrderer> runningOrderersById = new TreeMap<>();
   private final Map<Integer, Disk> disksById = new HashMap<>();
+  private FileSystem fileSystem = LocalFileSystem.INSTANCE;
   private Epoch epoch;
   private int valueCount;
   private int diskCount;
@@ -46,6 +50,11 @@ final class TestCluster implements AutoCloseable {
     this.factory = factory;
     this.quorumSizeByOrdererCount = quorumSizeByOrdererCount;
     this.epoch = createEpoch(0, IntStream.rangeClosed(1, ordererCount).boxed().toList());
+  }
+
+  /** Applies to the orderers that start later. */
+  void setFileSystem(FileSystem fileSystem) {
+    this.fileSystem = fileSystem;
   }
 
   TestNetwork getNetwork() {
@@ -199,6 +208,21 @@ final class TestCluster implements AutoCloseable {
     checker.assertNoFailure();
   }
 
+  /** Waits until an orderer fails, then stops all, and returns the first failure. */
+  Throwable waitForFailure() {
+    List<Throwable> failures = new ArrayList<>();
+    for (long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        !failures.addAll(checker.takeFailures()); ) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new AssertionError("No orderer failed" + describeOrderers());
+      }
+      sleepFor(Duration.ofMillis(POLL_INTERVAL_MS));
+    }
+    stopOrderers(getRunningIds());
+    failures.addAll(checker.takeFailures());
+    return failures.getFirst();
+  }
+
   static void sleepFor(Duration duration) {
     try {
       Thread.sleep(duration);
@@ -216,7 +240,8 @@ final class TestCluster implements AutoCloseable {
   private void startOrderer(int ordererId, boolean isContinuation) {
     Disk disk = disksById.computeIfAbsent(ordererId, id -> createEmptyDisk());
     TestOrderer.Origin origin =
-        new TestOrderer.Origin(disk.directory(), disk.durableDecisions(), isContinuation);
+        new TestOrderer.Origin(
+            fileSystem, disk.directory(), disk.durableDecisions(), isContinuation);
     TestOrderer orderer = new TestOrderer(ordererId, epoch, origin, factory, network, checker);
     runningOrderersById.put(ordererId, orderer);
     orderer.start();

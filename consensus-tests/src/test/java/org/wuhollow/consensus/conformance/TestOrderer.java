@@ -16,7 +16,7 @@ import org.wuhollow.orderer.consensus.ConsensusFactory;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionPosition;
 import org.wuhollow.orderer.consensus.DecisionProgress;
-import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.storage.FileSystem;
 
 /**
  * One run of one plugin instance under a minimal application, in which each decision is a block.
@@ -43,7 +43,11 @@ final class TestOrderer implements ConsensusApplication {
   private int countAtLastCheck;
 
   /** What an orderer starts from. */
-  record Origin(Path directory, List<Decision> durableDecisions, boolean isContinuation) {}
+  record Origin(
+      FileSystem fileSystem,
+      Path directory,
+      List<Decision> durableDecisions,
+      boolean isContinuation) {}
 
   TestOrderer(
       int ordererId,
@@ -66,7 +70,7 @@ final class TestOrderer implements ConsensusApplication {
             epoch.quorumSize(),
             ordererId,
             new DigestSigner(ordererId),
-            LocalFileSystem.INSTANCE,
+            origin.fileSystem(),
             origin.directory().resolve("epoch-" + epoch.number()),
             scheduler,
             (recipientId, message) ->
