@@ -233,6 +233,34 @@ class PeerNodeTest {
         .isEqualTo(2);
   }
 
+  @Test
+  void damagedPeersThatNeedEachOthersWordValidateTheBlocksAgain() throws Exception {
+    commitBlocks(18);
+    for (NodeDefinition peer : List.of(leaf, relay)) {
+      stopPeer(peer);
+      Files.write(getBlockDirectory(peer).resolve("00000000000000000001.log"), new byte[0]);
+    }
+
+    // Only the other organization's peers run, whose word on the flags does not suffice.
+    startPeer(leaf);
+    startPeer(relay);
+    commitBlocks(2);
+
+    for (NodeDefinition peer : List.of(leaf, relay)) {
+      var request = DeliverRequest.newBuilder().setStartHeight(1).setEndHeight(1).build();
+      assertThat(connectTo(peer).deliver(request).next()).isEqualTo(chain.getBlock(1));
+      waitUntil(
+          "the displaced segments are deleted",
+          () ->
+              getBlockDirectory(peer).toFile().list((_, name) -> name.endsWith(".displaced")).length
+                  == 0);
+    }
+  }
+
+  private Path getBlockDirectory(NodeDefinition peer) {
+    return cluster.getNode(peer.getName()).getDataDirectory().resolve("blocks");
+  }
+
   private final class StreamRefuser implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SealedSegments {
   private static final int COPY_BUFFER_BYTES = 256 * 1024;
+  private static final String DISPLACED_SUFFIX = ".displaced";
 
   private final FileSystem fileSystem;
   private final Path directory;
@@ -118,10 +119,30 @@ final class SealedSegments {
   }
 
   void delete(long firstIndex) throws IOException {
-    // The offset file goes first: left behind, it would claim synced records of a future segment.
-    fileSystem.deleteIfExists(SegmentFormat.getOffsetsPath(directory, firstIndex));
-    fileSystem.syncDirectory(directory);
+    deleteOffsets(firstIndex);
     fileSystem.deleteIfExists(SegmentFormat.getLogPath(directory, firstIndex));
+    fileSystem.syncDirectory(directory);
+  }
+
+  /** Renames a segment, so that it is no longer a part of the log. */
+  void displace(long firstIndex) throws IOException {
+    Path file = SegmentFormat.getLogPath(directory, firstIndex);
+    deleteOffsets(firstIndex);
+    fileSystem.rename(file, file.resolveSibling(file.getFileName() + DISPLACED_SUFFIX));
+    fileSystem.syncDirectory(directory);
+  }
+
+  void deleteDisplaced() throws IOException {
+    for (String name : fileSystem.listNames(directory)) {
+      if (name.endsWith(DISPLACED_SUFFIX)) {
+        fileSystem.deleteIfExists(directory.resolve(name));
+      }
+    }
+  }
+
+  /** The offset file goes first: left behind, it would claim synced records of a future segment. */
+  private void deleteOffsets(long firstIndex) throws IOException {
+    fileSystem.deleteIfExists(SegmentFormat.getOffsetsPath(directory, firstIndex));
     fileSystem.syncDirectory(directory);
   }
 

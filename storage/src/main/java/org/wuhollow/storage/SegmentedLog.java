@@ -190,6 +190,27 @@ public final class SegmentedLog implements AutoCloseable {
         });
   }
 
+  /**
+   * Removes the segment that holds {@code index} and all later ones, but keeps their records on
+   * disk until {@link #deleteDisplacedSegments}. A crash may leave the earlier ones in the log.
+   */
+  public void displaceSegmentsFrom(long index) {
+    changeSegments(
+        () -> {
+          checkIndex(index, getNextIndex() - 1);
+          long segment = Objects.requireNonNull(firstIndexes.floor(index));
+          activeSegment.close();
+          while (!firstIndexes.isEmpty() && firstIndexes.last() >= segment) {
+            sealedSegments.displace(firstIndexes.removeLast());
+          }
+          createSegment(segment);
+        });
+  }
+
+  public void deleteDisplacedSegments() throws IOException {
+    sealedSegments.deleteDisplaced();
+  }
+
   /** Removes all records and continues at {@code nextIndex}. A crash may leave a prefix. */
   public void reset(long nextIndex) {
     changeSegments(
@@ -277,6 +298,10 @@ public final class SegmentedLog implements AutoCloseable {
    */
   public long trimSealedSegment(long segment, long endIndex) throws IOException {
     return sealedSegments.trim(requireSealed(segment), endIndex);
+  }
+
+  public boolean isArchived(long segment) {
+    return !sealedSegments.locate(segment).equals(directory);
   }
 
   public boolean hasSegmentFile(long segment) {

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,21 @@ class SegmentedLogTest {
     expected.putInt(3).putInt((int) checksum.getValue()).put(new byte[] {1, 2, 3});
     assertThat(Files.readAllBytes(directory.resolve("00000000000000000007.log")))
         .isEqualTo(expected.array());
+  }
+
+  @Test
+  void displacedSegmentsLeaveTheLogAndStayOnDisk() throws IOException {
+    SegmentedLog log = createLog(20);
+    List<Long> segments = log.listSegmentFirstIndexes();
+    log.displaceSegmentsFrom(segments.get(1) + 1);
+    disk.crash();
+
+    assertRecords(openLog(), 1, segments.get(1));
+    assertThat(disk.listNames(DIRECTORY))
+        .filteredOn(name -> name.endsWith(".displaced"))
+        .hasSize(segments.size() - 1);
+    openLog().deleteDisplacedSegments();
+    assertThat(disk.listNames(DIRECTORY)).noneMatch(name -> name.endsWith(".displaced"));
   }
 
   @Test

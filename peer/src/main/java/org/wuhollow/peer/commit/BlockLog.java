@@ -181,6 +181,23 @@ public final class BlockLog implements AutoCloseable {
     return false;
   }
 
+  /**
+   * Ends the log before the segment that holds {@code height}, so that the peer validates the later
+   * blocks again. Their files stay until {@link #deleteDisplacedBlocks}. Returns false, and changes
+   * nothing, if that segment is archived.
+   */
+  public boolean displaceBlocksFrom(long height) {
+    if (log.isArchived(sealSegmentOf(height).firstHeight())) {
+      return false;
+    }
+    log.displaceSegmentsFrom(height);
+    return true;
+  }
+
+  public void deleteDisplacedBlocks() throws IOException {
+    log.deleteDisplacedSegments();
+  }
+
   /** Continues at {@code nextHeight}, above a gap. */
   void skipTo(long nextHeight) {
     // The file goes first: it is clamped to the log's end, so a crash between the two is harmless.

@@ -52,6 +52,11 @@ public final class Recovery {
 
   private String lastFailure = "";
 
+  /** When the start began to wait for other peers. */
+  private long waitStartNanos;
+
+  private boolean areDisplacedBlocksDeleted;
+
   public Recovery(NodeContext context, LedgerEnvironment environment) {
     this.context = context;
     this.environment = environment;
@@ -78,7 +83,7 @@ public final class Recovery {
 
   /** Opens the ledger. What it lacks for that comes from a snapshot or from other peers. */
   public Ledger openLedger() throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + SOURCE_TIMEOUT.toNanos();
+    waitStartNanos = System.nanoTime();
     try (connections) {
       while (true) {
         try {
@@ -87,8 +92,8 @@ public final class Recovery {
           return ledger;
         } catch (IOException failure) {
           if (tryToRepair(failure)) {
-            deadlineNanos = System.nanoTime() + SOURCE_TIMEOUT.toNanos();
-          } else if (System.nanoTime() - deadlineNanos > 0) {
+            waitStartNanos = System.nanoTime();
+          } else if (System.nanoTime() - waitStartNanos > SOURCE_TIMEOUT.toNanos()) {
             throw failure;
           }
         }
@@ -112,6 +117,7 @@ public final class Recovery {
       while (true) {
         try {
           if (ledger.isReady()) {
+            deleteDisplacedBlocksOnce(ledger);
             maintainHistory(keeper);
           } else if (tryToStageSnapshot(ledger)) {
             return;
@@ -262,11 +268,40 @@ public final class Recovery {
         throw failure;
       }
       if (height >= log.getFirstHeight()) {
-        repairer.repairSegment(log.sealSegmentOf(height));
+        try {
+          repairer.repairSegment(log.sealSegmentOf(height));
+        } catch (SourcesUnavailableException e) {
+          if (!shouldValidateAgain(log, height) || !log.displaceBlocksFrom(height)) {
+            throw e;
+          }
+          LOG.warn("Validating the blocks above {} again: {}", log.getLastHeight(), e.getMessage());
+        }
       }
       while (height < log.getFirstHeight()) {
         repairer.backfillSegment();
       }
+    }
+  }
+
+  /**
+   * A peer that validates blocks itself needs one source and nobody's word on their flags, so
+   * damaged peers need not wait for each other. It waits as long as that replay is predicted to
+   * take.
+   */
+  private boolean shouldValidateAgain(BlockLog log, long height) throws InterruptedException {
+    double replaySeconds =
+        CatchUpEstimates.estimateInstallSeconds(environment.initialStateFile().toFile().length())
+            + CatchUpEstimates.estimateReplaySeconds(
+                log.estimateBytesAbove(0), Runtime.getRuntime().availableProcessors());
+    return log.getFirstHeight() == 1
+        && (System.nanoTime() - waitStartNanos) / 1e9 >= replaySeconds
+        && !survey.findHolders(height, log.getLastHeight()).isEmpty();
+  }
+
+  private void deleteDisplacedBlocksOnce(Ledger ledger) throws IOException {
+    if (!areDisplacedBlocksDeleted && ledger.getFirstHeight() == 1) {
+      ledger.getBlockLog().deleteDisplacedBlocks();
+      areDisplacedBlocksDeleted = true;
     }
   }
 
