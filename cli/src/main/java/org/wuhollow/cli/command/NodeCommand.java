@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.cli.LoggingConfigurator;
+import org.wuhollow.core.crypto.Ed25519Provider;
 import org.wuhollow.node.FailureText;
 import org.wuhollow.node.FatalErrorHandler;
 import org.wuhollow.node.NodeContext;
@@ -54,6 +55,7 @@ abstract class NodeCommand implements Callable<Integer> {
     // A node without one of its threads would look alive and do nothing.
     Thread.setDefaultUncaughtExceptionHandler(
         (_, cause) -> FatalErrorHandler.HALT.handleFatalError(cause));
+    Ed25519Provider.findLoadingError().ifPresent(NodeCommand::warnOfSlowSignatures);
     NodeContext context;
     AutoCloseable node;
     try {
@@ -84,5 +86,14 @@ abstract class NodeCommand implements Callable<Integer> {
     } catch (Exception e) {
       FatalErrorHandler.HALT.handleFatalError(e);
     }
+  }
+
+  private static void warnOfSlowSignatures(Throwable cause) {
+    LoggerFactory.getLogger(NodeCommand.class)
+        .warn(
+            "Signatures use the JDK's much slower Ed25519, because ACCP did not load: {}. It needs Linux"
+                + " with glibc, and free space in {} on a mount without noexec.",
+            FailureText.describeFailure(cause),
+            System.getProperty("java.io.tmpdir"));
   }
 }

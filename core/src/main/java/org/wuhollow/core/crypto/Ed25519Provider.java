@@ -6,6 +6,7 @@ import java.security.KeyFactory;
 import java.security.Provider;
 import java.security.Security;
 import java.security.Signature;
+import java.util.Optional;
 
 /**
  * Selects the Ed25519 implementation: ACCP, or the JDK on platforms that ACCP lacks. Both accept
@@ -21,6 +22,13 @@ public final class Ed25519Provider {
 
   public static String getName() {
     return PROVIDER.getName();
+  }
+
+  /** Returns why ACCP is not used. It unpacks its library in the temporary directory. */
+  public static Optional<Throwable> findLoadingError() {
+    return PROVIDER instanceof AmazonCorrettoCryptoProvider
+        ? Optional.empty()
+        : Optional.of(AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError());
   }
 
   static Signature getSignature() {

@@ -16,6 +16,11 @@ public enum SignatureDomain {
   GENESIS_APPROVAL(0x48),
   ATTESTATION(0x49);
 
+  /** ACCP throws for a message above 1 MiB, so a longer payload than this is signed by its hash. */
+  private static final int MAX_DIRECT_PAYLOAD_BYTES = 512 << 10;
+
+  private static final int HASHED_PAYLOAD_FLAG = 0x80;
+
   private final int code;
 
   SignatureDomain(int code) {
@@ -23,6 +28,15 @@ public enum SignatureDomain {
   }
 
   byte[] createMessage(Hash networkId, ByteString payload) {
+    return payload.size() <= MAX_DIRECT_PAYLOAD_BYTES
+        ? encodeMessage(code, networkId, payload)
+        : encodeMessage(
+            code | HASHED_PAYLOAD_FLAG,
+            networkId,
+            Hash.compute(HashDomain.PAYLOAD, payload).toByteString());
+  }
+
+  private static byte[] encodeMessage(int code, Hash networkId, ByteString payload) {
     return new ByteWriter(1 + Hash.BYTES + payload.size())
         .writeByte(code)
         .writeRaw(networkId.toByteArray())

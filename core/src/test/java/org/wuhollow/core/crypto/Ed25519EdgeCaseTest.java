@@ -10,6 +10,7 @@ import java.security.MessageDigest;
 import java.security.Signature;
 import java.security.SignatureException;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +46,20 @@ class Ed25519EdgeCaseTest {
             key.getVerifyingKey()
                 .verify(SignatureDomain.PROPOSAL, new Hash(0, 0, 0, 0), PAYLOAD, signature))
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {512 << 10, (512 << 10) + 1, 1 << 20, 5 << 20})
+  void signsPayloadsAboveTheMessageLimitOfAccp(int sizeBytes) {
+    ByteString payload = ByteString.copyFrom(new byte[sizeBytes]);
+    ByteString signature = key.sign(SignatureDomain.SNAPSHOT, NETWORK_ID, payload);
+    Predicate<ByteString> isSigned =
+        bytes ->
+            key.getVerifyingKey().verify(SignatureDomain.SNAPSHOT, NETWORK_ID, bytes, signature);
+
+    assertThat(isSigned)
+        .accepts(payload)
+        .rejects(payload.concat(PAYLOAD), Hash.compute(HashDomain.PAYLOAD, payload).toByteString());
   }
 
   @Test
