@@ -37,5 +37,10 @@
       <artifactId>wuhollow-storage</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

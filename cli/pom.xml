@@ -63,6 +63,11 @@
       <artifactId>jul-to-slf4j</artifactId>
       <version>2.0.20</version>
     </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

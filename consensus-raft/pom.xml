@@ -22,5 +22,10 @@
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-metrics-default</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

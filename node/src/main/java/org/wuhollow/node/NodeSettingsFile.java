@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,6 +38,8 @@ final class NodeSettingsFile {
     try {
       ObjectNode settings = mergeWithDefaults(MAPPER.readTree(Files.readString(file)), file);
       return MAPPER.treeToValue(settings, NodeSettings.class);
+    } catch (CharacterCodingException e) {
+      throw new IOException(file + " is not UTF-8 text", e);
     } catch (ValueInstantiationException e) {
       throw new IOException(
           file + ": " + Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);

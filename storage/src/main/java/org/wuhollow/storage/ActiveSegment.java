@@ -98,9 +98,8 @@ final class ActiveSegment implements Closeable {
       return;
     }
     ByteBuffer header = ByteBuffer.wrap(log.readBytes(0, FILE_HEADER_BYTES));
-    if (header.getInt(0) == SegmentFormat.LOG_MAGIC && header.getInt(4) != SegmentFormat.VERSION) {
-      throw new DamagedFileException(
-          logPath, "format version is " + header.getInt(4) + ", expected " + SegmentFormat.VERSION);
+    if (header.getInt(0) == SegmentFormat.LOG_MAGIC) {
+      DamagedFileException.checkVersion(logPath, header.getInt(4), SegmentFormat.VERSION);
     }
   }
 

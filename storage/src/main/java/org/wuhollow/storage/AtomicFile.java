@@ -74,9 +74,10 @@ public final class AtomicFile {
 
   private byte[] decodePayload(byte[] content) {
     ByteBuffer header = ByteBuffer.wrap(content);
-    if (content.length < HEADER_BYTES || header.getInt() != MAGIC || header.getInt() != VERSION) {
-      throw new DamagedFileException(file, "expected the header WHAF, version " + VERSION);
+    if (content.length < HEADER_BYTES || header.getInt() != MAGIC) {
+      throw new DamagedFileException(file, "expected the header WHAF");
     }
+    DamagedFileException.checkVersion(file, header.getInt(), VERSION);
     byte[] payload = Arrays.copyOfRange(content, HEADER_BYTES, content.length);
     if (header.getInt() != computeChecksum(payload)) {
       throw new DamagedFileException(file, "the checksum does not match");

@@ -9,4 +9,14 @@ public class DamagedFileException extends RuntimeException {
   public DamagedFileException(Path file, String reason) {
     super(file + " is damaged: " + reason);
   }
+
+  /** A changed version field and a later format look alike, so the message names both. */
+  static void checkVersion(Path file, int version, int supportedVersion) {
+    if (version != supportedVersion) {
+      throw new DamagedFileException(
+          file,
+          "its format version is %d, not %d. If a later release wrote it, run that release instead"
+              .formatted(version, supportedVersion));
+    }
+  }
 }

@@ -110,11 +110,11 @@ public final class StateFileReader implements AutoCloseable {
   }
 
   private static List<ChunkExtent> locateChunks(Path file, FileHandle handle) throws IOException {
-    if (readInt(handle, 0) != StateFileWriter.MAGIC
-        || readInt(handle, Integer.BYTES) != StateFileWriter.VERSION) {
-      throw new DamagedFileException(
-          file, "expected the header WHST, version " + StateFileWriter.VERSION);
+    if (readInt(handle, 0) != StateFileWriter.MAGIC) {
+      throw new DamagedFileException(file, "expected the header WHST");
     }
+    DamagedFileException.checkVersion(
+        file, readInt(handle, Integer.BYTES), StateFileWriter.VERSION);
     List<ChunkExtent> extents = new ArrayList<>();
     long offset = StateFileWriter.HEADER_BYTES;
     int length;

@@ -1,6 +1,7 @@
 package org.wuhollow.testsupport;
 
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.wuhollow.core.codec.ByteWriter;
 
@@ -12,6 +13,11 @@ public final class ByteMutator {
   private static final int MAX_MUTATION_COUNT = 3;
   private static final int MAX_SPAN_BYTES = 40;
 
+  /** The code under test. */
+  public interface Target {
+    void acceptBytes(ByteString mutated) throws Exception;
+  }
+
   private final RandomGenerator random;
 
   public ByteMutator(RandomGenerator random) {
@@ -21,6 +27,26 @@ public final class ByteMutator {
   /** Returns {@code quickCount}, multiplied by the system property {@code fuzz.scale}. */
   public static int scaleIterationCount(int quickCount) {
     return Math.multiplyExact(quickCount, Integer.getInteger("fuzz.scale", 1));
+  }
+
+  /**
+   * Returns how many mutations of {@code valid} cause one of {@code documentedErrors}. Any other
+   * exception fails the test.
+   */
+  public int countRefusals(
+      ByteString valid, int quickCount, Target target, Class<?>... documentedErrors) {
+    int refusalCount = 0;
+    for (int i = 0; i < scaleIterationCount(quickCount); i++) {
+      try {
+        target.acceptBytes(mutateBytes(valid));
+      } catch (Exception e) {
+        if (Arrays.stream(documentedErrors).noneMatch(type -> type.isInstance(e))) {
+          throw new AssertionError("mutation " + i + " causes an undocumented exception", e);
+        }
+        refusalCount++;
+      }
+    }
+    return refusalCount;
   }
 
   public ByteString mutateBytes(ByteString input) {

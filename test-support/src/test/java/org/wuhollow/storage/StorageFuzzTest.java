@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.testsupport.ByteMutator;
@@ -71,6 +73,46 @@ class StorageFuzzTest {
       }
     }
     assertThat(damageCount).isPositive();
+  }
+
+  @Test
+  void mutatedAtomicFileGivesItsPayloadOrIsDamaged() throws IOException {
+    Path file = DIRECTORY.resolve("manifest");
+    new AtomicFile(original, file).write(createPayload(30));
+    int damageCount = 0;
+    for (int i = ByteMutator.scaleIterationCount(1_000); i > 0; i--) {
+      try {
+        assertThat(new AtomicFile(createMutatedDisk(), file).read()).contains(createPayload(30));
+      } catch (DamagedFileException e) {
+        damageCount++;
+      }
+    }
+    assertThat(damageCount).isPositive();
+  }
+
+  @Test
+  void mutatedChunkIsMalformedOrCanonical() {
+    List<StateRecord> records =
+        Stream.of("a", "ab", "b")
+            .map(ByteString::copyFromUtf8)
+            .map(key -> new StateRecord(key, 300, OrganizationSet.of(1, 200), key))
+            .toList();
+
+    int refusalCount =
+        mutator.countRefusals(
+            encodeChunk(records),
+            5_000,
+            mutated ->
+                assertThat(encodeChunk(StateChunk.decodeRecords(mutated))).isEqualTo(mutated),
+            MalformedDataException.class);
+
+    assertThat(refusalCount).isPositive();
+  }
+
+  private static ByteString encodeChunk(List<StateRecord> records) {
+    var builder = new StateChunk.Builder();
+    records.forEach(builder::add);
+    return builder.build().bytes();
   }
 
   private InMemoryFileSystem createMutatedDisk() throws IOException {

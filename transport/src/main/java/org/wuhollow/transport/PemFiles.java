@@ -25,15 +25,16 @@ final class PemFiles {
   /** Returns the contents of one section per entry of {@code expectedTypes}, in that order. */
   static List<byte[]> readSections(Path file, String... expectedTypes) throws IOException {
     List<byte[]> sections = new ArrayList<>();
-    try (PemReader reader = new PemReader(new StringReader(Files.readString(file, US_ASCII)))) {
+    String text = new String(Files.readAllBytes(file), US_ASCII);
+    try (PemReader reader = new PemReader(new StringReader(text))) {
       for (String type : expectedTypes) {
         PemObject section = reader.readPemObject();
         if (section == null || !section.getType().equals(type)) {
-          throw new IOException(file + " lacks a PEM section of type " + type);
+          throw new IOException("it lacks a PEM section of type " + type);
         }
         sections.add(section.getContent());
       }
-    } catch (DecoderException e) {
+    } catch (IOException | DecoderException e) {
       throw new IOException(file + " is not valid PEM: " + e.getMessage(), e);
     }
     return sections;

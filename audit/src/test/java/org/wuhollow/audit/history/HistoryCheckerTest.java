@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,7 @@ import org.wuhollow.protocol.HistoryHeader;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.protocol.TransactionStatus.State;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ByteMutator;
 
 /** Plants one fault at a time in a history or a ledger of three blocks. */
 class HistoryCheckerTest {
@@ -238,6 +240,21 @@ class HistoryCheckerTest {
     Path history = writeHistory("h");
     Files.writeString(directory.resolve("genesis.bin"), "other");
     assertThatThrownBy(() -> runChecker(history)).hasMessageContaining("another network");
+  }
+
+  @Test
+  void mutatedHistoryIsRefusedOrChecked() throws IOException {
+    Path file = writeHistory("h");
+
+    int refusalCount =
+        new ByteMutator(new Random(1))
+            .countRefusals(
+                ByteString.copyFrom(Files.readAllBytes(file)),
+                1_000,
+                mutated -> runChecker(Files.write(file, mutated.toByteArray())),
+                IOException.class);
+
+    assertThat(refusalCount).isPositive();
   }
 
   private void assertFailure(String expectedMessage) throws IOException {

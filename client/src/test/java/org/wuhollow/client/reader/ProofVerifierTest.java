@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.client.LedgerException;
@@ -17,6 +18,7 @@ import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.protocol.NodeSignature;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.Statement;
+import org.wuhollow.testsupport.ByteMutator;
 
 /** The network has 6 organizations, so a proof needs 3. */
 class ProofVerifierTest {
@@ -64,11 +66,33 @@ class ProofVerifierTest {
     for (int offset = 0; offset < checksumOffset; offset += 7) {
       byte[] changed = bytes.clone();
       changed[offset] ^= 1;
-      CRC32C checksum = new CRC32C();
-      checksum.update(changed, 0, checksumOffset);
-      ByteBuffer.wrap(changed).putInt(checksumOffset, (int) checksum.getValue());
-      assertRefused(changed, "");
+      assertRefused(appendChecksum(ByteString.copyFrom(changed, 0, checksumOffset)), "");
     }
+  }
+
+  @Test
+  void mutatedProofWithRightChecksumIsRefusedOrProvesTheSame() {
+    byte[] bytes = createProof(UPDATED, SignatureDomain.ATTESTATION, 12, 21, 31);
+    VerifiedProof expected = verify(bytes);
+
+    int refusalCount =
+        new ByteMutator(new Random(1))
+            .countRefusals(
+                ByteString.copyFrom(bytes, 0, bytes.length - Integer.BYTES),
+                300,
+                mutated -> assertThat(verify(appendChecksum(mutated))).isEqualTo(expected),
+                LedgerException.class);
+
+    assertThat(refusalCount).isPositive();
+  }
+
+  private static byte[] appendChecksum(ByteString content) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content.toByteArray());
+    return ByteBuffer.allocate(content.size() + Integer.BYTES)
+        .put(content.toByteArray())
+        .putInt((int) checksum.getValue())
+        .array();
   }
 
   private static byte[] createProof(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ import org.wuhollow.consensus.raft.RaftMessage.VoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.testsupport.ByteMutator;
 
 final class RaftMessageCodecTest {
   private static final LogPosition POSITION = new LogPosition(7, 1L << 40);
@@ -63,6 +65,33 @@ final class RaftMessageCodecTest {
   @ValueSource(longs = {-1, Long.MIN_VALUE, Long.MAX_VALUE})
   void refusesTermsThatAreNegativeOrCouldOverflow(long term) {
     assertMalformed(RaftMessageCodec.encodeMessage(new RejoinQuestion(1, RejoinPhase.RAISE, term)));
+  }
+
+  @Test
+  void mutatedMessageIsMalformedOrSurvivesEncoding() {
+    List<RaftMessage> messages = new ArrayList<>(FIXED_SIZE_MESSAGES);
+    var append = AppendEntriesRequestProto.newBuilder().setLeaderTerm(3).setLeaderCommit(300);
+    append
+        .addEntriesBuilder()
+        .setTerm(3)
+        .setIndex(301)
+        .getStateMachineLogEntryBuilder()
+        .setCallId(1);
+    messages.add(new AppendRequest(append.build()));
+    messages.add(new AppendReply(3, AppendEntriesReplyProto.newBuilder().setMatchIndex(5).build()));
+    var mutator = new ByteMutator(new Random(1));
+    ByteMutator.Target roundTrip =
+        bytes -> {
+          RaftMessage decoded = RaftMessageCodec.decodeMessage(bytes);
+          assertThat(RaftMessageCodec.decodeMessage(RaftMessageCodec.encodeMessage(decoded)))
+              .isEqualTo(decoded);
+        };
+
+    for (RaftMessage message : messages) {
+      ByteString valid = RaftMessageCodec.encodeMessage(message);
+      assertThat(mutator.countRefusals(valid, 2_000, roundTrip, MalformedDataException.class))
+          .isPositive();
+    }
   }
 
   private static void assertMalformed(ByteString bytes) {

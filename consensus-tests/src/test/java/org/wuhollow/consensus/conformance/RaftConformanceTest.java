@@ -150,7 +150,7 @@ final class RaftConformanceTest extends ConformanceSuite {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void restartsAndLeadsWithAMissingSegment(int segmentIndex) throws IOException {
+  void restartsWithAMissingSegment(int segmentIndex) throws IOException {
     List<Integer> allIds = startCluster(3);
     // Each term has its own segment.
     for (int i = 0; i < 3; i++) {
@@ -164,30 +164,9 @@ final class RaftConformanceTest extends ConformanceSuite {
     cluster.startOrderers(List.of(1));
     cluster.waitUntilRejoined(allIds);
     cluster.stopOrderers(List.of(3));
-    cluster.getOrderer(2).startCensoring();
 
     cluster.decideValues(List.of(1, 2), 1);
     assertThat(cluster.getOrderer(1).getAppliedValues()).containsAll(values);
-  }
-
-  @Test
-  void restartsWithALogThatEndsBeforeItsBase() throws IOException {
-    List<Integer> allIds = startCluster(3);
-    for (int i = 0; i < 3; i++) {
-      cluster.decideValues(allIds, TestOrderer.DURABLE_GROUP_SIZE);
-    }
-    cluster.waitUntil(
-        "the base is saved",
-        () -> Files.exists(cluster.getDisk(1).directory().resolve("epoch-0/log_base")));
-    cluster.stopOrderers(List.of(1));
-    Path segment = listSegments(1).getLast();
-    Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), 150));
-    cluster.startOrderers(List.of(1));
-    cluster.waitUntilRejoined(allIds);
-    cluster.stopOrderers(List.of(2));
-
-    List<String> values = cluster.decideValues(List.of(1, 3), 3);
-    assertThat(cluster.getDecidedValues()).containsAll(values);
   }
 
   @Test

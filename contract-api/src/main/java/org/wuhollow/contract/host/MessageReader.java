@@ -55,6 +55,14 @@ public final class MessageReader {
 
   /** The functions' handlers are in the other process, and cannot be invoked. */
   public ContractDescriptor readDescriptor() throws IOException {
+    try {
+      return readDescriptorFields();
+    } catch (IllegalArgumentException e) {
+      throw new StreamCorruptedException(e.getMessage());
+    }
+  }
+
+  private ContractDescriptor readDescriptorFields() throws IOException {
     ContractFunction.Handler handler =
         _ -> {
           throw new UnsupportedOperationException("the function is in another process");

@@ -28,7 +28,7 @@ import org.wuhollow.peer.validate.VerifiedBlock;
 import org.wuhollow.protocol.OrderedConfigurationUpdate;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.TransactionStatus;
-import org.wuhollow.storage.DamagedLogException;
+import org.wuhollow.storage.DamagedFileException;
 
 /**
  * A peer's ledger: it validates and commits the blocks submitted to it, and serves the result. The
@@ -113,7 +113,7 @@ public final class Ledger implements LedgerView, AutoCloseable {
     MeterScope meterScope = new MeterScope(environment.meters());
     try {
       return openAndReplay(environment, shouldCreateState);
-    } catch (DamagedLogException e) {
+    } catch (DamagedFileException e) {
       meterScope.close();
       throw new IOException(
           "%s. Copy that file from another peer, or move %s away to fetch the ledger again."

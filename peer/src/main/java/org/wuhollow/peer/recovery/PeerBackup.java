@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.node.DirectoryLock;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.protocol.NodeDefinition;
@@ -32,8 +33,11 @@ public final class PeerBackup {
   private static final String GENESIS_NAME = "genesis.bin";
   private static final int MAX_SNAPSHOT_ATTEMPTS = 5;
 
-  /** Written last. It ends with the format version. */
-  private static final String MARKER_NAME = "backup-complete-1";
+  private static final int FORMAT_VERSION = 1;
+  private static final String MARKER_PREFIX = "backup-complete-";
+
+  /** Written last. */
+  private static final String MARKER_NAME = MARKER_PREFIX + FORMAT_VERSION;
 
   private PeerBackup() {}
 
@@ -61,6 +65,7 @@ public final class PeerBackup {
   /** Fills the empty data directory of a stopped peer. Its next start installs the snapshot. */
   public static void restoreBackup(Path backupDirectory, NodeDirectory peer) throws IOException {
     if (!Files.exists(backupDirectory.resolve(MARKER_NAME))) {
+      refuseOtherVersion(backupDirectory);
       throw new IOException(backupDirectory + " is not a complete backup: it lacks " + MARKER_NAME);
     }
     var backup = new NodeDirectory(backupDirectory);
@@ -181,6 +186,20 @@ public final class PeerBackup {
   private static void requireEmpty(Path directory) throws IOException {
     if (Files.exists(directory) && !FILE_SYSTEM.listNames(directory).isEmpty()) {
       throw new IOException(directory + " is not empty; move its content away first");
+    }
+  }
+
+  private static void refuseOtherVersion(Path backupDirectory) throws IOException {
+    if (!Files.isDirectory(backupDirectory)) {
+      return;
+    }
+    for (String name : FILE_SYSTEM.listNames(backupDirectory)) {
+      if (name.matches(MARKER_PREFIX + "[0-9]{1,9}")) {
+        throw new UnsupportedVersionException(
+            "the format version of " + backupDirectory,
+            Long.parseLong(name.substring(MARKER_PREFIX.length())),
+            FORMAT_VERSION);
+      }
     }
   }
 }

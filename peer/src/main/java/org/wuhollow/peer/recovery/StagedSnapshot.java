@@ -13,9 +13,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.commit.SnapshotInstaller;
 import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.peer.snapshot.PinnedSnapshot;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateStoreFactory;
 import org.wuhollow.protocol.BlockSummary;
@@ -43,6 +45,12 @@ final class StagedSnapshot implements AutoCloseable {
   private final SegmentedLog window;
 
   private StagedSnapshot(FileSystem fileSystem, Path directory, SnapshotManifest manifest) {
+    if (manifest.getFormatVersion() != PinnedSnapshot.FORMAT_VERSION) {
+      throw new UnsupportedVersionException(
+          "format_version of " + directory,
+          manifest.getFormatVersion(),
+          PinnedSnapshot.FORMAT_VERSION);
+    }
     this.fileSystem = fileSystem;
     this.directory = directory;
     this.manifest = manifest;

@@ -1,0 +1,79 @@
+package org.wuhollow.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.testsupport.ByteMutator;
+
+final class SegmentRepairTest {
+  private static final List<String> NAMES = List.of("log_0-2", "log_3-5", "log_inprogress_6");
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "-1, none, log_0-2 log_3-5 log_inprogress_6",
+    "-1, log_0-2, ''",
+    "-1, log_3-5, log_0-2",
+    "2, log_0-2, log_3-5 log_inprogress_6",
+    "5, log_3-5, log_inprogress_6",
+    "8, none, log_inprogress_6",
+    "9, none, ''"
+  })
+  void keepsTheSegmentsThatContinueFromTheBase(
+      long baseIndex, String missingName, String expectedNames) throws IOException {
+    writeSegments();
+    Files.deleteIfExists(directory.resolve(missingName));
+
+    assertThat(String.join(" ", repairLog(baseIndex))).isEqualTo(expectedNames);
+  }
+
+  @Test
+  void mutatedClosedSegmentEndsTheLog() throws IOException {
+    writeSegments();
+    Path file = directory.resolve(NAMES.get(1));
+    ByteString valid = ByteString.copyFrom(Files.readAllBytes(file));
+
+    new ByteMutator(new Random(1))
+        .countRefusals(
+            valid,
+            100,
+            mutated -> {
+              Files.write(file, mutated.toByteArray());
+              assertThat(repairLog(-1)).startsWith(NAMES.getFirst());
+              assertThat(Files.exists(file)).isEqualTo(mutated.startsWith(valid));
+            });
+  }
+
+  private List<String> repairLog(long baseIndex) throws IOException {
+    SegmentRepair.repairLog(LocalFileSystem.INSTANCE, directory, baseIndex);
+    return LocalFileSystem.INSTANCE.listNames(directory);
+  }
+
+  /** Each segment has three entries. */
+  private void writeSegments() throws IOException {
+    long index = 0;
+    for (String name : NAMES) {
+      try (var output =
+          new SegmentedRaftLogOutputStream(
+              directory.resolve(name).toFile(), false, 1024, 1024, ByteBuffer.allocate(1024))) {
+        for (int i = 0; i < 3; i++) {
+          output.write(LogEntryProto.newBuilder().setTerm(1).setIndex(index++).build());
+        }
+      }
+    }
+  }
+}

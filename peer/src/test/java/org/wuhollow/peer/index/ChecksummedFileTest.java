@@ -1,0 +1,34 @@
+package org.wuhollow.peer.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.testsupport.ByteMutator;
+
+final class ChecksummedFileTest {
+  @Test
+  void mutatedFileIsRefusedOrUnchanged(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("run");
+    ByteString content = ByteString.copyFromUtf8("postings");
+    ChecksummedFile.writeFile(file, ChecksummedFile.createWriter().writeRaw(content));
+
+    int refusalCount =
+        new ByteMutator(new Random(1))
+            .countRefusals(
+                ByteString.copyFrom(Files.readAllBytes(file)),
+                200,
+                mutated -> {
+                  Files.write(file, mutated.toByteArray());
+                  assertThat(ByteString.copyFrom(ChecksummedFile.mapFile(file))).isEqualTo(content);
+                },
+                IOException.class);
+
+    assertThat(refusalCount).isPositive();
+  }
+}
