@@ -14,9 +14,19 @@ record CertificateSubject(String organizationName, String unit, String commonNam
   static final String NODE_UNIT = "node";
   static final String CLIENT_UNIT = "client";
 
-  /** Reads the subject. An attribute that is absent or repeated becomes the empty string. */
+  /**
+   * Reads the subject. An attribute that is absent, repeated or malformed becomes the empty string.
+   */
   static CertificateSubject parse(X509Certificate certificate) {
-    X500Name name = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
+    try {
+      return parseName(X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded()));
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      // The JDK accepts names that BouncyCastle refuses, such as those with invalid UTF-8.
+      return new CertificateSubject("", "", "");
+    }
+  }
+
+  private static CertificateSubject parseName(X500Name name) {
     return new CertificateSubject(
         getAttribute(name, BCStyle.O),
         getAttribute(name, BCStyle.OU),
