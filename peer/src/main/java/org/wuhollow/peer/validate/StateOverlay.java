@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -47,7 +46,8 @@ final class StateOverlay {
   /** The same changes in key order. Kept only while blocks have range reads. */
   private @Nullable NavigableMap<StateKey, StateChange> sortedChanges;
 
-  private boolean wasScanned;
+  /** Null until the block's first range read. */
+  private @Nullable RangeCache rangeCache;
 
   @Nullable StateEntry get(StateKey key, @Nullable StateEntry prefetchedEntry) {
     Version version = versionByKey.get(key);
@@ -69,6 +69,9 @@ final class StateOverlay {
     if (sortedChanges != null) {
       sortedChanges.put(change.key(), change);
     }
+    if (rangeCache != null) {
+      rangeCache.putRow(change.key(), change.entry());
+    }
   }
 
   /** Ends a block, and returns those of its changes that it did not overwrite itself. */
@@ -81,10 +84,10 @@ final class StateOverlay {
     }
     blocks.addLast(new BlockVersions(height, currentVersions));
     currentVersions = new ArrayList<>(currentVersions.size());
-    if (!wasScanned) {
+    if (rangeCache == null) {
       sortedChanges = null;
     }
-    wasScanned = false;
+    rangeCache = null;
     return lastChanges;
   }
 
@@ -112,58 +115,59 @@ final class StateOverlay {
       int rowLimit,
       ReadBudget budget) {
     budget.chargeRange();
+    if (rangeCache == null) {
+      rangeCache = new RangeCache();
+    }
     RangeHasher hasher = new RangeHasher();
     ByteString pageStartKey = startKey;
     int remainingCount = rowLimit;
-    int pageRowLimit = Math.min(rowLimit, StateSnapshot.PAGE_ROWS);
     while (remainingCount > 0
         && !budget.isExceeded()
         && StateKeys.compare(pageStartKey, endKey) < 0) {
-      List<StateRow> page = snapshot.scan(pageStartKey, endKey, pageRowLimit);
+      ByteString cachedEndKey = rangeCache.findCachedEnd(pageStartKey);
       ByteString pageEndKey =
-          page.size() < pageRowLimit
-              ? endKey
-              : StateKeys.createSuccessor(page.getLast().stateKey());
-      var changes = getSortedChanges().subMap(new StateKey(pageStartKey), new StateKey(pageEndKey));
-      List<StateRow> rows = new ArrayList<>();
-      mergePage(page, changes.values().iterator(), rows, remainingCount);
-      for (StateRow row : rows) {
-        hasher.addRow(row.stateKey(), row.entry().version());
-        budget.chargeKey(row.entry().value().size());
+          cachedEndKey == null
+              ? loadPage(rangeCache, snapshot, pageStartKey, endKey, remainingCount)
+              : selectLowerKey(endKey, cachedEndKey);
+      var rows = rangeCache.getRows(pageStartKey, pageEndKey).entrySet().iterator();
+      for (; remainingCount > 0 && rows.hasNext(); remainingCount--) {
+        Map.Entry<StateKey, RangeCache.Row> row = rows.next();
+        hasher.addRow(
+            UnsafeByteOperations.unsafeWrap(row.getKey().getBytes()), row.getValue().version());
+        budget.chargeKey(row.getValue().valueBytes());
       }
-      remainingCount -= rows.size();
       pageStartKey = pageEndKey;
     }
     return hasher.finish();
   }
 
-  private static void mergePage(
-      List<StateRow> page, Iterator<StateChange> changes, List<StateRow> rows, int rowLimit) {
-    int pageIndex = 0;
-    while (rows.size() < rowLimit && changes.hasNext()) {
-      StateChange change = changes.next();
-      ByteString changedKey = UnsafeByteOperations.unsafeWrap(change.key().getBytes());
-      for (; pageIndex < page.size(); pageIndex++) {
-        int order = StateKeys.compare(page.get(pageIndex).stateKey(), changedKey);
-        if (order > 0) {
-          break;
-        }
-        if (order < 0) {
-          rows.add(page.get(pageIndex));
-        }
-      }
-      if (change.entry() != null) {
-        rows.add(new StateRow(changedKey, change.entry()));
-      }
-    }
-    rows.addAll(page.subList(pageIndex, page.size()));
-    if (rows.size() > rowLimit) {
-      rows.subList(rowLimit, rows.size()).clear();
-    }
+  /** Caches an interval from {@code startKey} to at most {@code endKey}, and returns its end. */
+  private ByteString loadPage(
+      RangeCache cache,
+      StateSnapshot snapshot,
+      ByteString startKey,
+      ByteString endKey,
+      int rowLimit) {
+    int pageRowLimit = Math.min(rowLimit, StateSnapshot.PAGE_ROWS);
+    ByteString scanEndKey = selectLowerKey(endKey, cache.findNextStart(startKey));
+    List<StateRow> page = snapshot.scan(startKey, scanEndKey, pageRowLimit);
+    ByteString pageEndKey =
+        page.size() < pageRowLimit
+            ? scanEndKey
+            : StateKeys.createSuccessor(page.getLast().stateKey());
+    cache.addInterval(startKey, pageEndKey);
+    page.forEach(row -> cache.putRow(new StateKey(row.stateKey()), row.entry()));
+    getSortedChanges()
+        .subMap(new StateKey(startKey), new StateKey(pageEndKey))
+        .forEach((key, change) -> cache.putRow(key, change.entry()));
+    return pageEndKey;
+  }
+
+  private static ByteString selectLowerKey(ByteString key, @Nullable ByteString otherKey) {
+    return otherKey != null && StateKeys.compare(otherKey, key) < 0 ? otherKey : key;
   }
 
   private NavigableMap<StateKey, StateChange> getSortedChanges() {
-    wasScanned = true;
     if (sortedChanges == null) {
       sortedChanges = new TreeMap<>();
       for (Version version : versionByKey.values()) {

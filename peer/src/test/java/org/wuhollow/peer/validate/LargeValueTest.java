@@ -80,7 +80,7 @@ class LargeValueTest {
           .forEach(row -> expected.addRow(row.stateKey(), row.entry().version()));
       assertThat(
               overlay.hashRange(
-                  new PagedSnapshot(rows),
+                  new PagedSnapshot(rows, new ArrayList<>()),
                   TestTransaction.createKey(""),
                   TestTransaction.createKey("z"),
                   rowLimit,
@@ -89,10 +89,31 @@ class LargeValueTest {
     }
   }
 
-  private record PagedSnapshot(List<StateRow> rows) implements StateSnapshot {
+  @Test
+  void scansEachIntervalOncePerBlock() {
+    StateOverlay overlay = new StateOverlay();
+    var snapshot = new PagedSnapshot(List.of(), new ArrayList<>());
+    for (String range : List.of("d-f", "d-f", "e-h", "a-b", "a-z", "c-y")) {
+      String[] bounds = range.split("-", -1);
+      overlay.hashRange(
+          snapshot,
+          TestTransaction.createKey(bounds[0]),
+          TestTransaction.createKey(bounds[1]),
+          1,
+          new ReadBudget(100));
+    }
+    assertThat(snapshot.scannedRanges()).containsExactly("d-f", "f-h", "a-b", "b-d", "h-z");
+  }
+
+  private record PagedSnapshot(List<StateRow> rows, List<String> scannedRanges)
+      implements StateSnapshot {
     @Override
     public List<StateRow> scan(ByteString startKey, ByteString endKey, int rowLimit) {
       assertThat(rowLimit).isLessThanOrEqualTo(PAGE_ROWS);
+      scannedRanges.add(
+          StateKeys.getContractKey(startKey).toStringUtf8()
+              + "-"
+              + StateKeys.getContractKey(endKey).toStringUtf8());
       return rows.stream()
           .filter(row -> StateKeys.compare(row.stateKey(), startKey) >= 0)
           .limit(rowLimit)
