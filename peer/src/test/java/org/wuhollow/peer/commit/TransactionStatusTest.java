@@ -5,7 +5,11 @@ import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 import static org.wuhollow.protocol.ValidityFlag.DUPLICATE;
 import static org.wuhollow.protocol.ValidityFlag.VALID;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,10 +138,16 @@ class TransactionStatusTest {
     TransactionStatus expected = ledger.getStatus(deposit);
     commitEmptyBlocks(200);
     ledger.close();
-    Path firstFile = INDEX_DIRECTORY.resolve(fileSystem.listNames(INDEX_DIRECTORY).getFirst());
+    Path firstFile =
+        INDEX_DIRECTORY.resolve(
+            listIndexFiles().stream()
+                .filter(file -> file.firstHeight() == 1)
+                .toList()
+                .getLast()
+                .getName());
     switch (fault) {
       case "damaged" -> {
-        for (int offset = 4108; offset < 8204; offset++) {
+        for (int offset = 8_212; offset < 16_404; offset++) {
           fileSystem.flipBit(firstFile, offset);
         }
       }
@@ -158,5 +168,52 @@ class TransactionStatusTest {
           assertThat(status.getState()).isIn(State.UNKNOWN, State.DECIDED);
           return status.equals(expected);
         });
+  }
+
+  @Test
+  void statusesStayFinalWhileFilesAreMergedAndAcrossRestarts() throws Exception {
+    List<TestTransaction> decided = new ArrayList<>();
+    for (int height = 2; height <= 400; height++) {
+      decided.add(new TestTransaction(height, height));
+      ledger.commit(decided.getLast());
+      assertThat(ledger.getStatus(decided.get(height / 3)).getHeight()).isEqualTo(height / 3 + 2);
+      assertThat(ledger.getStatus(deposit).getState())
+          .isEqualTo(height < 20 ? State.PENDING : State.EXPIRED);
+      if (height % 100 == 0) {
+        ledger.reopen();
+      }
+    }
+    waitUntil("the 50 files are merged", () -> listIndexFiles().size() <= 10);
+    for (TestTransaction transaction : decided) {
+      assertThat(
+              ledger.get().getTransactionStatus(chain.computeId(transaction), 0, 400).getHeight())
+          .isEqualTo(transaction.getExpiryHeight());
+    }
+  }
+
+  @Test
+  void startDeletesTheInputOfAFinishedMerge() throws Exception {
+    ledger.commit(deposit);
+    commitEmptyBlocks(60);
+    waitUntil(
+        "the first files are merged",
+        () ->
+            listIndexFiles().stream()
+                .anyMatch(file -> file.firstHeight() == 1 && file.lastHeight() > 8));
+    ledger.close();
+    StatusIndexFile input = new StatusIndexBuilder(1).writeFile(fileSystem, INDEX_DIRECTORY, 8);
+    ledger.reopen();
+    assertThat(listIndexFiles()).doesNotContain(input);
+    assertThat(ledger.getStatus(deposit).getHeight()).isEqualTo(2);
+  }
+
+  private List<StatusIndexFile> listIndexFiles() {
+    try {
+      return fileSystem.listNames(INDEX_DIRECTORY).stream()
+          .flatMap(name -> StatusIndexFile.parseName(name).stream())
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }
