@@ -58,6 +58,7 @@ public final class Orderer implements AutoCloseable {
   private final BlockFetcher fetcher;
   private final BlockServer server;
   private final UpdateSubmissions updateSubmissions;
+  private final EquivocationArchive equivocations;
   private final EarlyMessages earlyMessages = new EarlyMessages();
   private final Map<Integer, Long> penaltyEndTimesMs = new HashMap<>();
   private final CoalescingTimer tickTimer;
@@ -96,6 +97,7 @@ public final class Orderer implements AutoCloseable {
     fetcher = new BlockFetcher(environment, store, this::commitBlock);
     server = new BlockServer(environment, store);
     updateSubmissions = new UpdateSubmissions(environment.scheduler(), store.getConfigurations());
+    equivocations = new EquivocationArchive(environment);
     tickTimer = new CoalescingTimer(environment.scheduler(), this::tick);
     pruningTimer = new CoalescingTimer(environment.scheduler(), this::pruneBlocks);
     epochStartTimer = new CoalescingTimer(environment.scheduler(), this::startEpoch);
@@ -114,6 +116,11 @@ public final class Orderer implements AutoCloseable {
 
   public OrdererStatus getStatus() {
     return status;
+  }
+
+  /** May be called from any thread. */
+  List<EquivocationArchive.Entry> getEquivocations() {
+    return equivocations.getEntries();
   }
 
   public BlockSource getBlockSource() {
@@ -262,6 +269,7 @@ public final class Orderer implements AutoCloseable {
                 .isFreshDecision(OrderingMetadata.decode(header).completedPosition());
     if (ended != null) {
       carriedBundles.addAll(ended.getOwnLane().removeUnorderedBundles());
+      equivocations.addProofs(header.configurationNumber(), ended.getConsensus().getStatus());
       closeEpoch(ended);
     }
 
@@ -343,6 +351,9 @@ public final class Orderer implements AutoCloseable {
 
   private void publishStatus() {
     ConsensusStatus consensusStatus = epoch == null ? null : epoch.refreshConsensusStatus();
+    if (consensusStatus != null) {
+      equivocations.addProofs(getConfiguration().getNumber(), consensusStatus);
+    }
     boolean isCurrent = epoch != null && epoch.isCurrent();
     List<Integer> awaitedIds = List.of();
     if (consensusStatus != null && !consensusStatus.isRejoinComplete()) {

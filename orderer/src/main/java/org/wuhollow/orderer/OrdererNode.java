@@ -192,10 +192,9 @@ public final class OrdererNode implements AutoCloseable {
       details.put("consensus_role", consensus.role().name().toLowerCase(Locale.ROOT));
       details.put("view", consensus.view());
       details.put("leader", consensus.leaderId() == 0 ? "" : getOrdererName(consensus.leaderId()));
-      details.put(
-          "equivocations",
-          consensus.equivocationProofs().stream().map(this::describeProof).toList());
     }
+    details.put(
+        "equivocations", orderer.getEquivocations().stream().map(this::describeProof).toList());
     boolean isLeader = consensus != null && consensus.role() == ConsensusStatus.Role.LEADER;
     return new NodeStatus(
         status.isCurrent(), getBlockSource().getHeight(), null, isLeader, details);
@@ -212,10 +211,12 @@ public final class OrdererNode implements AutoCloseable {
     return status.isCurrent() ? "current" : "catching_up";
   }
 
-  private Map<String, Object> describeProof(ConsensusStatus.EquivocationProof proof) {
+  private Map<String, Object> describeProof(EquivocationArchive.Entry entry) {
+    ConsensusStatus.EquivocationProof proof = entry.proof();
     Base64.Encoder encoder = Base64.getEncoder();
     return Map.of(
         "orderer", getOrdererName(proof.ordererId()),
+        "configuration_number", entry.epoch(),
         "view", proof.view(),
         "first_message", encoder.encodeToString(proof.firstMessage().toByteArray()),
         "second_message", encoder.encodeToString(proof.secondMessage().toByteArray()));

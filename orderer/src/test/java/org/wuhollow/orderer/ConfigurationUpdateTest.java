@@ -2,10 +2,12 @@ package org.wuhollow.orderer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SubmitResponse;
 
@@ -77,5 +79,27 @@ class ConfigurationUpdateTest {
     cluster.crash(3);
     cluster.orderBlocks(200, 3, 0);
     cluster.assertAllAcceptedBundlesOrdered();
+  }
+
+  @Test
+  void equivocationProofSurvivesTheRemovalOfItsOrdererAndARestart() {
+    var proof =
+        new ConsensusStatus.EquivocationProof(
+            4, 7, ByteString.copyFromUtf8("first"), ByteString.copyFromUtf8("second"));
+    cluster.agreement.proofsByEpoch.put(0L, List.of(proof));
+    cluster.start(200);
+    submitUpdate(
+        1,
+        TestNetworks.createUpdate(
+            cluster.genesis,
+            next -> next.setOrderers(3, TestNetworks.createNode(200, 5)).setNextNodeId(201)));
+    cluster.waitUntil(() -> cluster.orderers.get(1).getStatus().epoch() == 1);
+    var expected = new EquivocationArchive.Entry(0, proof);
+    assertThat(cluster.orderers.get(1).getEquivocations()).containsExactly(expected);
+
+    cluster.crash(1);
+    cluster.agreement.proofsByEpoch.clear();
+    cluster.start(1);
+    assertThat(cluster.orderers.get(1).getEquivocations()).containsExactly(expected);
   }
 }

@@ -31,6 +31,8 @@ final class FakeAgreement implements ConsensusFactory {
   /** Orderers whose rejoin does not complete. */
   final Set<Integer> rejoiningIds = new HashSet<>();
 
+  final Map<Long, List<ConsensusStatus.EquivocationProof>> proofsByEpoch = new HashMap<>();
+
   int leaderId = 1;
   boolean isProposing = true;
 
@@ -126,7 +128,7 @@ final class FakeAgreement implements ConsensusFactory {
           1,
           !isRejoining,
           isRejoining ? List.of(leaderId) : List.of(),
-          List.of());
+          proofsByEpoch.getOrDefault(context.epoch(), List.of()));
     }
 
     @Override
