@@ -42,7 +42,11 @@ the new epoch has an empty plugin directory, as one with a lost disk has. Togeth
 that makes more than f, and the rejoin rule then waits for an operator. The progress check was
 relaxed for exactly this state: the simulator vouches for the intact disks after 15 s, which 65 of the
 100,000 runs need. A `disk_lost` marker for the whole orderer, not per epoch, would remove most of these
-stalls. It was not built, because it changes the rule for both plugins.
+stalls. It was rejected, by reasoning and not by a model, because it turns a stall into a fork. With 4
+orderers, let A, B and C decide a value in the new epoch that D misses. A loses its disk, and B and C are
+restored from backups of the previous epoch. If D has seen any decision of the epoch, all four now wait.
+With one marker per orderer, B, C and D would count as three surviving disks, and would decide that
+sequence number again. No local file tells such a backup from a disk that has not joined yet.
 
 ## Planted bugs
 
