@@ -3,9 +3,13 @@ package org.wuhollow.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.client.FakeNetwork.createIncrement;
 
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.SignedHeader;
 
 class ConfigurationTest extends SimulatedClientTest {
   @Test
@@ -23,6 +27,36 @@ class ConfigurationTest extends SimulatedClientTest {
   void refusesUnapprovedUpdate() {
     SignedConfigurationUpdate update = TestConfigurations.signUpdate(ledger.configuration, _ -> {});
     ledger.updates.add(update.toBuilder().clearApprovals().build().toByteString());
+    assertThat(awaitFailure(client.refreshConfiguration()).getCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(client.getConfiguration().getNumber()).isZero();
+  }
+
+  @Test
+  void adoptsAnUpdateFromAnotherOrganizationOnlyWithItsFinalHeader() {
+    NetworkConfiguration genesis = ledger.configuration;
+    SignedConfigurationUpdate update = TestConfigurations.signUpdate(genesis, _ -> {});
+    SignedConfigurationUpdate otherUpdate =
+        TestConfigurations.signUpdate(
+            genesis, next -> next.getLimitsBuilder().setBlockTimeoutMs(70));
+    ledger.applyUpdate(update);
+    SignedHeader finalHeader = ledger.updateHeaders.removeFirst();
+    network.getPeers(1).forEach(FakePeer::kill);
+
+    assertRefreshFails();
+    for (SignedHeader header :
+        List.of(
+            TestConfigurations.signHeader(genesis, BlockHeader.Kind.CONFIGURATION, update, 1),
+            TestConfigurations.signHeader(genesis, BlockHeader.Kind.CONFIGURATION, otherUpdate, 2),
+            TestConfigurations.signHeader(genesis, BlockHeader.Kind.BATCHES, update, 2))) {
+      ledger.updateHeaders.addFirst(header);
+      assertRefreshFails();
+    }
+    ledger.updateHeaders.addFirst(finalHeader);
+    assertThat(loop.await(client.refreshConfiguration()).getNumber()).isEqualTo(1);
+  }
+
+  private void assertRefreshFails() {
     assertThat(awaitFailure(client.refreshConfiguration()).getCode())
         .isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(client.getConfiguration().getNumber()).isZero();

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
@@ -23,6 +24,7 @@ import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.protocol.ValidityFlag;
 
@@ -34,6 +36,7 @@ final class FakeLedger {
 
   final List<Bundle> orderedBundles = new ArrayList<>();
   final List<ByteString> updates = new ArrayList<>();
+  final List<SignedHeader> updateHeaders = new ArrayList<>();
   final Map<ByteString, Hash> referenceHolders = new HashMap<>();
   final Map<Hash, TransactionStatus> verdicts = new HashMap<>();
 
@@ -73,7 +76,10 @@ final class FakeLedger {
   }
 
   void applyUpdate(SignedConfigurationUpdate update) {
+    SignedHeader header =
+        TestConfigurations.signHeader(configuration, BlockHeader.Kind.CONFIGURATION, update, 2);
     configuration = configuration.applyUpdate(update);
+    updateHeaders.add(header);
     updates.add(update.toByteString());
     height++;
     commitListener.run();

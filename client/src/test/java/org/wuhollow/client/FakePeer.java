@@ -119,6 +119,10 @@ final class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
           .skip(request.getConfiguration().getKnownNumber())
           .limit(1)
           .forEach(response.getConfigurationBuilder()::addUpdates);
+      ledger.updateHeaders.stream()
+          .skip(request.getConfiguration().getKnownNumber())
+          .limit(1)
+          .forEach(response.getConfigurationBuilder()::addHeaders);
     }
     session.respond(response.build());
   }

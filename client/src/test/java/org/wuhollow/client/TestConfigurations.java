@@ -3,6 +3,8 @@ package org.wuhollow.client;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.BlockVerifier;
 import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.Policies;
@@ -20,6 +22,7 @@ import org.wuhollow.protocol.GuardRule;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.SignedHeader;
 
 /**
  * A network of 6 organizations with 2 peers each, and 4 orderers. Peer p of organization o has the
@@ -61,6 +64,34 @@ public final class TestConfigurations {
                   key.sign(SignatureDomain.CONFIGURATION_APPROVAL, current.getNetworkId(), hash)));
     }
     return update.build();
+  }
+
+  /** Returns a header over {@code update} that the first {@code signerCount} orderers sign. */
+  static SignedHeader signHeader(
+      NetworkConfiguration current,
+      BlockHeader.Kind kind,
+      SignedConfigurationUpdate update,
+      int signerCount) {
+    ByteString header =
+        new BlockHeader(
+                kind,
+                1,
+                current.getNumber(),
+                0,
+                current.getNetworkId(),
+                List.of(BlockHeader.computePayloadDigest(update.toByteString())),
+                ByteString.EMPTY)
+            .encode();
+    var signed = SignedHeader.newBuilder().setHeader(header);
+    for (NodeDefinition orderer : current.getOrderers().subList(0, signerCount)) {
+      signed.addSignatures(
+          BlockVerifier.signHeader(
+              current.getNetworkId(),
+              BlockHeader.computeHash(header),
+              orderer.getId(),
+              createKey(orderer.getId())));
+    }
+    return signed.build();
   }
 
   static Organization createOrganization(int id) {

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.BlockVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.UnsupportedVersionException;
@@ -15,10 +17,13 @@ import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
+import org.wuhollow.protocol.SignedHeader;
 
 /**
  * Follows the configuration from the genesis. Each update is verified against the one before, so
  * any organization can supply it: that is how a client finds its own peers if they have all moved.
+ * Approvals do not prove that an update was ordered, so another organization's peer must add the
+ * final header of its block.
  */
 public final class ConfigurationFollower implements Peer.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ConfigurationFollower.class);
@@ -57,6 +62,14 @@ public final class ConfigurationFollower implements Peer.Listener {
 
   private long getNumber() {
     return topology.getConfiguration().getNumber();
+  }
+
+  private void requireOrdered(ByteString update, SignedHeader signedHeader) {
+    BlockHeader header = BlockVerifier.verifyHeader(topology.getConfiguration(), signedHeader);
+    if (header.kind() != BlockHeader.Kind.CONFIGURATION
+        || !header.payloadDigests().equals(List.of(BlockHeader.computePayloadDigest(update)))) {
+      throw new MalformedDataException("block " + header.height() + " does not install the update");
+    }
   }
 
   private final class Fetch extends RetryingCall {
@@ -101,11 +114,16 @@ public final class ConfigurationFollower implements Peer.Listener {
     @Override
     public boolean isValid(Peer peer, SessionResponse response) {
       List<ByteString> updates = response.getConfiguration().getUpdatesList();
+      boolean isTrusted = peer.getDefinition().getOrganizationId() == topology.getOrganizationId();
+      List<SignedHeader> headers = response.getConfiguration().getHeadersList();
+      int usableCount = isTrusted ? updates.size() : Math.min(updates.size(), headers.size());
       try {
         // A concurrent fetch can have applied some of them.
-        for (long index = getNumber() - knownNumber; index < updates.size(); index++) {
-          topology.updateConfiguration(
-              topology.getConfiguration().applyUpdate(updates.get((int) index)));
+        for (int index = (int) (getNumber() - knownNumber); index < usableCount; index++) {
+          if (!isTrusted) {
+            requireOrdered(updates.get(index), headers.get(index));
+          }
+          topology.updateConfiguration(topology.getConfiguration().applyUpdate(updates.get(index)));
         }
       } catch (ConfigurationException | MalformedDataException | UnsupportedVersionException e) {
         LOG.warn(
@@ -115,7 +133,7 @@ public final class ConfigurationFollower implements Peer.Listener {
             e.getMessage());
         return false;
       }
-      return !updates.isEmpty() || response.getConfigurationNumber() <= getNumber();
+      return updates.isEmpty() ? response.getConfigurationNumber() <= getNumber() : usableCount > 0;
     }
 
     @Override

@@ -87,11 +87,15 @@ final class ConfigurationHistory implements AutoCloseable {
     return updates;
   }
 
+  long getUpdateHeight(long configurationNumber) {
+    return epochs.get(Math.toIntExact(configurationNumber)).firstHeight() - 1;
+  }
+
   /** Returns the first {@code count} updates with their heights. */
   List<OrderedConfigurationUpdate> readOrderedUpdates(long count) {
     List<OrderedConfigurationUpdate> updates = new ArrayList<>();
     for (ByteString update : readUpdates(1, count)) {
-      long height = epochs.get(updates.size() + 1).firstHeight() - 1;
+      long height = getUpdateHeight(updates.size() + 1L);
       updates.add(
           OrderedConfigurationUpdate.newBuilder().setHeight(height).setUpdate(update).build());
     }

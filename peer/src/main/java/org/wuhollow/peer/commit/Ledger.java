@@ -26,6 +26,7 @@ import org.wuhollow.peer.validate.InvalidBlockException;
 import org.wuhollow.peer.validate.ValidationPipeline;
 import org.wuhollow.peer.validate.VerifiedBlock;
 import org.wuhollow.protocol.OrderedConfigurationUpdate;
+import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.storage.DamagedFileException;
@@ -276,6 +277,16 @@ public final class Ledger implements LedgerView, AutoCloseable {
     return storage
         .configurations()
         .readUpdates(knownNumber + 1, Math.min(maxCount, number - knownNumber));
+  }
+
+  @Override
+  public Optional<SignedHeader> findConfigurationHeader(long number) {
+    try {
+      return Optional.of(
+          readBlock(storage.configurations().getUpdateHeight(number)).getBlock().getSignedHeader());
+    } catch (DamagedLogException e) {
+      return Optional.empty();
+    }
   }
 
   @Override

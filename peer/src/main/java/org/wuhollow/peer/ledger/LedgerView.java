@@ -2,8 +2,10 @@ package org.wuhollow.peer.ledger;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Optional;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.TransactionStatus;
 
 /**
@@ -34,6 +36,9 @@ public interface LedgerView {
    * follow the configuration numbered {@code knownNumber}.
    */
   List<ByteString> getConfigurationUpdates(long knownNumber, int maxCount);
+
+  /** Returns the header of the block that installed a configuration, if that block is readable. */
+  Optional<SignedHeader> findConfigurationHeader(long number);
 
   /** Returns whether the peer has caught up with the network, and so may answer and endorse. */
   boolean isReady();

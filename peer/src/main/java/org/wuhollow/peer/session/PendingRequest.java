@@ -4,18 +4,6 @@ import org.wuhollow.protocol.SessionRequest;
 
 /** A request that has been admitted and not yet answered. */
 record PendingRequest(Session session, SessionRequest message, long arrivalNanos) {
-  /**
-   * Statuses are answered at the last notified height, which trails the published one for a moment.
-   * Without waiting for that, a peer that has just become ready could answer below an earlier
-   * answer.
-   */
-  PendingRequest raiseMinHeight(long publishedHeight) {
-    return Long.compareUnsigned(message.getMinHeight(), publishedHeight) >= 0
-        ? this
-        : new PendingRequest(
-            session, message.toBuilder().setMinHeight(publishedHeight).build(), arrivalNanos);
-  }
-
   /** Returns the number of proposals, queries or transactions, and at least 1. */
   int countItems() {
     return Math.max(

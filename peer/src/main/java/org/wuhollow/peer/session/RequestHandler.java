@@ -1,6 +1,8 @@
 package org.wuhollow.peer.session;
 
 import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -83,7 +85,8 @@ final class RequestHandler {
     sendResponse(
         request,
         SessionResponse.newBuilder()
-            .setHeight(ledger.getHeight())
+            // A peer that catches up can be below a height that it reported before its restart.
+            .setHeight(ledger.isReady() ? ledger.getHeight() : 0)
             .setFailure(Failure.newBuilder().setCode(code).setMessage(message)),
         ledger.getConfiguration());
   }
@@ -115,19 +118,24 @@ final class RequestHandler {
         case CONFIGURATION -> {
           long knownNumber =
               Math.clamp(message.getConfiguration().getKnownNumber(), 0, configuration.getNumber());
-          sendResponse(
-              request,
-              response.setConfiguration(
-                  ConfigurationResponse.newBuilder()
-                      .addAllUpdates(
-                          ledger.getConfigurationUpdates(knownNumber, MAX_UPDATES_PER_RESPONSE))),
-              configuration);
+          sendResponse(request, response.setConfiguration(listUpdates(knownNumber)), configuration);
         }
         case REQUEST_NOT_SET ->
             throw new RequestFailure(
                 Failure.Code.INVALID_REQUEST, "the request is empty or of an unknown kind");
       }
     }
+  }
+
+  private ConfigurationResponse.Builder listUpdates(long knownNumber) {
+    ConfigurationResponse.Builder response =
+        ConfigurationResponse.newBuilder()
+            .addAllUpdates(ledger.getConfigurationUpdates(knownNumber, MAX_UPDATES_PER_RESPONSE));
+    LongStream.rangeClosed(knownNumber + 1, knownNumber + response.getUpdatesCount())
+        .mapToObj(ledger::findConfigurationHeader)
+        .takeWhile(Optional::isPresent)
+        .forEach(header -> response.addHeaders(header.orElseThrow()));
+    return response;
   }
 
   private void endorseProposals(

@@ -81,7 +81,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     claims = new KeyClaims(organizationId, conflicts, System::nanoTime);
     loadMeter = new LoadMeter(organizationId);
     validationPriority = new ValidationPriority(ledger::getBacklogAgeNanos);
-    watcher = new StatusWatcher(ledger, ledger.getHeight());
+    watcher = new StatusWatcher(ledger);
     Function<ContractRuntime, RequestHandler> handlerFactory =
         contracts -> {
           FunctionRunner runner = new FunctionRunner(contracts);
@@ -224,8 +224,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
           Failure.Code.UNAUTHORIZED,
           "a peer reports statuses to its own organization only");
     } else {
-      gate.admitRequest(
-          request.message().hasStatus() ? request.raiseMinHeight(ledger.getHeight()) : request);
+      gate.admitRequest(request);
     }
   }
 
@@ -281,17 +280,18 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     Map<Session, StatusResponse.Builder> notifications = watcher.collectNotifications(block);
     gate.advanceHeight(block.height());
     notifications.forEach(
-        (session, statuses) -> session.sendResponse(createNotification(block).setStatus(statuses)));
+        (session, statuses) -> session.sendResponse(createNotification().setStatus(statuses)));
     for (Session session : ownSessions) {
-      if (session.isOutdated(block.height(), block.configuration())) {
-        session.sendResponse(createNotification(block));
+      if (ledger.isReady() && session.isOutdated(block.height(), block.configuration())) {
+        session.sendResponse(createNotification());
       }
     }
   }
 
-  private static SessionResponse.Builder createNotification(CommittedBlock block) {
+  /** Blocks are published in groups, so an answer can be above the block that is announced. */
+  private SessionResponse.Builder createNotification() {
     return SessionResponse.newBuilder()
-        .setHeight(block.height())
-        .setConfigurationNumber(block.configuration().getNumber());
+        .setHeight(ledger.getHeight())
+        .setConfigurationNumber(ledger.getConfiguration().getNumber());
   }
 }

@@ -31,18 +31,14 @@ final class StatusWatcher {
   private final Map<Hash, List<Watch>> watchesById = new HashMap<>();
   private int watchCount;
 
-  /** Watches have been notified of every verdict up to this height. */
-  private long height;
-
   /** At most the lowest expiry height of any watch. */
   private long minExpiryHeight = Long.MAX_VALUE;
 
-  StatusWatcher(LedgerView ledger, long height) {
+  StatusWatcher(LedgerView ledger) {
     this.ledger = ledger;
-    this.height = height;
   }
 
-  /** Can read from disk. A notification can overtake the response. */
+  /** Can read from disk. A notification can overtake or repeat the response. */
   SessionResponse.Builder getStatuses(Session session, StatusRequest request) {
     List<Hash> ids = new ArrayList<>(request.getTransactionsCount());
     for (TransactionLocator locator : request.getTransactionsList()) {
@@ -53,8 +49,9 @@ final class StatusWatcher {
       }
       ids.add(Hash.fromBytes(locator.getTransactionId()));
     }
-    // Watches come first, so that no verdict falls between the look-up and the notifications.
-    long statusHeight = addWatches(session, request, ids);
+    // Watches come first: a block above statusHeight is then published, and announced, after them.
+    addWatches(session, request, ids);
+    long statusHeight = ledger.getHeight();
     StatusResponse.Builder response = StatusResponse.newBuilder();
     for (int i = 0; i < ids.size(); i++) {
       TransactionStatus status =
@@ -91,9 +88,8 @@ final class StatusWatcher {
         watches.forEach(watch -> addNotification(notifications, watch, status));
       }
     }
-    height = block.height();
-    if (minExpiryHeight <= height) {
-      collectExpired(notifications);
+    if (minExpiryHeight <= block.height()) {
+      collectExpired(notifications, block.height());
     }
     return notifications;
   }
@@ -106,9 +102,9 @@ final class StatusWatcher {
     return watchCount;
   }
 
-  private synchronized long addWatches(Session session, StatusRequest request, List<Hash> ids) {
+  private synchronized void addWatches(Session session, StatusRequest request, List<Hash> ids) {
     if (!request.getWatch() || session.isClosed()) {
-      return height;
+      return;
     }
     if (watchCount + ids.size() > MAX_WATCHES) {
       throw new RequestFailure(
@@ -125,7 +121,6 @@ final class StatusWatcher {
         minExpiryHeight = Math.min(minExpiryHeight, watch.expiryHeight());
       }
     }
-    return height;
   }
 
   private synchronized void removeWatch(Hash id, Session session) {
@@ -135,7 +130,7 @@ final class StatusWatcher {
     }
   }
 
-  private void collectExpired(Map<Session, StatusResponse.Builder> notifications) {
+  private void collectExpired(Map<Session, StatusResponse.Builder> notifications, long height) {
     minExpiryHeight = Long.MAX_VALUE;
     removeWatches(
         (id, watch) -> {

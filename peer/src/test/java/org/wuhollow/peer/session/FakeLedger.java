@@ -3,6 +3,7 @@ package org.wuhollow.peer.session;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -14,6 +15,7 @@ import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateRow;
+import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.TransactionStatus;
 
@@ -36,11 +38,14 @@ final class FakeLedger implements LedgerView, LedgerSnapshot {
   }
 
   void commitBlock(CommittedTransaction... transactions) {
-    long nextHeight = height + 1;
-    height = nextHeight;
+    publishHeight(height + 1);
+    announceBlock(height, transactions);
+  }
+
+  void announceBlock(long blockHeight, CommittedTransaction... transactions) {
     listener.onBlockCommitted(
         new CommittedBlock(
-            nextHeight, configuration, List.of(transactions), StoredBlock.getDefaultInstance()));
+            blockHeight, configuration, List.of(transactions), StoredBlock.getDefaultInstance()));
   }
 
   @Override
@@ -85,6 +90,11 @@ final class FakeLedger implements LedgerView, LedgerSnapshot {
   @Override
   public List<ByteString> getConfigurationUpdates(long knownNumber, int maxCount) {
     return List.of();
+  }
+
+  @Override
+  public Optional<SignedHeader> findConfigurationHeader(long number) {
+    return Optional.empty();
   }
 
   @Override

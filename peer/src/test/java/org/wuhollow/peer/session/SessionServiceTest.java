@@ -229,8 +229,37 @@ class SessionServiceTest {
     ledger.publishHeight(1);
     SessionResponse response =
         sendRequest(SessionRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()));
-    assertThat(response.hasStatus()).isFalse();
-    assertThat(response.getFailure().getCode()).isEqualTo(Failure.Code.BEHIND);
+    assertThat(response.hasStatus()).isTrue();
+    assertThat(response.getHeight()).isEqualTo(1);
+  }
+
+  @Test
+  void notificationWithinAGroupOfBlocksIsNotBelowAnEarlierAnswer() throws Exception {
+    StatusRequest.Builder watch = StatusRequest.newBuilder().setWatch(true);
+    watch
+        .addTransactionsBuilder()
+        .setTransactionId(new Hash(1, 0, 0, 0).toByteString())
+        .setExpiryHeight(1);
+    sendRequest(SessionRequest.newBuilder().setStatus(watch));
+    ledger.publishHeight(2);
+    assertThat(
+            sendRequest(SessionRequest.newBuilder().setQuery(QueryRequest.getDefaultInstance()))
+                .getHeight())
+        .isEqualTo(2);
+    ledger.announceBlock(1);
+    assertThat(responses.take().getHeight()).isEqualTo(2);
+  }
+
+  @Test
+  void peerThatCatchesUpReportsNoHeight() throws Exception {
+    var request = SessionRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance());
+    ledger.isReady = false;
+    sendRequest(request);
+    ledger.publishHeight(10_000);
+    ledger.announceBlock(10_000);
+    SessionResponse response = sendRequest(request);
+    assertThat(response.getFailure().getCode()).isEqualTo(Failure.Code.UNAVAILABLE);
+    assertThat(response.getHeight()).isZero();
   }
 
   @Test
