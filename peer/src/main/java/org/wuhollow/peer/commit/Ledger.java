@@ -30,6 +30,7 @@ import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.storage.DamagedFileException;
+import org.wuhollow.storage.DamagedLogException;
 
 /**
  * A peer's ledger: it validates and commits the blocks submitted to it, and serves the result. The
