@@ -1,6 +1,7 @@
 package org.wuhollow.node;
 
 import io.grpc.BindableService;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -17,6 +18,8 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
@@ -24,6 +27,7 @@ import org.wuhollow.storage.DiskErrors;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.RpcServer;
+import org.wuhollow.transport.TrafficCounters;
 import org.wuhollow.transport.Transport;
 import org.wuhollow.transport.UpdatesFile;
 
@@ -133,6 +137,21 @@ public final class NodeContext implements AutoCloseable {
             "wuhollow.tls.certificate.expiry.seconds",
             () -> transport.getCertificateExpiry().getEpochSecond())
         .description("Unix time at which the node's TLS certificate expires")
+        .register(registry);
+    TrafficCounters traffic = transport.getCounters();
+    Gauge.builder("wuhollow.transport.connections", traffic::getConnectionCount).register(registry);
+    registerTraffic("handshakes", traffic.openedConnections());
+    Map.of("sent", traffic.sent(), "received", traffic.received())
+        .forEach(
+            (name, direction) -> {
+              registerTraffic("messages", direction.messages(), "direction", name);
+              registerTraffic("bytes", direction.bytes(), "direction", name);
+            });
+  }
+
+  private void registerTraffic(String name, LongAdder total, String... tags) {
+    FunctionCounter.builder("wuhollow.transport." + name, total, LongAdder::doubleValue)
+        .tags(tags)
         .register(registry);
   }
 

@@ -9,17 +9,28 @@ import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Clock;
+import java.time.Instant;
 import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 
 /** Maps a certificate to a member of the current configuration. */
 final class CertificateVerifier {
+  private static final int MAX_CACHED_COUNT = 4_096;
+
+  private record Acceptance(Hash configurationHash, Instant expiry, CallerIdentity identity) {}
+
+  /** All clients of an organization present one certificate, twice for each connection. */
+  private final Map<ByteString, Acceptance> acceptances = new ConcurrentHashMap<>();
+
   private final Supplier<NetworkConfiguration> configurationSupplier;
   private final Clock clock;
 
@@ -38,6 +49,25 @@ final class CertificateVerifier {
    */
   CallerIdentity verifyCertificate(X509Certificate certificate) throws CertificateException {
     NetworkConfiguration configuration = getConfiguration();
+    ByteString encoded = ByteString.copyFrom(certificate.getEncoded());
+    Acceptance known = acceptances.get(encoded);
+    if (known != null
+        && known.configurationHash().equals(configuration.getHash())
+        && clock.instant().isBefore(known.expiry())) {
+      return known.identity();
+    }
+    CallerIdentity identity = identifyMember(certificate, configuration);
+    if (acceptances.size() >= MAX_CACHED_COUNT) {
+      acceptances.clear();
+    }
+    acceptances.put(
+        encoded,
+        new Acceptance(configuration.getHash(), certificate.getNotAfter().toInstant(), identity));
+    return identity;
+  }
+
+  private CallerIdentity identifyMember(
+      X509Certificate certificate, NetworkConfiguration configuration) throws CertificateException {
     CertificateSubject subject = CertificateSubject.parse(certificate);
     Organization organization = configuration.findOrganization(subject.organizationName());
     if (organization == null) {

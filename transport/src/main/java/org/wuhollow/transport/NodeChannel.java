@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.Empty;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.ConnectivityState;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
@@ -22,6 +23,7 @@ import io.grpc.netty.shaded.io.netty.handler.timeout.IdleStateHandler;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.ClientCalls;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.wuhollow.protocol.NodeDefinition;
 
@@ -42,11 +44,22 @@ final class NodeChannel extends ManagedChannel {
   private final NodeDefinition node;
   private final ManagedChannel delegate;
   private final Consumer<NodeChannel> onShutdown;
+  private final ClientStreamTracer.Factory tracerFactory;
+
+  /** The open calls without {@link Transport#IS_IDLE_BETWEEN_REQUESTS}. */
+  private final AtomicInteger waitingCallCount = new AtomicInteger();
+
+  private volatile boolean hasSentSinceLastRead;
   private volatile boolean isCertificateRefused;
 
-  NodeChannel(NodeDefinition node, SslContext sslContext, Consumer<NodeChannel> onShutdown) {
+  NodeChannel(
+      NodeDefinition node,
+      SslContext sslContext,
+      TrafficTracing tracing,
+      Consumer<NodeChannel> onShutdown) {
     this.node = node;
     this.onShutdown = onShutdown;
+    this.tracerFactory = tracing.createClientTracerFactory();
     this.delegate =
         NettyChannelBuilder.forAddress(node.getHost(), node.getPort())
             .proxyDetector(address -> null)
@@ -57,6 +70,7 @@ final class NodeChannel extends ManagedChannel {
             .withOption(
                 ChannelOption.CONNECT_TIMEOUT_MILLIS,
                 (int) TransportLimits.CONNECT_TIMEOUT.toMillis())
+            .addTransportFilter(tracing.createClientFilter())
             .directExecutor()
             .disableRetry()
             .flowControlWindow(TransportLimits.FLOW_CONTROL_WINDOW_BYTES)
@@ -105,26 +119,44 @@ final class NodeChannel extends ManagedChannel {
 
   @Override
   public <I, O> ClientCall<I, O> newCall(MethodDescriptor<I, O> method, CallOptions options) {
-    return new RefusalDetector<>(
+    return new MonitoredCall<>(
         delegate.newCall(
             method.toBuilder(
                     method.getRequestMarshaller(),
                     BoundedMarshaller.wrap(method.getResponseMarshaller()))
                 .build(),
-            options.withOnReadyThreshold(TransportLimits.READY_THRESHOLD_BYTES)));
+            options
+                .withOnReadyThreshold(TransportLimits.READY_THRESHOLD_BYTES)
+                .withStreamTracerFactory(tracerFactory)),
+        options.getOption(Transport.IS_IDLE_BETWEEN_REQUESTS));
   }
 
-  private final class RefusalDetector<I, O> extends SimpleForwardingClientCall<I, O> {
-    RefusalDetector(ClientCall<I, O> call) {
+  private final class MonitoredCall<I, O> extends SimpleForwardingClientCall<I, O> {
+    private final boolean isIdleBetweenRequests;
+
+    MonitoredCall(ClientCall<I, O> call, boolean isIdleBetweenRequests) {
       super(call);
+      this.isIdleBetweenRequests = isIdleBetweenRequests;
+    }
+
+    @Override
+    public void sendMessage(I message) {
+      hasSentSinceLastRead = true;
+      super.sendMessage(message);
     }
 
     @Override
     public void start(Listener<O> listener, Metadata headers) {
+      if (!isIdleBetweenRequests) {
+        waitingCallCount.incrementAndGet();
+      }
       super.start(
           new SimpleForwardingClientCallListener<>(listener) {
             @Override
             public void onClose(Status status, Metadata trailers) {
+              if (!isIdleBetweenRequests) {
+                waitingCallCount.decrementAndGet();
+              }
               if (status.getCode() == Status.Code.UNAUTHENTICATED) {
                 isCertificateRefused = true;
               }
@@ -184,21 +216,34 @@ final class NodeChannel extends ManagedChannel {
     return delegate.awaitTermination(timeout, unit);
   }
 
-  /** The server pings only a silent client, so a client that only sends must ask for a response. */
+  /** Probes a silent server while the client waits for it. An idle connection sends nothing. */
   private final class SilenceDetector extends IdleStateHandler {
+    private boolean isProbeUnanswered;
+
     SilenceDetector() {
       super(TransportLimits.PROBE_INTERVAL.toMillis(), 0, 0, MILLISECONDS);
     }
 
     @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+      hasSentSinceLastRead = false;
+      isProbeUnanswered = false;
+      super.channelRead(context, message);
+    }
+
+    @Override
     protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
-      if (event.isFirst()) {
+      if (isProbeUnanswered) {
+        var _ = context.close();
+      } else if (hasSentSinceLastRead
+          || waitingCallCount.get() > 0
+          || delegate.getState(false) != ConnectivityState.READY) {
+        isProbeUnanswered = true;
         CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(TransportLimits.PROBE_INTERVAL);
         var _ =
             ClientCalls.futureUnaryCall(
-                delegate.newCall(PROBE, options), Empty.getDefaultInstance());
-      } else {
-        var _ = context.close();
+                delegate.newCall(PROBE, options.withStreamTracerFactory(tracerFactory)),
+                Empty.getDefaultInstance());
       }
     }
   }

@@ -2,10 +2,12 @@ package org.wuhollow.transport;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
 import org.slf4j.Logger;
@@ -16,6 +18,7 @@ final class ReloadingKeyManager extends X509ExtendedKeyManager {
   private static final Logger LOG = LoggerFactory.getLogger(ReloadingKeyManager.class);
 
   private final Path file;
+  private byte[] parsedContent = {};
   private TlsCredential current;
 
   /** Serves a handshake that chose its alias just before a reload. */
@@ -29,7 +32,12 @@ final class ReloadingKeyManager extends X509ExtendedKeyManager {
 
   synchronized TlsCredential reloadCredential() {
     try {
+      byte[] content = Files.readAllBytes(file);
+      if (Arrays.equals(content, parsedContent)) {
+        return current;
+      }
       TlsCredential loaded = TlsCredential.read(file);
+      parsedContent = content;
       if (!loaded.certificate().equals(current.certificate())) {
         previous = current;
         current = loaded;

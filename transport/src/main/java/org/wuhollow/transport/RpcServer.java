@@ -28,6 +28,7 @@ public final class RpcServer implements AutoCloseable {
       InetSocketAddress address,
       SslContext sslContext,
       CertificateVerifier verifier,
+      TrafficTracing tracing,
       List<? extends BindableService> services)
       throws IOException {
     var authentication = new AuthenticationInterceptor(verifier);
@@ -54,6 +55,7 @@ public final class RpcServer implements AutoCloseable {
                 })
             .addTransportFilter(authentication)
             .intercept(authentication);
+    tracing.instrumentServer(builder);
     services.forEach(service -> builder.addService(boundRequests(service.bindService())));
     server = builder.build();
     try {

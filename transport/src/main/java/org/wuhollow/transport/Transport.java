@@ -1,6 +1,7 @@
 package org.wuhollow.transport;
 
 import io.grpc.BindableService;
+import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
@@ -35,6 +36,15 @@ import org.wuhollow.protocol.NodeDefinition;
 public final class Transport implements AutoCloseable {
   public static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(60);
 
+  /**
+   * Marks a stream that stays open while its caller expects nothing. Its server is probed only
+   * after a request, so the caller needs its own timeouts.
+   */
+  public static final CallOptions.Key<Boolean> IS_IDLE_BETWEEN_REQUESTS =
+      CallOptions.Key.createWithDefault("is-idle-between-requests", false);
+
+  private final TrafficCounters counters = new TrafficCounters();
+  private final TrafficTracing tracing = new TrafficTracing(counters);
   private final Clock clock;
   private final CertificateVerifier verifier;
   private final ReloadingKeyManager keyManager;
@@ -65,7 +75,8 @@ public final class Transport implements AutoCloseable {
     List<BindableService> allServices = new ArrayList<>(services);
     allServices.add(new DiagnosticService(verifier, keyManager, clock));
     var server =
-        new RpcServer(new InetSocketAddress(host, port), sslContext, verifier, allServices);
+        new RpcServer(
+            new InetSocketAddress(host, port), sslContext, verifier, tracing, allServices);
     servers.add(server);
     return server;
   }
@@ -105,6 +116,10 @@ public final class Transport implements AutoCloseable {
   /** Returns the configuration that decides whom this transport trusts and can reach. */
   public NetworkConfiguration getConfiguration() {
     return verifier.getConfiguration();
+  }
+
+  public TrafficCounters getCounters() {
+    return counters;
   }
 
   /** Returns a warning if the own certificate has expired or will soon. */
@@ -156,7 +171,7 @@ public final class Transport implements AutoCloseable {
   private NodeChannel openChannel(NodeDefinition node) {
     SslContext sslContext =
         buildSslContext(SslContextBuilder.forClient().keyManager(keyManager), node.getId());
-    var channel = new NodeChannel(node, sslContext, openChannels::remove);
+    var channel = new NodeChannel(node, sslContext, tracing, openChannels::remove);
     openChannels.add(channel);
     if (isClosed) {
       channel.shutdownNow();

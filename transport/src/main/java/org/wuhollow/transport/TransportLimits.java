@@ -30,12 +30,17 @@ public final class TransportLimits {
   /** A stream is ready while fewer bytes than this wait for the socket. */
   static final int READY_THRESHOLD_BYTES = 512 << 10;
 
-  /** A server pings a connection that is silent for this long. */
-  static final Duration PING_INTERVAL = Duration.ofSeconds(2);
+  /**
+   * A server pings a connection that is silent for this long. It only frees a dead client's
+   * resources, and a node can have thousands of idle connections.
+   */
+  static final Duration PING_INTERVAL = Duration.ofSeconds(30);
 
   static final Duration PING_TIMEOUT = Duration.ofSeconds(6);
 
-  /** A client probes a server that is silent for this long, and disconnects after twice that. */
+  /**
+   * A waiting client probes a server that is silent for this long, and disconnects at twice that.
+   */
   static final Duration PROBE_INTERVAL = Duration.ofSeconds(3);
 
   static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);

@@ -18,12 +18,16 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -197,6 +201,47 @@ class TransportTest {
       assertThatThrownBy(() -> callAs(issueNode(south, "south-peer1")))
           .hasMessageStartingWith("UNAVAILABLE");
     }
+  }
+
+  @Test
+  void probesASilentServerOnlyWhileACallWaitsForIt() throws Exception {
+    startServer(issueNode(north, "orderer1"));
+    Transport idle = openTransport(south.issueClientCredential(now, VALIDITY));
+    var blocks =
+        DeliveryServiceGrpc.newBlockingStub(idle.getChannel(1))
+            .withOption(Transport.IS_IDLE_BETWEEN_REQUESTS, true)
+            .deliver(DeliverRequest.getDefaultInstance());
+    deliveryWriter.get(60, SECONDS).offer(createBlock(0));
+    assertThat(blocks.next()).isEqualTo(createBlock(0));
+    long idleSentCount = idle.getCounters().sent().messages().sum();
+
+    Transport waiting = openTransport(issueNode(south, "south-peer1"));
+    var _ =
+        DeliveryServiceGrpc.newBlockingStub(waiting.getChannel(1))
+            .deliver(DeliverRequest.getDefaultInstance());
+    LongAdder sentCount = waiting.getCounters().sent().messages();
+    for (int attempt = 0; attempt < 600 && sentCount.sum() < 2; attempt++) {
+      Thread.sleep(100);
+    }
+
+    assertThat(sentCount.sum()).isGreaterThanOrEqualTo(2);
+    assertThat(idle.getCounters().sent().messages().sum()).isEqualTo(idleSentCount);
+    assertThat(idle.getCounters().received().bytes().sum())
+        .isEqualTo(createBlock(0).getSerializedSize());
+    assertThat(transports.getFirst().getCounters().getConnectionCount()).isEqualTo(2);
+  }
+
+  @Test
+  void acceptedCertificateIsRefusedAfterItsExpiry() throws Exception {
+    var time = new AtomicReference<>(now);
+    InstantSource source = time::get;
+    var verifier = new CertificateVerifier(() -> configuration, source.withZone(ZoneOffset.UTC));
+    var certificate = south.issueClientCredential(now, VALIDITY).certificate();
+    assertThat(verifier.verifyCertificate(certificate)).isEqualTo(new CallerIdentity(2, 0));
+
+    time.set(now.plus(VALIDITY).plusSeconds(1));
+    assertThatThrownBy(() -> verifier.verifyCertificate(certificate))
+        .hasMessageContaining("is not accepted");
   }
 
   @Test

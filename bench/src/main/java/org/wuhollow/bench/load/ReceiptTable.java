@@ -37,7 +37,9 @@ final class ReceiptTable {
     this.localOrganizations = localOrganizations;
     this.ranking = ranking;
     states = new ReceiptStates(population);
-    busySlots = new BitSet(slotCount);
+    busySlots = new BitSet(slotCount + 1);
+    // Clearing the highest bit would scan the set for the next one.
+    busySlots.set(slotCount);
     listedCount = Math.min(slotCount, MAX_LISTED_COUNT);
     idleCounts = new int[organizationCount][STATUSES.length];
     pools = new ReceiptPool[organizationCount][STATUSES.length];

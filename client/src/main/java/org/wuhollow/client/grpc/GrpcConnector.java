@@ -42,7 +42,9 @@ final class GrpcConnector implements Connector {
   public RequestStream<SessionRequest> openSession(
       NodeDefinition peer, StreamListener<SessionResponse> listener) {
     var stream = new GrpcStream<SessionRequest, SessionResponse>(listener);
-    SessionServiceGrpc.newStub(transport.getChannel(peer.getId())).openSession(stream);
+    SessionServiceGrpc.newStub(transport.getChannel(peer.getId()))
+        .withOption(Transport.IS_IDLE_BETWEEN_REQUESTS, true)
+        .openSession(stream);
     return stream;
   }
 
@@ -50,7 +52,9 @@ final class GrpcConnector implements Connector {
   public RequestStream<SubmitRequest> openSubmitStream(
       NodeDefinition orderer, StreamListener<SubmitResponse> listener) {
     var stream = new GrpcStream<SubmitRequest, SubmitResponse>(listener);
-    OrderingServiceGrpc.newStub(transport.getChannel(orderer.getId())).submit(stream);
+    OrderingServiceGrpc.newStub(transport.getChannel(orderer.getId()))
+        .withOption(Transport.IS_IDLE_BETWEEN_REQUESTS, true)
+        .submit(stream);
     return stream;
   }
 

@@ -71,7 +71,7 @@ final class BlockReceiver {
   private volatile long lastBlockNanos = System.nanoTime();
   private HistorySource history = HistorySource.NONE;
   private long nextHistoryNanos = System.nanoTime();
-  private int treeDepth;
+  private volatile int treeDepth;
   private int failuresWithoutProgress;
 
   BlockReceiver(
@@ -96,6 +96,11 @@ final class BlockReceiver {
   /** Must be called before {@link #receiveBlocks}. */
   void setHistorySource(HistorySource newHistory) {
     history = newHistory;
+  }
+
+  /** Returns the number of peers between this one and its orderer in the delivery tree. */
+  int getTreeDepth() {
+    return treeDepth;
   }
 
   int getSourceId() {

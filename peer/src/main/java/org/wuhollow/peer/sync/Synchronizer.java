@@ -121,6 +121,7 @@ public final class Synchronizer implements AutoCloseable {
   private void registerGauges(MeterRegistry meters) {
     Gauge.builder("wuhollow.delivery.received.height", verifier::getHeight).register(meters);
     Gauge.builder("wuhollow.delivery.known.height", receiver::getKnownHeight).register(meters);
+    Gauge.builder("wuhollow.delivery.tree.depth", receiver::getTreeDepth).register(meters);
     Gauge.builder("wuhollow.delivery.subscribers", service::getSubscriberCount).register(meters);
     Gauge.builder("wuhollow.commit.hash.mismatches", () -> comparator.listMismatches().size())
         .register(meters);
