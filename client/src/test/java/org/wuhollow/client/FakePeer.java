@@ -55,6 +55,7 @@ final class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   boolean alwaysMismatches;
   int proposalCount;
   int queryCount;
+  int bundlingWindowMs;
 
   private final FakeLedger ledger;
   private final int peerId;
@@ -123,6 +124,9 @@ final class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
           .skip(request.getConfiguration().getKnownNumber())
           .limit(1)
           .forEach(response.getConfigurationBuilder()::addHeaders);
+    }
+    if (bundlingWindowMs != 0) {
+      response.getLoadBuilder().setBundlingWindowMs(bundlingWindowMs);
     }
     session.respond(response.build());
   }

@@ -28,8 +28,6 @@ public final class OperationCoordinator {
   private static final long UNRESOLVED_TRACKING_MS = 240_000;
   private static final int MAX_PENDING_TRANSACTION_COUNT = 131_072;
   private static final int MAX_WINDOW_SIZE = 1_000;
-  private static final long MAX_WINDOW_MS = 20;
-  private static final int OPERATIONS_PER_WINDOW_MS = 2;
 
   private final EventLoop loop;
   private final Topology topology;
@@ -40,6 +38,7 @@ public final class OperationCoordinator {
   private final BundleSubmitter submitter;
   private final BatchingWindow<OpenOperation> executionWindow;
   private final BatchingWindow<Attempt> cancellationWindow;
+  private final BundlingPolicy bundling = new BundlingPolicy();
   private final EndorsementListener roundListener = new RoundListener();
   private final Set<OpenOperation> openOperations = new LinkedHashSet<>();
 
@@ -57,9 +56,10 @@ public final class OperationCoordinator {
     this.retryScheduler = new RetryScheduler(topology, admission, random, this::addToWindow);
     this.tracker = new StatusTracker(topology, this::handleFinalStatus);
     this.submitter = new BundleSubmitter(topology, tracker, admission, random);
-    cancellationWindow.setInterval(Duration.ofMillis(MAX_WINDOW_MS));
+    cancellationWindow.setInterval(Duration.ofMillis(BundlingPolicy.MAX_UNADVISED_WINDOW_MS));
     topology.addOwnPeerListener(admission);
     topology.addOwnPeerListener(tracker);
+    topology.addOwnPeerListener(bundling);
   }
 
   /** Calls {@code outcomeConsumer} exactly once. The timeout counts from {@code startTimeMs}. */
@@ -90,10 +90,7 @@ public final class OperationCoordinator {
   }
 
   private void addToWindow(OpenOperation operation) {
-    // The window follows the work in flight, so it vanishes for a caller that waits for each
-    // result.
-    long windowMs =
-        Math.min(MAX_WINDOW_MS, admission.getInFlightCount() / OPERATIONS_PER_WINDOW_MS);
+    long windowMs = bundling.computeWindowMs(admission.getInFlightCount());
     executionWindow.setInterval(Duration.ofMillis(windowMs));
     operation.attemptStartTimeMs = loop.getTimeMs();
     executionWindow.add(operation);

@@ -17,7 +17,8 @@ import org.wuhollow.transport.BatchingWindow;
 /** Signs one Merkle root over the subset digests of all requests of a short window. Thread-safe. */
 public final class RootSigner {
   private static final long MIN_WINDOW_MS = 5;
-  private static final long MAX_WINDOW_MS = 150;
+  private static final long MAX_WINDOW_MS = 120;
+  private static final long MAX_LOAD_WINDOW_MS = 80;
   private static final int UTILIZATION_PERCENT_PER_FACTOR = 9;
   private static final int MAX_LOAD_FACTOR = 3;
 
@@ -59,12 +60,18 @@ public final class RootSigner {
   public void adaptWindow(NetworkConfiguration configuration, int utilizationPercent) {
     int factor =
         Math.clamp(utilizationPercent / UTILIZATION_PERCENT_PER_FACTOR, 1, MAX_LOAD_FACTOR);
-    window.setInterval(
-        Duration.ofMillis(
-            Math.clamp(
-                (long) factor * configuration.getOrganizations().size(),
-                MIN_WINDOW_MS,
-                MAX_WINDOW_MS)));
+    window.setInterval(Duration.ofMillis(computeWindowMs(configuration, factor)));
+  }
+
+  /** Returns the window of a peer under full load. */
+  public static long computeMaxWindowMs(NetworkConfiguration configuration) {
+    return computeWindowMs(configuration, MAX_LOAD_FACTOR);
+  }
+
+  private static long computeWindowMs(NetworkConfiguration configuration, int loadFactor) {
+    long baseMs = configuration.getOrganizations().size();
+    long loadedMs = Math.min(loadFactor * baseMs, MAX_LOAD_WINDOW_MS);
+    return Math.clamp(Math.max(baseMs, loadedMs), MIN_WINDOW_MS, MAX_WINDOW_MS);
   }
 
   public int getPendingCount() {

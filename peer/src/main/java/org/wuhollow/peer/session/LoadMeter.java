@@ -2,6 +2,7 @@ package org.wuhollow.peer.session;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.wuhollow.peer.endorse.RootSigner;
 import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.CommittedTransaction;
 import org.wuhollow.protocol.LoadReport;
@@ -19,6 +20,7 @@ final class LoadMeter {
 
   private final int organizationId;
   private final Map<Integer, DecayingCount> countsByOrganization = new HashMap<>();
+  private final BundlingAdvisor bundlingAdvisor = new BundlingAdvisor();
   private long transactionCount;
   private long lastBlockNanos;
   private volatile LoadReport report = LoadReport.newBuilder().setIsWarmingUp(true).build();
@@ -35,6 +37,7 @@ final class LoadMeter {
   /** Called by the committing thread only. */
   void recordBlock(CommittedBlock block, int sessionCount, long nowNanos) {
     double decay = Math.exp(-Math.max(0, nowNanos - lastBlockNanos) / TIME_CONSTANT_NANOS);
+    bundlingAdvisor.recordBundles(BundlingAdvisor.countBundles(block), nowNanos);
     lastBlockNanos = nowNanos;
     countsByOrganization.values().forEach(count -> count.value *= decay);
     for (CommittedTransaction transaction : block.transactions()) {
@@ -49,6 +52,9 @@ final class LoadMeter {
         LoadReport.newBuilder()
             .setShareDeficitPercent((int) (100 * (1 - getCount(organizationId).value / maxCount)))
             .setSessionCount(sessionCount)
+            .setBundlingWindowMs(
+                bundlingAdvisor.computeWindowMs(
+                    RootSigner.computeMaxWindowMs(block.configuration())))
             .setIsWarmingUp(transactionCount < WARM_UP_TRANSACTION_COUNT)
             .build();
   }

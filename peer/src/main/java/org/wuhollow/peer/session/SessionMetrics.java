@@ -39,6 +39,10 @@ final class SessionMetrics {
     Gauge.builder("wuhollow.session.depth", depth).tag("queue", queueName).register(registry);
   }
 
+  void registerBundlingWindow(Supplier<Number> windowMs) {
+    Gauge.builder("wuhollow.session.bundling.window.ms", windowMs).register(registry);
+  }
+
   void recordRequest(PendingRequest request, long startNanos) {
     queueTimer.record(startNanos - request.arrivalNanos(), TimeUnit.NANOSECONDS);
     Objects.requireNonNull(executionTimers.get(request.message().getRequestCase()))

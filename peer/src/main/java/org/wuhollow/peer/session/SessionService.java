@@ -115,6 +115,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     gate = new HeightGate(ledger.getHeight(), timer, this::enqueueRequest, this::refuseAsBehind);
     metrics.registerDepth("min_height", gate::size);
     metrics.registerDepth("execution", queue::size);
+    metrics.registerBundlingWindow(() -> loadMeter.getReport().getBundlingWindowMs());
     metrics.registerDepth("signing", signer::getPendingCount);
     metrics.registerDepth("watches", watcher::size);
     metrics.registerDepth("claimed_keys", claims::getKeyCount);

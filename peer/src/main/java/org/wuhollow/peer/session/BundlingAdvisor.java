@@ -1,0 +1,51 @@
+package org.wuhollow.peer.session;
+
+import org.wuhollow.core.block.Batches;
+import org.wuhollow.peer.ledger.CommittedBlock;
+
+/**
+ * Computes how long clients should collect operations for one bundle. Each bundle costs about ten
+ * messages, so many small clients saturate a network at a fraction of its transaction rate, and no
+ * client can see that from its own load. See journal/scaling.md. Not thread-safe.
+ */
+final class BundlingAdvisor {
+  /** Up to this many bundles a second, clients get no advice: 16 clients at their own 20 ms. */
+  private static final double FREE_BUNDLES_PER_SECOND = 800;
+
+  /**
+   * A longer window lowers the measured rate half a second later. A higher gain or a shorter time
+   * constant would make that loop oscillate.
+   */
+  private static final double WINDOW_MS_PER_EXCESS_BUNDLE = 0.25;
+
+  private static final double TIME_CONSTANT_SECONDS = 3;
+
+  /** For the client's window and the root windows of both endorsement rounds together. */
+  private static final long DELAY_BUDGET_MS = 360;
+
+  private double bundlesPerSecond;
+  private long lastBlockNanos;
+
+  static int countBundles(CommittedBlock block) {
+    // The payload of a configuration block, which has no transactions, is not a batch.
+    if (block.transactions().isEmpty()) {
+      return 0;
+    }
+    return block.storedBlock().getBlock().getPayloadsList().stream()
+        .mapToInt(batch -> Batches.decode(batch).size())
+        .sum();
+  }
+
+  void recordBundles(int bundleCount, long nowNanos) {
+    long elapsedNanos = Math.max(0, nowNanos - lastBlockNanos);
+    lastBlockNanos = nowNanos;
+    bundlesPerSecond =
+        bundlesPerSecond * Math.exp(-elapsedNanos / 1e9 / TIME_CONSTANT_SECONDS)
+            + bundleCount / TIME_CONSTANT_SECONDS;
+  }
+
+  int computeWindowMs(long rootWindowMs) {
+    double windowMs = (bundlesPerSecond - FREE_BUNDLES_PER_SECOND) * WINDOW_MS_PER_EXCESS_BUNDLE;
+    return (int) Math.max(0, Math.min(windowMs, (double) (DELAY_BUDGET_MS - 2 * rootWindowMs)));
+  }
+}
