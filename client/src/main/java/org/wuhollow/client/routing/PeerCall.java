@@ -20,6 +20,8 @@ import org.wuhollow.protocol.SessionResponse;
 public final class PeerCall {
   private static final long MIN_HEDGE_DELAY_MS = 250;
   private static final long MAX_HEDGE_DELAY_MS = 2_000;
+  // The first request to a further peer takes four round trips.
+  private static final long MIN_HANDSHAKE_HEDGE_DELAY_MS = 500;
   // A call of an installed contract is slow by its own doing as long as the peer answers pings.
   // The connection's request timeout bounds that wait.
   private static final long PING_INTERVAL_MS = 1_000;
@@ -123,6 +125,9 @@ public final class PeerCall {
         latency.hasSample()
             ? Math.clamp(latency.getUpperBoundMs(), MIN_HEDGE_DELAY_MS, MAX_HEDGE_DELAY_MS)
             : FIRST_HEDGE_DELAY_MS;
+    if (awaitedPeers.getLast().getLastMessageTimeMs() < 0) {
+      delayMs = Math.max(delayMs, MIN_HANDSHAKE_HEDGE_DELAY_MS);
+    }
     hedgeTimer.cancel();
     hedgeTimer =
         loop.schedule(

@@ -22,8 +22,7 @@ public final class PeerGroup {
   private static final long SILENCE_MS = 650;
 
   private static final long PIN_DURATION_MS = 10_000;
-  // Above the mean wait for the longest root window.
-  private static final long MAX_PROMPT_DELAY_MS = 100;
+  private static final long MIN_BUSY_DELAY_MS = 100;
   private static final long DELAY_PROBE_INTERVAL_MS = 200;
 
   private final EventLoop loop;
@@ -32,11 +31,15 @@ public final class PeerGroup {
   private final Consumer<Peer> prober;
   private final LatencyEstimator endorsementLatency = new LatencyEstimator();
   private final LoadSpreader spreader;
+  private final long maxPromptDelayMs;
   private long outageProbeTimeMs;
   private long pinnedUntilMs;
   private boolean hasExactReaders;
 
-  PeerGroup(EventLoop loop, String name, List<Peer> peers, Consumer<Peer> prober) {
+  PeerGroup(
+      EventLoop loop, String name, List<Peer> peers, long rootWindowMs, Consumer<Peer> prober) {
+    // The wait for a root is no sign of a queue, and each further endorser adds roots.
+    this.maxPromptDelayMs = Math.max(MIN_BUSY_DELAY_MS, 2 * rootWindowMs);
     this.loop = loop;
     this.name = name;
     this.peers = peers;
@@ -140,7 +143,7 @@ public final class PeerGroup {
       return peers.stream().max(Comparator.comparingLong(Peer::getLastMessageTimeMs)).orElse(null);
     }
     Peer peer = selectHealthyPeer(startIndex, List.of());
-    return peer == null || isPinned || peer.getDelayMs() <= MAX_PROMPT_DELAY_MS
+    return peer == null || isPinned || peer.getDelayMs() <= maxPromptDelayMs
         ? peer
         : replaceBusyPeer(peer);
   }
@@ -148,7 +151,7 @@ public final class PeerGroup {
   /** Returns a healthy peer at which requests hardly wait, or null. */
   @Nullable Peer findPromptPeer(Collection<Peer> excludedPeers) {
     Peer peer = findFastestPeer(excludedPeers);
-    return peer != null && peer.getDelayMs() <= MAX_PROMPT_DELAY_MS ? peer : null;
+    return peer != null && peer.getDelayMs() <= maxPromptDelayMs ? peer : null;
   }
 
   private Peer replaceBusyPeer(Peer busyPeer) {
@@ -156,7 +159,7 @@ public final class PeerGroup {
     long staleTimeMs = loop.getTimeMs() - DELAY_PROBE_INTERVAL_MS;
     for (Peer peer : peers) {
       if (!peer.isSuspended()
-          && peer.getDelayMs() > MAX_PROMPT_DELAY_MS
+          && peer.getDelayMs() > maxPromptDelayMs
           && peer.getLastMessageTimeMs() < staleTimeMs) {
         prober.accept(peer);
       }
@@ -171,7 +174,7 @@ public final class PeerGroup {
       Peer peer = peers.get(index);
       // A queue at the relay would also delay the blocks of other peers.
       long delayMs =
-          spreader.isRelay(index) ? MAX_PROMPT_DELAY_MS + 4 * peer.getDelayMs() : peer.getDelayMs();
+          spreader.isRelay(index) ? maxPromptDelayMs + 4 * peer.getDelayMs() : peer.getDelayMs();
       if (delayMs < minDelayMs && !peer.isSuspended() && !excludedPeers.contains(peer)) {
         fastestPeer = peer;
         minDelayMs = delayMs;

@@ -9,6 +9,7 @@ import java.util.Map;
 import org.wuhollow.client.connection.Connector;
 import org.wuhollow.client.runtime.EventLoop;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RootWindows;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SessionRequest;
@@ -131,6 +132,7 @@ public final class Topology {
         loop,
         configuration.getOrganizationName(id),
         members,
+        RootWindows.computeMaxWindowMs(configuration),
         peer -> peer.sendProbe(height, configuration.getNumber()));
   }
 

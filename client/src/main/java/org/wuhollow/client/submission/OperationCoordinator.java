@@ -50,7 +50,10 @@ public final class OperationCoordinator {
     this.executionWindow = loop.createWindow(MAX_WINDOW_SIZE, this::startRounds);
     this.cancellationWindow = loop.createWindow(MAX_WINDOW_SIZE, this::startCancellations);
     InFlightLimit limit =
-        new InFlightLimit(() -> topology.getConfiguration().getLimits().getBlockTimeoutMs());
+        new InFlightLimit(
+            () ->
+                topology.getConfiguration().getLimits().getBlockTimeoutMs()
+                    + bundling.getExtensionMs());
     this.admission =
         new AdmissionController(loop, limit, this::addToWindow, this::refuseForOverload);
     this.retryScheduler = new RetryScheduler(topology, admission, random, this::addToWindow);
@@ -90,7 +93,10 @@ public final class OperationCoordinator {
   }
 
   private void addToWindow(OpenOperation operation) {
-    long windowMs = bundling.computeWindowMs(admission.getInFlightCount());
+    long windowMs =
+        bundling.updateWindowMs(
+            admission.getInFlightCount(),
+            topology.getOwnGroup().getEndorsementLatency().getSmoothedMs());
     executionWindow.setInterval(Duration.ofMillis(windowMs));
     operation.attemptStartTimeMs = loop.getTimeMs();
     executionWindow.add(operation);

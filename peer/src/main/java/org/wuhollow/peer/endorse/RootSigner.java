@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RootWindows;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.MerkleTree;
 import org.wuhollow.core.crypto.SignatureDomain;
@@ -16,12 +17,6 @@ import org.wuhollow.transport.BatchingWindow;
 
 /** Signs one Merkle root over the subset digests of all requests of a short window. Thread-safe. */
 public final class RootSigner {
-  private static final long MIN_WINDOW_MS = 5;
-  private static final long MAX_WINDOW_MS = 120;
-  private static final long MAX_LOAD_WINDOW_MS = 80;
-  private static final int UTILIZATION_PERCENT_PER_FACTOR = 9;
-  private static final int MAX_LOAD_FACTOR = 3;
-
   private static final int MAX_DIGESTS_PER_ROOT = 256;
   private static final int MAX_PENDING_DIGESTS = 16_384;
 
@@ -39,7 +34,7 @@ public final class RootSigner {
     window =
         new BatchingWindow<>(
             executor,
-            Duration.ofMillis(MIN_WINDOW_MS),
+            Duration.ofMillis(RootWindows.MIN_WINDOW_MS),
             MAX_DIGESTS_PER_ROOT,
             MAX_PENDING_DIGESTS,
             this::signRoot);
@@ -52,26 +47,9 @@ public final class RootSigner {
     }
   }
 
-  /**
-   * Every peer verifies every root, so the window grows with the network: one endorser per
-   * organization then causes about 1,000 verifications a second in all. It also grows with the
-   * utilization, at which clients spread their requests over more endorsers.
-   */
   public void adaptWindow(NetworkConfiguration configuration, int utilizationPercent) {
-    int factor =
-        Math.clamp(utilizationPercent / UTILIZATION_PERCENT_PER_FACTOR, 1, MAX_LOAD_FACTOR);
-    window.setInterval(Duration.ofMillis(computeWindowMs(configuration, factor)));
-  }
-
-  /** Returns the window of a peer under full load. */
-  public static long computeMaxWindowMs(NetworkConfiguration configuration) {
-    return computeWindowMs(configuration, MAX_LOAD_FACTOR);
-  }
-
-  private static long computeWindowMs(NetworkConfiguration configuration, int loadFactor) {
-    long baseMs = configuration.getOrganizations().size();
-    long loadedMs = Math.min(loadFactor * baseMs, MAX_LOAD_WINDOW_MS);
-    return Math.clamp(Math.max(baseMs, loadedMs), MIN_WINDOW_MS, MAX_WINDOW_MS);
+    window.setInterval(
+        Duration.ofMillis(RootWindows.computeWindowMs(configuration, utilizationPercent)));
   }
 
   public int getPendingCount() {

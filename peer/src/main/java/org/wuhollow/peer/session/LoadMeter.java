@@ -2,7 +2,7 @@ package org.wuhollow.peer.session;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.wuhollow.peer.endorse.RootSigner;
+import org.wuhollow.core.config.RootWindows;
 import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.CommittedTransaction;
 import org.wuhollow.protocol.LoadReport;
@@ -54,7 +54,7 @@ final class LoadMeter {
             .setSessionCount(sessionCount)
             .setBundlingWindowMs(
                 bundlingAdvisor.computeWindowMs(
-                    RootSigner.computeMaxWindowMs(block.configuration())))
+                    RootWindows.computeMaxWindowMs(block.configuration())))
             .setIsWarmingUp(transactionCount < WARM_UP_TRANSACTION_COUNT)
             .build();
   }

@@ -1,0 +1,8 @@
+# Peak load on 60 to 240 organizations with one-core peers, whose JIT compiler needs a long ramp.
+key_count: 1000000
+phases:
+  - {duration_s: 25, rate: 50, end_rate: 1000, warmup: true}
+  - {duration_s: 50, rate: 1000, end_rate: 4000, warmup: true}
+  - {duration_s: 50, rate: 4000, end_rate: 12000, warmup: true}
+  - {duration_s: 15, rate: 12000, warmup: true}
+  - {duration_s: 40, rate: 12000}
