@@ -52,9 +52,13 @@ public final class ByteWriter {
   }
 
   public ByteWriter writeRaw(byte[] bytes) {
-    reserve(bytes.length);
-    System.arraycopy(bytes, 0, buffer, size, bytes.length);
-    size += bytes.length;
+    return writeRaw(bytes, 0, bytes.length);
+  }
+
+  public ByteWriter writeRaw(byte[] bytes, int offset, int length) {
+    reserve(length);
+    System.arraycopy(bytes, offset, buffer, size, length);
+    size += length;
     return this;
   }
 

@@ -144,6 +144,15 @@ final class PublishedState {
     }
 
     @Override
+    public void visitRows(ByteString startKey, EncodedRowVisitor visitor) {
+      try {
+        getSnapshot().visitRows(startKey, visitor);
+      } catch (UncheckedIOException e) {
+        throw reportError(e);
+      }
+    }
+
+    @Override
     public synchronized void close() {
       if (!isReleased) {
         isReleased = true;

@@ -4,11 +4,12 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.peer.state.RowScanner;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateRow;
 
 /** The state after one whole block. Thread-safe until it is closed. */
-public interface LedgerSnapshot extends AutoCloseable {
+public interface LedgerSnapshot extends RowScanner, AutoCloseable {
   long getHeight();
 
   /** Returns the configuration in force after {@link #getHeight}. */
@@ -21,6 +22,7 @@ public interface LedgerSnapshot extends AutoCloseable {
    * Returns the first {@code rowLimit} rows from {@code startKey} up to but excluding {@code
    * endKey}, in ascending unsigned order. Both bounds are state keys.
    */
+  @Override
   List<StateRow> scan(ByteString startKey, ByteString endKey, int rowLimit);
 
   @Override

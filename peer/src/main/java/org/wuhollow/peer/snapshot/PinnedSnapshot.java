@@ -3,7 +3,6 @@ package org.wuhollow.peer.snapshot;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
@@ -18,18 +17,13 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
-import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
-import org.wuhollow.peer.state.StateEntry;
-import org.wuhollow.peer.state.StateRow;
 import org.wuhollow.protocol.PrepareSnapshotResponse;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.StoredBlock;
-import org.wuhollow.storage.StateChunk;
-import org.wuhollow.storage.StateRecord;
 
 /**
  * The state at one height, pinned in the store while commits continue. One thread hashes it and
@@ -41,16 +35,12 @@ public final class PinnedSnapshot implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PinnedSnapshot.class);
 
   /** Long enough for the requester to restart after a kill and resume. */
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   /** A pin keeps overwritten entries alive in the store. */
   private static final Duration MAX_LIFETIME = Duration.ofMinutes(30);
 
-  /** A fraction of a millisecond of work, so that live work never waits long for a core. */
-  private static final int PAGE_ROWS = 256;
-
   private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
-  private static final ByteString END_KEY = StateKeys.createUpperBound(0xff);
 
   private final Ledger ledger;
   private final SigningKey signingKey;
@@ -86,9 +76,12 @@ public final class PinnedSnapshot implements AutoCloseable {
         : PrepareSnapshotResponse.newBuilder().setHashedBytes(hashedBytes.get()).build();
   }
 
-  ByteString readChunk(int index) throws InterruptedException {
+  ByteString readChunk(int index, ChunkEncoder encoder) throws InterruptedException {
     lastUseNanos = System.nanoTime();
-    return Objects.requireNonNull(encodeChunk(chunkStartKeys.get(index))).bytes();
+    long startNanos = System.nanoTime();
+    encodeChunk(encoder, chunkStartKeys.get(index));
+    throttle.pauseAfter(startNanos, 0);
+    return encoder.copyBytes();
   }
 
   @Override
@@ -156,47 +149,30 @@ public final class PinnedSnapshot implements AutoCloseable {
 
   private void addStateChunks(SnapshotManifest.Builder manifest)
       throws InterruptedException, TimeoutException {
+    var encoder = new ChunkEncoder();
     ByteString startKey = ZERO_BYTE;
-    for (StateChunk chunk = encodeChunk(startKey); chunk != null; chunk = encodeChunk(startKey)) {
+    while (startKey != null) {
       if (isIdle()) {
         throw new TimeoutException("no request for " + IDLE_TIMEOUT.toSeconds() + " s");
       }
-      chunkStartKeys.add(startKey);
-      manifest.addStateChunkHashes(chunk.hash().toByteString());
-      manifest.setStateBytes(manifest.getStateBytes() + chunk.bytes().size());
-      hashedBytes.addAndGet(chunk.bytes().size());
-      startKey = StateKeys.createSuccessor(chunk.lastKey());
-    }
-  }
-
-  /** Returns null if no key is at or above {@code startKey}. */
-  private @Nullable StateChunk encodeChunk(ByteString startKey) throws InterruptedException {
-    var builder = new StateChunk.Builder();
-    ByteString pageKey = startKey;
-    while (pageKey != null) {
       long startNanos = System.nanoTime();
-      pageKey = addPage(builder, pageKey);
+      ByteString nextStartKey = encodeChunk(encoder, startKey);
+      if (encoder.getSizeBytes() > 0) {
+        chunkStartKeys.add(startKey);
+        manifest.addStateChunkHashes(encoder.computeHash().toByteString());
+        manifest.setStateBytes(manifest.getStateBytes() + encoder.getSizeBytes());
+        hashedBytes.addAndGet(encoder.getSizeBytes());
+      }
+      startKey = nextStartKey;
       throttle.pauseAfter(startNanos, 0);
     }
-    return builder.isEmpty() ? null : builder.build();
   }
 
-  /** Returns the next page's start, or null if the chunk is complete. */
-  private synchronized @Nullable ByteString addPage(
-      StateChunk.Builder builder, ByteString pageKey) {
+  private synchronized @Nullable ByteString encodeChunk(ChunkEncoder encoder, ByteString startKey) {
     if (isReleased) {
       throw new IllegalStateException("the snapshot at height " + height + " is released");
     }
-    List<StateRow> rows = pin.join().scan(pageKey, END_KEY, PAGE_ROWS);
-    for (StateRow row : rows) {
-      StateEntry entry = row.entry();
-      builder.add(
-          new StateRecord(row.stateKey(), entry.version(), entry.storedGuards(), entry.value()));
-      if (builder.isFull()) {
-        return null;
-      }
-    }
-    return rows.size() < PAGE_ROWS ? null : StateKeys.createSuccessor(rows.getLast().stateKey());
+    return encoder.encodeChunk(pin.join(), startKey);
   }
 
   private synchronized void releasePin() {

@@ -59,6 +59,7 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
   private final LongSupplier stateBytes;
   private final Throttle processorThrottle;
   private final Throttle byteThrottle = new Throttle(1, MAX_BYTES_PER_SECOND);
+  private final ChunkEncoder chunkEncoder = new ChunkEncoder();
   private final SnapshotRegistry snapshots;
   private final InitialStateSource initialState;
   private final ExecutorService controlExecutor = Threads.createPool("recovery-control", 1);
@@ -127,7 +128,7 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
                   ? initialState.readChunk(request.getIndex())
                   : snapshots
                       .getSnapshot(request.getSnapshotHeight())
-                      .readChunk(request.getIndex());
+                      .readChunk(request.getIndex(), chunkEncoder);
           byteThrottle.pauseAfter(startNanos, records.size());
           return StateChunkData.newBuilder().setRecords(records).build();
         });

@@ -125,6 +125,11 @@ public final class CachingStateStore implements StateStore {
     }
 
     @Override
+    public void visitRows(ByteString startKey, EncodedRowVisitor visitor) {
+      snapshot.visitRows(startKey, visitor);
+    }
+
+    @Override
     public void close() {
       snapshot.close();
     }

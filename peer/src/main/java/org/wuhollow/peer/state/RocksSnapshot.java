@@ -62,6 +62,22 @@ final class RocksSnapshot implements StateSnapshot {
   }
 
   @Override
+  public void visitRows(ByteString startKey, EncodedRowVisitor visitor) {
+    try (RocksIterator iterator = database.newIterator(readOptions)) {
+      for (iterator.seek(startKey.toByteArray()); iterator.isValid(); iterator.next()) {
+        byte[] key = iterator.key();
+        byte[] entry = iterator.value();
+        if (!visitor.visitRow(key, key.length, entry, 0, entry.length)) {
+          return;
+        }
+      }
+      iterator.status();
+    } catch (RocksDBException e) {
+      throw RocksStateStore.translateException(directory, e);
+    }
+  }
+
+  @Override
   public void close() {
     readOptions.close();
     database.releaseSnapshot(snapshot);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * An immutable view of a {@link StateStore}. Thread-safe until it is closed. Damaged data is a
  * {@link StateDamagedException}, and any other failure an {@link java.io.UncheckedIOException}.
  */
-public interface StateSnapshot extends AutoCloseable {
+public interface StateSnapshot extends RowScanner, AutoCloseable {
   /**
    * The {@code rowLimit} for callers that scan in pages to bound their memory. A scan returns whole
    * values, and each can have up to {@code max_transaction_bytes}.
@@ -25,6 +25,7 @@ public interface StateSnapshot extends AutoCloseable {
    * Returns the first {@code rowLimit} rows from {@code startKey}, which must not be empty, up to
    * but excluding {@code endKey}.
    */
+  @Override
   List<StateRow> scan(ByteString startKey, ByteString endKey, int rowLimit);
 
   @Override

@@ -66,6 +66,26 @@ final class SortedRunSnapshot implements StateSnapshot {
   }
 
   @Override
+  public void visitRows(ByteString startKey, EncodedRowVisitor visitor) {
+    try {
+      Cursor cursor = createCursor(startKey.toByteArray());
+      while (cursor.advance()) {
+        if (cursor.valueLength > 0
+            && !visitor.visitRow(
+                cursor.key,
+                cursor.keyLength,
+                cursor.valueBuffer,
+                cursor.valueOffset,
+                cursor.valueLength)) {
+          return;
+        }
+      }
+    } catch (InternalError e) {
+      throw describeMappingError(e);
+    }
+  }
+
+  @Override
   public void close() {
     runSet.release();
   }
