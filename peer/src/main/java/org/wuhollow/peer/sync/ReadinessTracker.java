@@ -13,12 +13,16 @@ import java.util.function.LongSupplier;
  * quorum of orderers. Thread-safe.
  *
  * <p>Transitions: collecting answers, then catching up once a quorum has answered, then ready.
- * Catching up returns to collecting if it took so long that the answers are stale, or passed a
- * configuration change. Ready returns to collecting if a final block stays uncommitted too long.
+ * Catching up returns to collecting if it took so long that the answers are stale, if another pass
+ * would reduce the lag, or if it passed a configuration change. Ready returns to collecting if a
+ * final block stays uncommitted too long.
  */
 final class ReadinessTracker {
   static final Duration MAX_ANSWER_AGE = Duration.ofSeconds(5);
   static final Duration MAX_READY_LAG = Duration.ofSeconds(10);
+
+  /** A pass leaves the peer behind by its duration, and its first clients would wait that long. */
+  static final Duration MAX_INITIAL_LAG = Duration.ofMillis(300);
 
   private enum Phase {
     COLLECTING,
@@ -38,6 +42,7 @@ final class ReadinessTracker {
   private long targetHeight;
 
   private long targetNanos;
+  private long previousPassNanos = Long.MAX_VALUE;
 
   ReadinessTracker(LongSupplier nanoClock, long configurationNumber, int quorumSize) {
     this.nanoClock = nanoClock;
@@ -98,9 +103,12 @@ final class ReadinessTracker {
     long ageNanos = nowNanos - targetNanos;
     boolean isTargetReached = committedHeight >= targetHeight;
     if (phase == Phase.CATCHING_UP && isTargetReached) {
-      if (ageNanos <= MAX_ANSWER_AGE.toNanos()) {
+      boolean isConverging = ageNanos > MAX_INITIAL_LAG.toNanos() && ageNanos < previousPassNanos;
+      if (ageNanos <= MAX_ANSWER_AGE.toNanos() && !isConverging) {
         phase = Phase.READY;
+        previousPassNanos = Long.MAX_VALUE;
       } else {
+        previousPassNanos = ageNanos;
         startRound();
       }
     }

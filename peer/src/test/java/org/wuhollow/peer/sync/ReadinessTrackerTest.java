@@ -73,4 +73,23 @@ class ReadinessTrackerTest {
     assertThat(tracker.isSettled(round, 1, 3, 3)).as("in an earlier round").isFalse();
     assertThat(tracker.isSettled(tracker.getRound(), 1, 12, 8)).isFalse();
   }
+
+  @Test
+  void catchUpContinuesUntilTheLagIsSmall() {
+    assertThat(finishPass(4_000)).isFalse();
+    assertThat(finishPass(1_000)).isFalse();
+    assertThat(finishPass(250)).isTrue();
+  }
+
+  @Test
+  void catchUpEndsOnceTheLagStopsFalling() {
+    assertThat(finishPass(1_000)).isFalse();
+    assertThat(finishPass(1_000)).isTrue();
+  }
+
+  private boolean finishPass(long durationMs) {
+    recordQuorum(10);
+    nowNanos += durationMs * 1_000_000;
+    return tracker.updateProgress(10, 10);
+  }
 }
