@@ -30,7 +30,6 @@ import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.recovery.Recovery;
-import org.wuhollow.peer.recovery.StripedReplay;
 import org.wuhollow.peer.report.InspectionService;
 import org.wuhollow.peer.session.SessionService;
 import org.wuhollow.peer.snapshot.RecoveryService;
@@ -151,7 +150,7 @@ public final class PeerNode implements AutoCloseable {
     startServerIfMember(synchronizer);
     ledger.addCommitListener(_ -> startServerIfMember(synchronizer));
     context.setStatusSupplier(() -> createStatus(synchronizer.getStatus()));
-    synchronizer.start(new StripedReplay(context));
+    synchronizer.start(recovery.createHistorySource());
   }
 
   /** A peer that joins later learns its organization only from the update that adds it. */

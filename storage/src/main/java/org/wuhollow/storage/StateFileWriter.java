@@ -56,6 +56,15 @@ public final class StateFileWriter implements AutoCloseable {
     writeChunk(chunk);
   }
 
+  /** Writes the finished chunks to the disk, which shortens {@link #finish}. */
+  public void sync() {
+    try {
+      handle.sync();
+    } catch (IOException e) {
+      throw describeFailure(file, e);
+    }
+  }
+
   /** Publishes the file and returns its hash. */
   public Hash finish() {
     flushRecords();

@@ -36,8 +36,10 @@ final class BlockDownload {
 
   private final PeerConnections connections;
   private final ConfigurationChain configurations;
+  private final int windowParts;
 
-  BlockDownload(PeerConnections connections, ConfigurationChain configurations) {
+  BlockDownload(PeerConnections connections, ConfigurationChain configurations, int windowParts) {
+    this.windowParts = windowParts;
     this.connections = connections;
     this.configurations = configurations;
   }
@@ -66,7 +68,7 @@ final class BlockDownload {
       BlockConsumer consumer)
       throws IOException, InterruptedException {
     List<Part> parts = splitIntoParts(firstHeight, summaries);
-    new ParallelDownload(connections, sources)
+    new ParallelDownload(connections, sources, windowParts)
         .<List<StoredBlock>>downloadParts(
             parts.size(),
             index -> stub -> readPart(stub, parts.get(index)),

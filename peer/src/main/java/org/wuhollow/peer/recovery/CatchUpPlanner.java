@@ -26,6 +26,10 @@ final class CatchUpPlanner {
     this.progress = progress;
   }
 
+  boolean allowsSnapshot() {
+    return mode != CatchUpMode.REPLAY;
+  }
+
   void recordReady() {
     nextSnapshotNanos = System.nanoTime();
     maxGapBlocks = 0;
@@ -49,7 +53,7 @@ final class CatchUpPlanner {
     }
     if (source == null
         || source.getLaterBlockBytes() == 0
-        || mode == CatchUpMode.REPLAY
+        || !allowsSnapshot()
         || System.nanoTime() - nextSnapshotNanos < 0) {
       return false;
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.commit.LedgerEnvironment;
+import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.protocol.ListInitialStateChunksRequest;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.RecoveryServiceGrpc;
@@ -18,18 +19,46 @@ final class InitialStateDownload {
   /** A source hashes its whole file before its first answer. */
   private static final Duration LIST_TIMEOUT = Duration.ofSeconds(60);
 
-  private InitialStateDownload() {}
+  private final LedgerEnvironment environment;
+  private final PeerConnections connections;
+  private final PeerSurvey survey;
+  private final RecoveryProgress progress;
 
-  static void downloadFile(
+  InitialStateDownload(
       LedgerEnvironment environment,
       PeerConnections connections,
       PeerSurvey survey,
-      RecoveryProgress progress)
+      RecoveryProgress progress) {
+    this.environment = environment;
+    this.connections = connections;
+    this.survey = survey;
+    this.progress = progress;
+  }
+
+  void downloadFromAllSources() throws IOException, InterruptedException {
+    downloadFile(
+        PeerSurvey.selectOnePerOrganization(survey.listCandidates(), Integer.MAX_VALUE),
+        ParallelDownload.CATCH_UP_WINDOW_PARTS,
+        new Throttle(1, Long.MAX_VALUE));
+  }
+
+  /** Uses one source at a time, since each one reads its whole file through its page cache. */
+  void downloadInBackground(Throttle throttle) throws IOException, InterruptedException {
+    for (NodeDefinition source : survey.listCandidates()) {
+      try {
+        downloadFile(List.of(source), ParallelDownload.BACKGROUND_WINDOW_PARTS, throttle);
+        return;
+      } catch (SourcesUnavailableException e) {
+        // The failure is logged, and the next source may have the file.
+      }
+    }
+    throw new SourcesUnavailableException("no peer serves the initial state");
+  }
+
+  private void downloadFile(List<NodeDefinition> sources, int windowParts, Throttle throttle)
       throws IOException, InterruptedException {
     progress.setPhase(RecoveryProgress.Phase.FETCHING_INITIAL_STATE);
     ByteString expectedHash = environment.genesisConfiguration().getGenesis().getInitialStateHash();
-    List<NodeDefinition> sources =
-        PeerSurvey.selectOnePerOrganization(survey.listCandidates(), Integer.MAX_VALUE);
     List<ByteString> hashes =
         connections
             .callAll(
@@ -43,12 +72,16 @@ final class InitialStateDownload {
             .orElseThrow(() -> new SourcesUnavailableException("no peer serves the initial state"));
     try (var writer =
         new StateFileWriter(environment.fileSystem(), environment.initialStateFile())) {
-      new ParallelDownload(connections, sources)
+      new ParallelDownload(connections, sources, windowParts)
           .downloadParts(
               hashes.size(),
               index -> SnapshotDownload.createChunkCall(0, index, hashes.get(index)),
               (index, records) -> {
+                long startNanos = System.nanoTime();
                 writer.addChunk(StateChunk.parse(records));
+                // One large fsync at the end would delay those of the block log.
+                writer.sync();
+                throttle.pauseAfter(startNanos, records.size());
                 progress.update(
                     RecoveryProgress.Phase.FETCHING_INITIAL_STATE,
                     (index + 1.0) / hashes.size(),

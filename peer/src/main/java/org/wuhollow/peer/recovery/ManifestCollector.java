@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
@@ -29,7 +30,6 @@ final class ManifestCollector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(400);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
-  private static final Duration TOTAL_TIMEOUT = Duration.ofMinutes(30);
 
   /** A manifest that the trust rule accepts, and the peers that can serve its chunks. */
   record SignedManifest(SnapshotManifest manifest, List<NodeDefinition> signers) {}
@@ -62,18 +62,31 @@ final class ManifestCollector {
   }
 
   /** {@code onProgress} gets the median of the bytes that the unfinished peers have hashed. */
-  SignedManifest collectManifest(List<NodeDefinition> peers, LongConsumer onProgress)
+  SignedManifest collectManifest(
+      List<NodeDefinition> peers, SigningDeadline deadline, LongConsumer onProgress)
       throws SourcesUnavailableException, InterruptedException {
     long startNanos = System.nanoTime();
     peers.forEach(peer -> activityByPeer.put(peer, new Activity(0, startNanos)));
-    while (System.nanoTime() - startNanos < TOTAL_TIMEOUT.toNanos()) {
+    while (true) {
       pollPeers();
       for (Map.Entry<ByteString, List<NodeDefinition>> entry : signersByManifest.entrySet()) {
         if (isTrusted(survey.getConfiguration(), entry.getValue())) {
           return acceptManifest(entry.getKey(), entry.getValue());
         }
       }
-      if (activityByPeer.isEmpty() || !isTrusted(survey.getConfiguration(), listRemainingPeers())) {
+      if (activityByPeer.isEmpty() || !canReachTrust()) {
+        break;
+      }
+      if (signersByManifest.values().stream().anyMatch(this::includesCorrectSigner)) {
+        deadline.recordCorrectSignature();
+      }
+      if (deadline.isExpired()) {
+        activityByPeer
+            .keySet()
+            .forEach(
+                peer ->
+                    connections.recordFailure(
+                        peer, "its snapshot at height " + height + " timed out"));
         break;
       }
       long[] hashedBytes =
@@ -84,6 +97,20 @@ final class ManifestCollector {
     avoidMinoritySigners();
     throw new SourcesUnavailableException(
         "too few organizations signed one snapshot at height " + height);
+  }
+
+  /** Returns whether one manifest would be trusted if all unfinished peers signed it. */
+  private boolean canReachTrust() {
+    return Stream.concat(Stream.of(List.<NodeDefinition>of()), signersByManifest.values().stream())
+        .map(signers -> Stream.concat(signers.stream(), activityByPeer.keySet().stream()).toList())
+        .anyMatch(signers -> isTrusted(survey.getConfiguration(), signers));
+  }
+
+  /** The signers belong to different organizations. */
+  private boolean includesCorrectSigner(List<NodeDefinition> signers) {
+    TrustRule rule = trustRules.apply(survey.getConfiguration());
+    return signers.size() >= rule.getMinOrganizationCount()
+        || signers.stream().anyMatch(peer -> peer.getOrganizationId() == rule.ownOrganizationId());
   }
 
   private List<NodeDefinition> listRemainingPeers() {

@@ -24,8 +24,14 @@ import org.wuhollow.protocol.NodeDefinition;
 final class ParallelDownload {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
-  /** Parts have about 1 MiB, so this fills 1 Gbit/s at a round trip of 100 ms. */
-  private static final int MAX_PARTS_IN_FLIGHT = 16;
+  /** Parts have about 1 MiB, so this fills 1 Gbit/s if the slowest source answers within 250 ms. */
+  static final int CATCH_UP_WINDOW_PARTS = 32;
+
+  /** For a ready peer, whose live blocks queue behind these parts on its link and event loop. */
+  static final int BACKGROUND_WINDOW_PARTS = 2;
+
+  /** Keeps concurrent downloads below a source's limit of waiting requests. */
+  private static final int WINDOW_PARTS_PER_SOURCE = 8;
 
   private static final double INITIAL_LATENCY_NANOS = 50e6;
 
@@ -46,9 +52,12 @@ final class ParallelDownload {
   }
 
   private final PeerConnections connections;
+  private final int maxWindowParts;
   private final List<Source> sources = new ArrayList<>();
 
-  ParallelDownload(PeerConnections connections, Collection<NodeDefinition> peers) {
+  ParallelDownload(
+      PeerConnections connections, Collection<NodeDefinition> peers, int maxWindowParts) {
+    this.maxWindowParts = maxWindowParts;
     this.connections = connections;
     peers.stream()
         .filter(peer -> !connections.hasLied(peer))
@@ -63,7 +72,7 @@ final class ParallelDownload {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
         for (int index = 0; index < count; index++) {
-          while (pending.size() < Math.min(MAX_PARTS_IN_FLIGHT, count - index)) {
+          while (pending.size() < Math.min(getWindowParts(), count - index)) {
             PeerConnections.Call<T> call = calls.apply(index + pending.size());
             pending.add(executor.submit(() -> downloadPart(call)));
           }
@@ -89,6 +98,10 @@ final class ParallelDownload {
         return part.get();
       }
     }
+  }
+
+  private synchronized int getWindowParts() {
+    return Math.clamp((long) WINDOW_PARTS_PER_SOURCE * sources.size(), 1, maxWindowParts);
   }
 
   private synchronized Source acquireSource() throws SourcesUnavailableException {

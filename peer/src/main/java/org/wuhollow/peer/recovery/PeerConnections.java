@@ -28,7 +28,7 @@ import org.wuhollow.transport.Transport;
 final class PeerConnections implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnections.class);
   private static final Duration LIE_PENALTY = Duration.ofMinutes(30);
-  private static final Duration FAILURE_MEMORY = Duration.ofMinutes(2);
+  private static final Duration FAILURE_MEMORY = Duration.ofMinutes(5);
 
   /** A blocking call. It throws {@link MalformedDataException} if the answer is provably wrong. */
   @FunctionalInterface

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.DescribeLedgerRequest;
@@ -117,9 +118,13 @@ final class PeerSurvey {
 
   /**
    * Returns each organization's first peer among those with the fewest snapshots, in the order of
-   * {@code ledgers}. A source that hashes two snapshots takes twice as long for both.
+   * {@code ledgers}. A source that hashes two snapshots takes twice as long for both. A peer that
+   * {@code hasFailed} is chosen only if its organization has no other.
    */
-  static List<NodeDefinition> listLeastBusyPeers(Map<NodeDefinition, LedgerDescription> ledgers) {
+  static List<NodeDefinition> listLeastBusyPeers(
+      Map<NodeDefinition, LedgerDescription> ledgers, Predicate<NodeDefinition> hasFailed) {
+    Comparator<Map.Entry<NodeDefinition, LedgerDescription>> byFailure =
+        Comparator.comparing(ledger -> hasFailed.test(ledger.getKey()));
     Map<Integer, Map.Entry<NodeDefinition, LedgerDescription>> entryByOrganization =
         new LinkedHashMap<>();
     for (Map.Entry<NodeDefinition, LedgerDescription> entry : ledgers.entrySet()) {
@@ -127,7 +132,7 @@ final class PeerSurvey {
           entry.getKey().getOrganizationId(),
           entry,
           BinaryOperator.minBy(
-              Comparator.comparingInt(ledger -> ledger.getValue().getSnapshotHeightsCount())));
+              byFailure.thenComparingInt(ledger -> ledger.getValue().getSnapshotHeightsCount())));
     }
     return entryByOrganization.values().stream().map(Map.Entry::getKey).toList();
   }

@@ -7,7 +7,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -21,6 +24,7 @@ import org.wuhollow.peer.commit.InitialStateException;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Throttle;
+import org.wuhollow.peer.sync.HistorySource;
 import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.DamagedLogException;
 
@@ -37,7 +41,10 @@ public final class Recovery {
   private static final Duration SOURCE_TIMEOUT = Duration.ofMinutes(2);
 
   private static final int MAX_SNAPSHOT_ATTEMPTS_AT_START = 3;
-  private static final long BACKFILL_BYTES_PER_CORE_SECOND = 8L << 20;
+  private static final long BACKFILL_BYTES_PER_CORE_SECOND = 4L << 20;
+
+  /** A peer that has just become ready needs its spare CPU for the JIT compiler and compaction. */
+  private static final Duration MAX_BACKFILL_DELAY = Duration.ofSeconds(60);
 
   private final NodeContext context;
   private final LedgerEnvironment environment;
@@ -46,10 +53,15 @@ public final class Recovery {
   private final PeerSurvey survey;
   private final SnapshotDownload snapshots;
   private final CatchUpPlanner planner;
+  private final InitialStateDownload initialState;
   private final Throttle backfillThrottle =
       new Throttle(
           0.5, BACKFILL_BYTES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors());
 
+  private final Semaphore replayPermit = new Semaphore(1);
+  private final long startNanos = System.nanoTime();
+
+  private OptionalLong backfillStartNanos = OptionalLong.empty();
   private String lastFailure = "";
 
   /** When the start began to wait for other peers. */
@@ -70,6 +82,7 @@ public final class Recovery {
             survey,
             survey::createSnapshotRule,
             progress);
+    initialState = new InitialStateDownload(environment, connections, survey, progress);
     planner = new CatchUpPlanner(context.getSettings().catchUpMode(), survey, progress);
   }
 
@@ -79,6 +92,10 @@ public final class Recovery {
 
   public RecoveryProgress getProgress() {
     return progress;
+  }
+
+  public HistorySource createHistorySource() {
+    return new StripedReplay(context, replayPermit);
   }
 
   /** Opens the ledger. What it lacks for that comes from a snapshot or from other peers. */
@@ -105,7 +122,10 @@ public final class Recovery {
   public void maintainLedger(Ledger ledger, LongSupplier knownHeight) throws InterruptedException {
     planner.setKnownHeightSupplier(knownHeight);
     Supplier<BlockDownload> downloads =
-        () -> createBlockDownload(ledger.getConfigurationUpdates(0, Integer.MAX_VALUE));
+        () ->
+            createBlockDownload(
+                ledger.getConfigurationUpdates(0, Integer.MAX_VALUE),
+                ParallelDownload.BACKGROUND_WINDOW_PARTS);
     var keeper =
         new HistoryKeeper(
             ledger,
@@ -119,7 +139,7 @@ public final class Recovery {
           if (ledger.isReady()) {
             deleteDisplacedBlocksOnce(ledger);
             maintainHistory(keeper);
-          } else if (tryToStageSnapshot(ledger)) {
+          } else if (tryToStageSnapshot(ledger, knownHeight)) {
             return;
           } else if (!keeper.repairSegment()) {
             Thread.sleep(STEP_INTERVAL);
@@ -142,32 +162,69 @@ public final class Recovery {
 
   private void maintainHistory(HistoryKeeper keeper) throws IOException, InterruptedException {
     planner.recordReady();
+    boolean isBackfillDue = isBackfillDue();
     if (environment.fileSystem().exists(getStagingDirectory())) {
       StagedSnapshot.delete(environment.fileSystem(), getStagingDirectory());
     }
-    if (keeper.repairSegment() || keeper.backfillSegment() || keeper.archiveSegment()) {
+    if (keeper.repairSegment()
+        || (isBackfillDue && keeper.backfillSegment())
+        || keeper.archiveSegment()) {
       return;
     }
     keeper.scrubBlocks();
-    if (!environment.genesisConfiguration().getGenesis().getInitialStateHash().isEmpty()
+    if (isBackfillDue
+        && !environment.genesisConfiguration().getGenesis().getInitialStateHash().isEmpty()
         && !environment.fileSystem().exists(environment.initialStateFile())) {
-      InitialStateDownload.downloadFile(environment, connections, survey, progress);
+      initialState.downloadInBackground(backfillThrottle);
     }
     progress.setPhase(RecoveryProgress.Phase.NONE);
     connections.close();
     Thread.sleep(STEP_INTERVAL);
   }
 
-  /** Replay continues meanwhile, so a wrong prediction costs little. */
-  private boolean tryToStageSnapshot(Ledger ledger) throws IOException, InterruptedException {
-    if (!planner.prefersSnapshot(ledger.getHeight(), true)) {
-      return false;
+  /** The delay begins at the first call, and is half as long as the start took until then. */
+  private boolean isBackfillDue() {
+    long nowNanos = System.nanoTime();
+    if (backfillStartNanos.isEmpty()) {
+      backfillStartNanos =
+          OptionalLong.of(
+              nowNanos + Math.min((nowNanos - startNanos) / 2, MAX_BACKFILL_DELAY.toNanos()));
     }
+    return nowNanos - backfillStartNanos.getAsLong() >= 0;
+  }
+
+  /**
+   * Replay continues while the sources hash, so a wrong prediction costs little. It pauses during
+   * the download, whose CPU, link and disk it would share, unless its measured rate lets it finish
+   * first.
+   */
+  private boolean tryToStageSnapshot(Ledger ledger, LongSupplier knownHeight)
+      throws IOException, InterruptedException {
+    long attemptNanos = System.nanoTime();
+    long gapBlocks = knownHeight.getAsLong() - ledger.getHeight();
+    var isReplayPaused = new AtomicBoolean();
     snapshots.setCancellationCondition(ledger::isReady);
+    snapshots.setDownloadListener(
+        missingBytes -> {
+          if (!CatchUpEstimates.isReplayFaster(
+              gapBlocks,
+              knownHeight.getAsLong() - ledger.getHeight(),
+              (System.nanoTime() - attemptNanos) / 1e9,
+              missingBytes)) {
+            replayPermit.acquireUninterruptibly();
+            isReplayPaused.set(true);
+          }
+        });
     try {
-      long height =
-          snapshots.stageSnapshot(
-              getStagingDirectory(), survey.listCandidates(), ledger.getHeight(), null);
+      long height = resumeSnapshot(ledger.getHeight());
+      if (height == 0) {
+        if (!planner.prefersSnapshot(ledger.getHeight(), true)) {
+          return false;
+        }
+        height =
+            snapshots.stageSnapshot(
+                getStagingDirectory(), survey.listCandidates(), ledger.getHeight(), null);
+      }
       if (height > ledger.getHeight()) {
         return true;
       }
@@ -175,9 +232,20 @@ public final class Recovery {
       LOG.info("The replay reached the head before the snapshot arrived");
     } finally {
       snapshots.setCancellationCondition(() -> false);
+      snapshots.setDownloadListener(_ -> {});
+      if (isReplayPaused.get()) {
+        replayPermit.release();
+      }
     }
     StagedSnapshot.delete(environment.fileSystem(), getStagingDirectory());
     return false;
+  }
+
+  /** The planner chose this snapshot before the restart, when more of its cost remained. */
+  private long resumeSnapshot(long committedHeight) throws IOException, InterruptedException {
+    return planner.allowsSnapshot()
+        ? snapshots.resumeSnapshot(getStagingDirectory(), survey.listCandidates(), committedHeight)
+        : 0;
   }
 
   private Ledger openOrBuildLedger() throws IOException, InterruptedException {
@@ -240,7 +308,7 @@ public final class Recovery {
     try {
       if (failure instanceof InitialStateException) {
         learnConfiguration();
-        InitialStateDownload.downloadFile(environment, connections, survey, progress);
+        initialState.downloadFromAllSources();
       } else if (failure.getCause() instanceof DamagedLogException damage) {
         learnConfiguration();
         repairClosedLog(damage.getIndex(), failure);
@@ -263,7 +331,10 @@ public final class Recovery {
     try (BlockLog log = new BlockLog(environment)) {
       var repairer =
           new LogRepairer(
-              log, survey, () -> createBlockDownload(listKnownUpdates()), backfillThrottle);
+              log,
+              survey,
+              () -> createBlockDownload(listKnownUpdates(), ParallelDownload.CATCH_UP_WINDOW_PARTS),
+              backfillThrottle);
       if (height < 1 || height > log.getLastHeight() || !repairer.isDamaged(height)) {
         throw failure;
       }
@@ -325,9 +396,11 @@ public final class Recovery {
         .toList();
   }
 
-  private BlockDownload createBlockDownload(List<ByteString> updates) {
+  private BlockDownload createBlockDownload(List<ByteString> updates, int windowParts) {
     return new BlockDownload(
-        connections, new ConfigurationChain(environment.genesisConfiguration(), updates));
+        connections,
+        new ConfigurationChain(environment.genesisConfiguration(), updates),
+        windowParts);
   }
 
   private void waitAfterFailure(Exception failure) throws InterruptedException {

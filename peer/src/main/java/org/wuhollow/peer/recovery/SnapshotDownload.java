@@ -12,6 +12,7 @@ import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,7 +49,12 @@ final class SnapshotDownload {
   /** A height that failed is not shared again. */
   private long lastAttemptedHeight;
 
+  /** Both count the attempts since the last manifest that was accepted. */
+  private int failedAttemptCount;
+
+  private int timeoutCount;
   private BooleanSupplier isObsolete = () -> false;
+  private LongConsumer downloadListener = _ -> {};
 
   SnapshotDownload(
       FileSystem fileSystem,
@@ -75,22 +81,11 @@ final class SnapshotDownload {
       long committedHeight,
       @Nullable SigningKey adminKey)
       throws IOException, InterruptedException {
-    Map<NodeDefinition, LedgerDescription> ledgers =
-        survey.describeLedgers(candidates, committedHeight);
-    ledgers.values().removeIf(ledger -> !ledger.getIsReady());
-    try (StagedSnapshot staged = StagedSnapshot.open(fileSystem, directory).orElse(null)) {
-      long height = staged == null ? 0 : staged.getManifest().getHeight();
-      List<NodeDefinition> holders = listHolders(ledgers, height);
-      if (staged != null
-          && height > committedHeight
-          && height != lastAttemptedHeight
-          && !holders.isEmpty()) {
-        LOG.info("Resuming the download of the snapshot at height {}", height);
-        lastAttemptedHeight = height;
-        downloadParts(staged, holders);
-        return height;
-      }
+    long resumedHeight = resumeSnapshot(directory, candidates, committedHeight);
+    if (resumedHeight > 0) {
+      return resumedHeight;
     }
+    Map<NodeDefinition, LedgerDescription> ledgers = describeReadyLedgers(candidates);
     ManifestCollector.SignedManifest signed = obtainManifest(ledgers, committedHeight, adminKey);
     try (StagedSnapshot staged = StagedSnapshot.create(fileSystem, directory, signed.manifest())) {
       downloadParts(staged, signed.signers());
@@ -98,9 +93,36 @@ final class SnapshotDownload {
     return signed.manifest().getHeight();
   }
 
+  /**
+   * Completes the snapshot in {@code directory} and returns its height. Returns 0 if it is absent,
+   * not above {@code committedHeight}, tried already, or held by no candidate.
+   */
+  long resumeSnapshot(Path directory, List<NodeDefinition> candidates, long committedHeight)
+      throws IOException, InterruptedException {
+    try (StagedSnapshot staged = StagedSnapshot.open(fileSystem, directory).orElse(null)) {
+      long height = staged == null ? 0 : staged.getManifest().getHeight();
+      if (staged == null || height <= Math.max(committedHeight, lastAttemptedHeight)) {
+        return 0;
+      }
+      List<NodeDefinition> holders = listHolders(describeReadyLedgers(candidates), height);
+      if (holders.isEmpty()) {
+        return 0;
+      }
+      LOG.info("Resuming the download of the snapshot at height {}", height);
+      lastAttemptedHeight = height;
+      downloadParts(staged, holders);
+      return height;
+    }
+  }
+
   /** Makes a download end with a {@link CancellationException} once {@code condition} holds. */
   void setCancellationCondition(BooleanSupplier condition) {
     isObsolete = condition;
+  }
+
+  /** {@code listener} gets the bytes of the missing chunks when their download begins. */
+  void setDownloadListener(LongConsumer listener) {
+    downloadListener = listener;
   }
 
   /** Returns a call that fetches one chunk of a snapshot, or of the initial state at height 0. */
@@ -113,6 +135,13 @@ final class SnapshotDownload {
       }
       return records;
     };
+  }
+
+  private Map<NodeDefinition, LedgerDescription> describeReadyLedgers(List<NodeDefinition> peers)
+      throws InterruptedException {
+    Map<NodeDefinition, LedgerDescription> ledgers = survey.describeLedgers(peers, 0);
+    ledgers.values().removeIf(ledger -> !ledger.getIsReady());
+    return ledgers;
   }
 
   private ManifestCollector.SignedManifest obtainManifest(
@@ -130,8 +159,10 @@ final class SnapshotDownload {
             .orElse(0L);
     List<NodeDefinition> peers =
         PeerSurvey.selectOnePerOrganization(
-            height > 0 ? listHolders(ledgers, height) : PeerSurvey.listLeastBusyPeers(ledgers),
-            rule.getMinOrganizationCount() + SPARE_SIGNER_COUNT);
+            height > 0
+                ? listHolders(ledgers, height)
+                : PeerSurvey.listLeastBusyPeers(ledgers, connections::hasFailedRecently),
+            rule.getMinOrganizationCount() + getSpareSignerCount(rule));
     if (peers.isEmpty() || (adminKey == null && !rule.isSatisfiedBy(peers))) {
       throw new SourcesUnavailableException(
           "a snapshot needs ready peers of %d organizations, this one among them"
@@ -147,14 +178,32 @@ final class SnapshotDownload {
         height,
         peers.stream().map(NodeDefinition::getName).toList());
     long stateBytes = Math.max(1, getMedian(ledgers.values(), LedgerDescription::getStateBytes));
-    return new ManifestCollector(connections, survey, trustRules, genesis, adminKey, height)
-        .collectManifest(
-            peers,
-            hashedBytes ->
-                reportProgress(
-                    RecoveryProgress.Phase.HASHING_SNAPSHOT,
-                    (double) hashedBytes / stateBytes,
-                    CatchUpEstimates.estimateFetchAndInstallSeconds(stateBytes)));
+    var deadline = new SigningDeadline(System::nanoTime, stateBytes, timeoutCount);
+    try {
+      ManifestCollector.SignedManifest signed =
+          new ManifestCollector(connections, survey, trustRules, genesis, adminKey, height)
+              .collectManifest(
+                  peers,
+                  deadline,
+                  hashedBytes ->
+                      reportProgress(
+                          RecoveryProgress.Phase.HASHING_SNAPSHOT,
+                          (double) hashedBytes / stateBytes,
+                          CatchUpEstimates.estimateFetchAndInstallSeconds(stateBytes)));
+      failedAttemptCount = 0;
+      timeoutCount = 0;
+      return signed;
+    } catch (SourcesUnavailableException e) {
+      failedAttemptCount++;
+      timeoutCount += deadline.isExpired() ? 1 : 0;
+      throw e;
+    }
+  }
+
+  /** After a failure, the spare signers cover every organization that may be faulty. */
+  private int getSpareSignerCount(TrustRule rule) {
+    return Math.max(
+        SPARE_SIGNER_COUNT, failedAttemptCount == 0 ? 0 : rule.getMinOrganizationCount() - 1);
   }
 
   /** Returns the head of an idle network, and otherwise a height that it reaches soon. */
@@ -184,7 +233,8 @@ final class SnapshotDownload {
                 1 - (missingChunkCount + staged.listMissingBlocks().size() / 8.0) / partCount,
                 installSeconds);
     onPart.accept(missingChunks.size());
-    new ParallelDownload(connections, sources)
+    downloadListener.accept((long) missingChunks.size() * StateChunk.TARGET_BYTES);
+    new ParallelDownload(connections, sources, ParallelDownload.CATCH_UP_WINDOW_PARTS)
         .downloadParts(
             missingChunks.size(),
             i ->
@@ -196,7 +246,10 @@ final class SnapshotDownload {
               staged.writeChunk(missingChunks.get(i), records);
               onPart.accept(missingChunks.size() - i - 1);
             });
-    new BlockDownload(connections, ConfigurationChain.of(genesis, manifest))
+    new BlockDownload(
+            connections,
+            ConfigurationChain.of(genesis, manifest),
+            ParallelDownload.CATCH_UP_WINDOW_PARTS)
         .downloadBlocks(
             sources,
             staged.getNextWindowHeight(),

@@ -2,6 +2,7 @@ package org.wuhollow.peer.recovery;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +22,7 @@ import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.StoredBlock;
 
 /** Fetches stripes of blocks from several peers at once. Their flags are ignored. */
-public final class StripedReplay implements HistorySource {
+final class StripedReplay implements HistorySource {
   private static final Logger LOG = LoggerFactory.getLogger(StripedReplay.class);
   private static final int MAX_STRIPES_PER_ROUND = 128;
   private static final int MAX_STRIPE_BLOCKS = 64;
@@ -29,10 +30,13 @@ public final class StripedReplay implements HistorySource {
 
   private final PeerConnections connections;
   private final PeerSurvey survey;
+  private final Semaphore replayPermit;
   private int stripeBlockCount = 2;
   private boolean isRefused;
 
-  public StripedReplay(NodeContext context) {
+  /** Each stripe waits for the permit of {@code replayPermit}, so its holder pauses the replay. */
+  StripedReplay(NodeContext context, Semaphore replayPermit) {
+    this.replayPermit = replayPermit;
     connections = new PeerConnections(context.getTransport());
     survey = new PeerSurvey(context.getNodeId(), context::getConfiguration, connections);
   }
@@ -48,7 +52,8 @@ public final class StripedReplay implements HistorySource {
           chain.getHeight() + 1,
           lastHeight,
           sources.size());
-      var download = new ParallelDownload(connections, sources);
+      var download =
+          new ParallelDownload(connections, sources, ParallelDownload.CATCH_UP_WINDOW_PARTS);
       while (!isRefused && chain.getHeight() < lastHeight) {
         replayRound(download, chain, lastHeight, acceptor);
       }
@@ -75,6 +80,8 @@ public final class StripedReplay implements HistorySource {
           return stub -> verifyStripe(configuration, range, stub.readBlocks(range).getBlocksList());
         },
         (index, blocks) -> {
+          replayPermit.acquire();
+          replayPermit.release();
           if (chain.getHeight() + 1 == firstHeight + index * blockCount) {
             for (Block block : blocks) {
               maxBlockBytes.accumulateAndGet(block.getSerializedSize(), Math::max);

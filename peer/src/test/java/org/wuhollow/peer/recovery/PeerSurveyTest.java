@@ -23,9 +23,20 @@ class PeerSurveyTest {
     addPeer(1, 12, 500L);
     addPeer(2, 21, 500L);
 
-    assertThat(PeerSurvey.listLeastBusyPeers(ledgers))
+    assertThat(PeerSurvey.listLeastBusyPeers(ledgers, _ -> false))
         .extracting(NodeDefinition::getId)
         .containsExactly(32, 41, 12, 21);
+  }
+
+  @Test
+  void newSnapshotAvoidsAnIdlePeerThatHasFailed() {
+    addPeer(3, 31);
+    addPeer(3, 32, 500L);
+    addPeer(4, 41);
+
+    assertThat(PeerSurvey.listLeastBusyPeers(ledgers, peer -> peer.getId() != 32))
+        .extracting(NodeDefinition::getId)
+        .containsExactly(32, 41);
   }
 
   private void addPeer(int organizationId, int peerId, Long... snapshotHeights) {
