@@ -99,7 +99,7 @@ final class MonitoringServer implements AutoCloseable {
             .put("role", settings.role().toString())
             .put("state", getState(status))
             .put("pid", ProcessHandle.current().pid())
-            .put("height", status.height())
+            .put("height", status.hasHeight() ? Long.valueOf(status.height()) : null)
             .put("commit_hash", status.commitHash())
             .put("leader", status.isLeader());
     document.set("details", JSON.valueToTree(status.details()));

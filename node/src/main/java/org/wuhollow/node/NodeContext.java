@@ -132,7 +132,13 @@ public final class NodeContext implements AutoCloseable {
             new DiskSpaceMetrics(directory.getDataDirectory().toFile()))
         .forEach(binder -> binder.bindTo(registry));
     Gauge.builder("wuhollow.node.ready", () -> getStatus().isReady() ? 1 : 0).register(registry);
-    Gauge.builder("wuhollow.node.height", () -> getStatus().height()).register(registry);
+    Gauge.builder(
+            "wuhollow.node.height",
+            () -> {
+              NodeStatus status = getStatus();
+              return status.hasHeight() ? (double) status.height() : Double.NaN;
+            })
+        .register(registry);
     Gauge.builder(
             "wuhollow.tls.certificate.expiry.seconds",
             () -> transport.getCertificateExpiry().getEpochSecond())

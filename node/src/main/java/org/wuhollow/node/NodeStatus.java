@@ -17,6 +17,13 @@ public record NodeStatus(
     @Nullable String commitHash,
     boolean isLeader,
     Map<String, ?> details) {
+  /** The height of a node that has not opened its stored blocks. */
+  public static final long UNKNOWN_HEIGHT = -1;
+
   public static final NodeStatus STARTING =
-      new NodeStatus(false, 0, null, false, Map.of("phase", "starting"));
+      new NodeStatus(false, UNKNOWN_HEIGHT, null, false, Map.of("phase", "starting"));
+
+  public boolean hasHeight() {
+    return height != UNKNOWN_HEIGHT;
+  }
 }

@@ -35,6 +35,8 @@ class NodeContextTest {
     try (NodeContext context = NodeContext.open(node)) {
       assertThat(sendGet("/health/live").statusCode()).isEqualTo(200);
       assertThat(sendGet("/health/ready").statusCode()).isEqualTo(503);
+      assertThat(sendGet("/status").body()).contains("\"height\":null");
+      assertThat(sendGet("/metrics").body()).contains("wuhollow_node_height NaN");
 
       context.setStatusSupplier(() -> new NodeStatus(true, 7, "ab", false, Map.of("lag", 1)));
 

@@ -64,7 +64,7 @@ public final class PeerNode implements AutoCloseable {
     recoveryThread =
         Threads.createLoop("recovery", this::maintainLedger, context::reportFatalError);
     registerSizeGauges(environment);
-    ledger = openLedger(0, null);
+    ledger = openLedger(NodeStatus.UNKNOWN_HEIGHT, null);
   }
 
   /** Recovers the ledger and starts to serve. The peer becomes ready once it has caught up. */

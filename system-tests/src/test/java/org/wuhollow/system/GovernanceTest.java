@@ -85,7 +85,7 @@ class GovernanceTest {
 
   private static long getHeight(Consortium consortium, String name) throws Exception {
     return consortium.getMember(name).getProcesses().fetchStatus().stream()
-        .mapToLong(report -> Objects.requireNonNull(report.height()))
+        .mapToLong(report -> Objects.requireNonNullElse(report.height(), 0L))
         .max()
         .orElseThrow();
   }

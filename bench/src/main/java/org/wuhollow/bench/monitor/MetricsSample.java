@@ -1,11 +1,13 @@
 package org.wuhollow.bench.monitor;
 
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.bench.report.PeerUsage;
 
 /** The four figures that the benchmark takes from a peer's Prometheus text. */
 record MetricsSample(long height, double transactions, double ledgerBytes, double cpuSeconds) {
-  static MetricsSample parseText(String text) {
-    double height = 0;
+  /** Returns null if the peer has no height, because it has not opened its ledger. */
+  static @Nullable MetricsSample parseText(String text) {
+    double height = Double.NaN;
     double transactions = 0;
     double ledgerBytes = 0;
     double cpuSeconds = 0;
@@ -18,7 +20,9 @@ record MetricsSample(long height, double transactions, double ledgerBytes, doubl
         default -> {}
       }
     }
-    return new MetricsSample((long) height, transactions, ledgerBytes, cpuSeconds);
+    return Double.isNaN(height)
+        ? null
+        : new MetricsSample((long) height, transactions, ledgerBytes, cpuSeconds);
   }
 
   private static boolean isValid(String line) {

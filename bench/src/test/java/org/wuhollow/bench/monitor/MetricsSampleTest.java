@@ -38,4 +38,12 @@ class MetricsSampleTest {
     assertThat(timeline.computeLagMs(5, 10_000_000)).isEqualTo(6);
     assertThat(timeline.computeLagMs(8, 10_000_000)).isZero();
   }
+
+  @Test
+  void peerThatOpensItsLedgerGivesNoSample() {
+    String text = "process_cpu_time_ns_total 2.5E9\n";
+    assertThat(MetricsSample.parseText(text)).isNull();
+    assertThat(MetricsSample.parseText(text + "wuhollow_height 0.0"))
+        .isEqualTo(new MetricsSample(0, 0, 0, 2.5));
+  }
 }

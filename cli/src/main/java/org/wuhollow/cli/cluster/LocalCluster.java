@@ -96,8 +96,7 @@ public final class LocalCluster {
         launchedNames.add(name);
       }
     }
-    waitForNodes(
-        launchedNames, report -> report.height() != null, "running", LAUNCH_TIMEOUT, _ -> {});
+    waitForNodes(launchedNames, NodeReport::hasResponded, "running", LAUNCH_TIMEOUT, _ -> {});
   }
 
   /** Waits until each of {@code names} has been ready. Throws if one is down or at the timeout. */

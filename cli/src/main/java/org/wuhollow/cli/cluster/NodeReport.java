@@ -7,7 +7,7 @@ import org.wuhollow.node.NodeRole;
 
 /**
  * One node in {@code cluster status}. A value that is unknown because the node does not respond is
- * null.
+ * null, and so is the height of a node that is opening its stored blocks.
  */
 public record NodeReport(
     String name,
@@ -30,5 +30,9 @@ public record NodeReport(
     RECOVERING,
     @JsonProperty("down")
     DOWN
+  }
+
+  public boolean hasResponded() {
+    return height != null || !details.isEmpty();
   }
 }

@@ -58,7 +58,7 @@ final class StatusProbe {
         state,
         localPid.isPresent() ? localPid.getAsLong() : null,
         directory.getDataDirectory().toString(),
-        status.has("height") ? status.path("height").asLong() : null,
+        status.hasNonNull("height") ? status.path("height").asLong() : null,
         status.path("commit_hash").textValue(),
         status.path("leader").asBoolean(),
         createUri("/metrics").toString(),

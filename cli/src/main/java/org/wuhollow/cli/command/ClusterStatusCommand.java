@@ -44,7 +44,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   private static String formatNote(NodeReport report) {
     if (report.state() == NodeReport.State.RECOVERING) {
-      return report.height() == null ? "does not respond" : report.details().toString();
+      return report.hasResponded() ? report.details().toString() : "does not respond";
     }
     return ((report.leader() ? "leader " : "")
             + report.details().path("certificate_warning").asText())
