@@ -2,7 +2,6 @@ package org.wuhollow.core.codec;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -11,22 +10,30 @@ import java.util.function.Function;
  * Decodes the compact encoding. Every method throws {@link MalformedDataException} on bad input.
  */
 public final class ByteReader {
-  private final ByteString input;
+  private final byte[] input;
+  private final int start;
   private final int limit;
+
+  /** An index of {@code input}, from {@code start} to {@code limit}. */
   private int position;
 
   public ByteReader(ByteString input) {
-    this.input = input;
-    this.limit = input.size();
+    ArrayView view = ArrayView.of(input);
+    this.input = view.getArray();
+    start = view.getStart();
+    limit = view.getEnd();
+    position = start;
   }
 
   /** The caller must not modify {@code input} afterwards. */
   public ByteReader(byte[] input) {
-    this(UnsafeByteOperations.unsafeWrap(input));
+    this.input = input;
+    start = 0;
+    limit = input.length;
   }
 
   public int getPosition() {
-    return position;
+    return position - start;
   }
 
   public int getRemaining() {
@@ -34,13 +41,14 @@ public final class ByteReader {
   }
 
   public int readByte() {
-    return input.byteAt(advance(1)) & 0xff;
+    return input[advance(1)] & 0xff;
   }
 
   public long readUvarint() {
     long value = readBase128();
     if (value < 0) {
-      throw new MalformedDataException("uvarint before offset " + position + " exceeds 2^63-1");
+      throw new MalformedDataException(
+          "uvarint before offset " + getPosition() + " exceeds 2^63-1");
     }
     return value;
   }
@@ -70,12 +78,13 @@ public final class ByteReader {
 
   /** Returns a view, which keeps the whole input reachable. */
   public ByteString readRaw(int length) {
-    int start = advance(length);
-    return input.substring(start, start + length);
+    return length == 0
+        ? ByteString.EMPTY
+        : UnsafeByteOperations.unsafeWrap(input, advance(length), length);
   }
 
   public void readRaw(byte[] target, int targetOffset, int length) {
-    readRaw(length).copyTo(ByteBuffer.wrap(target, targetOffset, length));
+    System.arraycopy(input, advance(length), target, targetOffset, length);
   }
 
   /** Returns a view, which keeps the whole input reachable. */
@@ -85,7 +94,8 @@ public final class ByteReader {
 
   /** Returns a copy, for values that outlive the input. */
   public ByteString readBytesCopy() {
-    return UnsafeByteOperations.unsafeWrap(readBytes().toByteArray());
+    int length = readInt();
+    return ByteString.copyFrom(input, advance(length), length);
   }
 
   public <T> List<T> readList(Function<ByteReader, T> itemDecoder) {
@@ -107,7 +117,8 @@ public final class ByteReader {
 
   public void requireEnd() {
     if (position != limit) {
-      throw new MalformedDataException(getRemaining() + " unexpected bytes at offset " + position);
+      throw new MalformedDataException(
+          getRemaining() + " unexpected bytes at offset " + getPosition());
     }
   }
 
@@ -123,13 +134,13 @@ public final class ByteReader {
         return value;
       }
     }
-    throw new MalformedDataException("varint before offset " + position + " is not canonical");
+    throw new MalformedDataException("varint before offset " + getPosition() + " is not canonical");
   }
 
   private int advance(int length) {
     if (length < 0 || length > limit - position) {
       throw new MalformedDataException(
-          "expected " + length + " bytes at offset " + position + " of " + limit);
+          "expected " + length + " bytes at offset " + getPosition() + " of " + (limit - start));
     }
     position += length;
     return position - length;

@@ -113,7 +113,11 @@ public final class OrganizationSet {
   }
 
   public List<Integer> toList() {
-    return Arrays.stream(ids).boxed().toList();
+    Integer[] boxedIds = new Integer[ids.length];
+    for (int i = 0; i < ids.length; i++) {
+      boxedIds[i] = ids[i];
+    }
+    return List.of(boxedIds);
   }
 
   @Override

@@ -2,8 +2,11 @@ package org.wuhollow.core.crypto;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
+import org.wuhollow.core.codec.ArrayView;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.Hex;
@@ -13,20 +16,31 @@ import org.wuhollow.core.codec.MalformedDataException;
 public record Hash(long word0, long word1, long word2, long word3) {
   public static final int BYTES = 32;
 
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   public static Hash compute(HashDomain domain, ByteString input) {
     return new Hasher(domain).update(input).finish();
   }
 
   public static Hash fromBytes(byte[] bytes) {
-    if (bytes.length != BYTES) {
-      throw new MalformedDataException("a hash has 32 bytes, not " + bytes.length);
-    }
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    return new Hash(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong());
+    return fromRange(bytes, 0, bytes.length);
   }
 
   public static Hash fromBytes(ByteString bytes) {
-    return fromBytes(bytes.toByteArray());
+    ArrayView view = ArrayView.of(bytes);
+    return fromRange(view.getArray(), view.getStart(), view.getLength());
+  }
+
+  private static Hash fromRange(byte[] bytes, int offset, int length) {
+    if (length != BYTES) {
+      throw new MalformedDataException("a hash has 32 bytes, not " + length);
+    }
+    return new Hash(
+        (long) WORD.get(bytes, offset),
+        (long) WORD.get(bytes, offset + Long.BYTES),
+        (long) WORD.get(bytes, offset + 2 * Long.BYTES),
+        (long) WORD.get(bytes, offset + 3 * Long.BYTES));
   }
 
   public static Hash fromHex(String hex) {
@@ -42,12 +56,16 @@ public record Hash(long word0, long word1, long word2, long word3) {
   }
 
   public byte[] toByteArray() {
-    return ByteBuffer.allocate(BYTES)
-        .putLong(word0)
-        .putLong(word1)
-        .putLong(word2)
-        .putLong(word3)
-        .array();
+    byte[] bytes = new byte[BYTES];
+    copyTo(bytes);
+    return bytes;
+  }
+
+  void copyTo(byte[] target) {
+    WORD.set(target, 0, word0);
+    WORD.set(target, Long.BYTES, word1);
+    WORD.set(target, 2 * Long.BYTES, word2);
+    WORD.set(target, 3 * Long.BYTES, word3);
   }
 
   public ByteString toByteString() {

@@ -1,32 +1,43 @@
 package org.wuhollow.core.crypto;
 
-import com.google.protobuf.ByteOutput;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.security.DigestException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.ArrayView;
 import org.wuhollow.core.codec.ByteWriter;
 
-/** Computes one hash incrementally. */
+/** Computes one hash incrementally. It cannot be used after {@link #finish}. */
 public final class Hasher {
-  private static final MessageDigest PROTOTYPE = createPrototype();
+  /** Creating a digest costs as much as hashing a transaction, so each thread keeps one. */
+  private static final ThreadLocal<IdleEngine> IDLE_ENGINE =
+      ThreadLocal.withInitial(IdleEngine::new);
 
-  private final MessageDigest digest;
+  private static final class IdleEngine {
+    @Nullable Engine engine;
+  }
+
+  private static final class Engine {
+    final MessageDigest digest = createDigest();
+    final byte[] hashBuffer = new byte[Hash.BYTES];
+  }
+
+  private @Nullable Engine engine;
 
   public Hasher(HashDomain domain) {
-    try {
-      digest = (MessageDigest) PROTOTYPE.clone();
-    } catch (CloneNotSupportedException e) {
-      throw new IllegalStateException("the JDK's SHA-256 is not cloneable", e);
-    }
-    digest.update(domain.code);
+    IdleEngine idle = IDLE_ENGINE.get();
+    Engine acquired = idle.engine == null ? new Engine() : idle.engine;
+    idle.engine = null;
+    acquired.digest.update(domain.code);
+    engine = acquired;
   }
 
   public Hasher update(Hash hash) {
-    return update(hash.toByteArray());
+    byte[] hashBuffer = getEngine().hashBuffer;
+    hash.copyTo(hashBuffer);
+    return update(hashBuffer);
   }
 
   public Hasher update(byte[] bytes) {
@@ -34,12 +45,12 @@ public final class Hasher {
   }
 
   public Hasher update(byte[] bytes, int offset, int length) {
-    digest.update(bytes, offset, length);
+    getEngine().digest.update(bytes, offset, length);
     return this;
   }
 
   public Hasher update(ByteBuffer bytes) {
-    digest.update(bytes);
+    getEngine().digest.update(bytes);
     return this;
   }
 
@@ -48,57 +59,34 @@ public final class Hasher {
   }
 
   public Hasher update(ByteString bytes) {
-    try {
-      UnsafeByteOperations.unsafeWriteTo(bytes, new DigestOutput(digest));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return this;
+    ArrayView view = ArrayView.of(bytes);
+    return update(view.getArray(), view.getStart(), view.getLength());
   }
 
   public Hash finish() {
-    return Hash.fromBytes(digest.digest());
+    Engine released = getEngine();
+    try {
+      released.digest.digest(released.hashBuffer, 0, Hash.BYTES);
+    } catch (DigestException e) {
+      throw new IllegalStateException("SHA-256 did not produce " + Hash.BYTES + " bytes", e);
+    }
+    engine = null;
+    IDLE_ENGINE.get().engine = released;
+    return Hash.fromBytes(released.hashBuffer);
   }
 
-  private static MessageDigest createPrototype() {
+  private Engine getEngine() {
+    if (engine == null) {
+      throw new IllegalStateException("the hasher is finished");
+    }
+    return engine;
+  }
+
+  private static MessageDigest createDigest() {
     try {
       return MessageDigest.getInstance("SHA-256", "SUN");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK has no SHA-256", e);
-    }
-  }
-
-  /** Gives the digest a ByteString's backing array without a copy. */
-  private static final class DigestOutput extends ByteOutput {
-    private final MessageDigest digest;
-
-    DigestOutput(MessageDigest digest) {
-      this.digest = digest;
-    }
-
-    @Override
-    public void write(byte value) {
-      digest.update(value);
-    }
-
-    @Override
-    public void write(byte[] value, int offset, int length) {
-      digest.update(value, offset, length);
-    }
-
-    @Override
-    public void write(ByteBuffer value) {
-      digest.update(value);
-    }
-
-    @Override
-    public void writeLazy(byte[] value, int offset, int length) {
-      write(value, offset, length);
-    }
-
-    @Override
-    public void writeLazy(ByteBuffer value) {
-      write(value);
     }
   }
 }

@@ -3,6 +3,7 @@ package org.wuhollow.core.transaction;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
+import org.wuhollow.core.codec.ArrayView;
 import org.wuhollow.core.codec.ByteReader;
 
 /** A state key is the contract ID's byte followed by the contract's own key. */
@@ -56,7 +57,15 @@ public final class StateKeys {
   }
 
   public static int compare(ByteString left, ByteString right) {
-    return ByteString.unsignedLexicographicalComparator().compare(left, right);
+    ArrayView leftView = ArrayView.of(left);
+    ArrayView rightView = ArrayView.of(right);
+    return Arrays.compareUnsigned(
+        leftView.getArray(),
+        leftView.getStart(),
+        leftView.getEnd(),
+        rightView.getArray(),
+        rightView.getStart(),
+        rightView.getEnd());
   }
 
   static ByteString readKey(ByteReader reader, int minimumBytes) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.ArrayView;
 
 /**
  * A state key as a map key. Being comparable keeps a hash map logarithmic when a client chooses
@@ -14,7 +15,7 @@ public final class StateKey implements Comparable<StateKey> {
   private final int hashCode;
 
   public StateKey(ByteString stateKey) {
-    this.bytes = stateKey.toByteArray();
+    this.bytes = ArrayView.of(stateKey).toExactArray();
     this.hashCode = Arrays.hashCode(bytes) * 0x9e3779b9;
   }
 
