@@ -1,5 +1,6 @@
 package org.wuhollow.peer.state.runs;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.peer.state.StateEntry;
@@ -14,6 +15,7 @@ final class BatchLookup {
   private final long[] hashes;
   private final @Nullable StateEntry[] entries;
   private final byte[] lineBuffer = new byte[TableFormat.LINE_BYTES];
+  private final byte[] blockBuffer = new byte[2 * TableWriter.BLOCK_BYTES];
 
   /** The first {@code pendingCount} elements are the indexes of the keys that are not found yet. */
   private final int[] pendingIndexes;
@@ -58,7 +60,33 @@ final class BatchLookup {
     }
   }
 
-  void searchRun(Run run) {
+  void searchRuns(Run[] runs, RunCache cache) {
+    searchCache(cache);
+    int[] missedIndexes = Arrays.copyOf(pendingIndexes, pendingCount);
+    for (Run run : runs) {
+      searchRun(run);
+    }
+    for (int index : missedIndexes) {
+      StateEntry entry = entries[index];
+      if (entry != null) {
+        cache.offerEntry(keys[index], hashes[index], entry);
+      }
+    }
+  }
+
+  private void searchCache(RunCache cache) {
+    int count = pendingCount;
+    pendingCount = 0;
+    for (int i = 0; i < count; i++) {
+      int index = pendingIndexes[i];
+      entries[index] = cache.findEntry(keys[index], hashes[index]);
+      if (entries[index] == null) {
+        pendingIndexes[pendingCount++] = index;
+      }
+    }
+  }
+
+  private void searchRun(Run run) {
     if (run.tables().isEmpty()) {
       return;
     }
@@ -69,7 +97,9 @@ final class BatchLookup {
     for (int i = 0; i < count; i++) {
       int index = pendingIndexes[i];
       boolean isAbsent = offsets[i] == Table.NO_OFFSET;
-      recordResult(index, isAbsent ? null : tables[i].find(keys[index], hashes[index], lineBuffer));
+      recordResult(
+          index,
+          isAbsent ? null : tables[i].find(keys[index], hashes[index], lineBuffer, blockBuffer));
     }
   }
 

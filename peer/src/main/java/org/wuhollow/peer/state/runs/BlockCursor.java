@@ -5,15 +5,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the prefix-compressed records of one block whose checksum has been verified. */
 final class BlockCursor extends Cursor {
+  private final int blockLength;
   private int position = TableFormat.BLOCK_HEADER_BYTES;
 
   BlockCursor(byte[] block) {
-    valueBuffer = block;
+    this(block, block.length);
+  }
+
+  BlockCursor(byte[] buffer, int blockLength) {
+    valueBuffer = buffer;
+    this.blockLength = blockLength;
   }
 
   @Override
   boolean advance() {
-    if (position == valueBuffer.length) {
+    if (position == blockLength) {
       return false;
     }
     int sharedLength = readLength();
@@ -28,7 +34,7 @@ final class BlockCursor extends Cursor {
   /** Searches a new cursor's block without rebuilding its keys. Returns as {@link Table#find}. */
   byte @Nullable [] findValue(byte[] target) {
     int matchedLength = 0;
-    while (position < valueBuffer.length) {
+    while (position < blockLength) {
       int sharedLength = readLength();
       int suffixLength = readLength();
       int length = readLength();

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class RunSet {
   private final List<Run> runs;
   private final Executor unmapExecutor;
+  private final RunCache cache = new RunCache();
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   RunSet(List<Run> runs, Executor unmapExecutor) {
@@ -18,6 +19,10 @@ final class RunSet {
 
   List<Run> getRuns() {
     return runs;
+  }
+
+  RunCache getCache() {
+    return cache;
   }
 
   List<Table> listTables() {

@@ -33,8 +33,7 @@ final class SortedRunSnapshot implements StateSnapshot {
   @Override
   public @Nullable StateEntry get(StateKey key) {
     try {
-      byte[] value = findValue(key.getBytes());
-      return value == null || value.length == 0 ? null : StateEntry.decode(value);
+      return findEntry(key.getBytes());
     } catch (InternalError e) {
       throw describeMappingError(e);
     }
@@ -47,9 +46,7 @@ final class SortedRunSnapshot implements StateSnapshot {
       for (MemTableView memTable : memTables) {
         lookup.searchMemTable(memTable);
       }
-      for (Run run : runs) {
-        lookup.searchRun(run);
-      }
+      lookup.searchRuns(runs, runSet.getCache());
       return lookup.getEntries();
     } catch (InternalError e) {
       throw describeMappingError(e);
@@ -90,22 +87,30 @@ final class SortedRunSnapshot implements StateSnapshot {
     runSet.release();
   }
 
-  private byte @Nullable [] findValue(byte[] key) {
+  private @Nullable StateEntry findEntry(byte[] key) {
     long hash = hasher.computeHash(key, key.length);
     for (MemTableView memTable : memTables) {
       byte[] value = memTable.find(key, hash);
       if (value != null) {
-        return value;
+        return decodeValue(value);
       }
+    }
+    StateEntry cachedEntry = runSet.getCache().findEntry(key, hash);
+    if (cachedEntry != null) {
+      return cachedEntry;
     }
     byte[] lineBuffer = new byte[TableFormat.LINE_BYTES];
     for (Run run : runs) {
       byte[] value = run.find(key, hash, lineBuffer);
       if (value != null) {
-        return value;
+        return decodeValue(value);
       }
     }
     return null;
+  }
+
+  private static @Nullable StateEntry decodeValue(byte[] value) {
+    return value.length == 0 ? null : StateEntry.decode(value);
   }
 
   private Cursor createCursor(byte[] startKey) {

@@ -27,6 +27,8 @@ final class Table {
   /** Linux reads ahead at most about this much per request. */
   private static final int PRELOAD_STEP_BYTES = 128 << 10;
 
+  private static final byte[] NO_BUFFER = new byte[0];
+
   private final TableMetadata metadata;
   private final Path file;
   private final Arena arena;
@@ -96,20 +98,28 @@ final class Table {
 
   /** Returns a copy of the value, which is empty for a tombstone, or null if there is no record. */
   byte @Nullable [] find(byte[] key, long hash, byte[] lineBuffer) {
+    return find(key, hash, lineBuffer, NO_BUFFER);
+  }
+
+  /** Reads a block into {@code blockBuffer} if it fits, and otherwise into a new array. */
+  byte @Nullable [] find(byte[] key, long hash, byte[] lineBuffer, byte[] blockBuffer) {
     int bucketCount = metadata.bucketCount();
     // The writer leaves free entries, so some bucket ends the probe sequence.
     for (int bucket = TableFormat.getBucket(hash, bucketCount);
         ;
         bucket = (bucket + 1) % bucketCount) {
-      readVerified(metadata.getLineOffset(bucket), lineBuffer);
+      readVerified(metadata.getLineOffset(bucket), lineBuffer, LINE_BYTES);
       for (int position = Integer.BYTES; position < LINE_BYTES; position += Integer.BYTES) {
         int entry = (int) INT.get(lineBuffer, position);
         if (entry == 0) {
           return null;
         }
         if (((entry ^ (int) hash) & ~OFFSET_MASK) == 0) {
-          byte[] block = readBlock((entry & OFFSET_MASK) * BLOCK_ALIGNMENT);
-          byte[] value = new BlockCursor(block).findValue(key);
+          int offset = (entry & OFFSET_MASK) * BLOCK_ALIGNMENT;
+          int length = readBlockLength(offset);
+          byte[] block = length <= blockBuffer.length ? blockBuffer : new byte[length];
+          readVerified(offset, block, length);
+          byte[] value = new BlockCursor(block, length).findValue(key);
           if (value != null) {
             return value;
           }
@@ -127,7 +137,7 @@ final class Table {
    * {@link #NO_OFFSET} if that bucket proves the key absent.
    */
   int findNextOffset(int bucketOffset, long hash, byte[] lineBuffer) {
-    readVerified(bucketOffset, lineBuffer);
+    readVerified(bucketOffset, lineBuffer, LINE_BYTES);
     for (int position = Integer.BYTES; position < LINE_BYTES; position += Integer.BYTES) {
       int entry = (int) INT.get(lineBuffer, position);
       if (entry == 0) {
@@ -158,25 +168,32 @@ final class Table {
   }
 
   byte[] readBlock(int offset) {
+    byte[] block = new byte[readBlockLength(offset)];
+    readVerified(offset, block, block.length);
+    return block;
+  }
+
+  private int readBlockLength(int offset) {
     int length = content.get(TableFormat.FILE_INT, offset + (long) Integer.BYTES);
     if (length < TableFormat.BLOCK_HEADER_BYTES || length > metadata.blocksEndOffset() - offset) {
       throw describeDamage(offset);
     }
-    byte[] block = new byte[length];
-    readVerified(offset, block);
-    return block;
+    return length;
   }
 
   private int readBlockOffset(int blockNumber) {
     byte[] line = new byte[LINE_BYTES];
-    readVerified(metadata.getLineOffset(metadata.bucketCount() + blockNumber / LINE_ENTRIES), line);
+    readVerified(
+        metadata.getLineOffset(metadata.bucketCount() + blockNumber / LINE_ENTRIES),
+        line,
+        LINE_BYTES);
     return (int) INT.get(line, Integer.BYTES * (1 + blockNumber % LINE_ENTRIES));
   }
 
-  private void readVerified(int offset, byte[] target) {
-    MemorySegment.copy(content, ValueLayout.JAVA_BYTE, offset, target, 0, target.length);
+  private void readVerified(int offset, byte[] target, int length) {
+    MemorySegment.copy(content, ValueLayout.JAVA_BYTE, offset, target, 0, length);
     if ((int) INT.get(target, 0)
-        != TableFormat.computeChecksum(metadata.number(), offset, target, 0, target.length)) {
+        != TableFormat.computeChecksum(metadata.number(), offset, target, 0, length)) {
       throw describeDamage(offset);
     }
   }
