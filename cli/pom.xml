@@ -70,6 +70,15 @@
     </dependency>
   </dependencies>
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../bin/jvm</directory>
+        <targetPath>org/wuhollow/cli/cluster</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <!-- target/lib holds the whole class path of bin/wuhollow. -->
       <plugin>

@@ -2,6 +2,8 @@ package org.wuhollow.cli.cluster;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,11 +51,12 @@ public final class NodeLauncher {
       command.add(SETSID.toString());
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(createJvmOptions(settings));
-    String userOptions =
-        Objects.requireNonNullElse(System.getenv("WUHOLLOW_NODE_JAVA_OPTIONS"), "");
-    Stream.of(userOptions.split("\\s+")).filter(option -> !option.isEmpty()).forEach(command::add);
-    command.addAll(extraJvmOptions);
+    String variable = Objects.requireNonNullElse(System.getenv("WUHOLLOW_NODE_JAVA_OPTIONS"), "");
+    List<String> overrides =
+        Stream.concat(Stream.of(variable.split("\\s+")), extraJvmOptions.stream())
+            .filter(option -> !option.isEmpty())
+            .toList();
+    command.addAll(createJvmOptions(settings, overrides));
     command.addAll(arguments);
 
     Path logDirectory = Files.createDirectories(directory.getLogDirectory());
@@ -64,28 +67,40 @@ public final class NodeLauncher {
     return builder;
   }
 
-  private List<String> createJvmOptions(NodeSettings settings) {
+  private List<String> createJvmOptions(NodeSettings settings, List<String> overrides)
+      throws IOException {
     int coreCount = Runtime.getRuntime().availableProcessors();
     long heapMib =
         Math.clamp((settings.getMemoryBudgetBytes() >> 20) * 2 / 5, MIN_HEAP_MIB, MAX_HEAP_MIB);
     // Twice the fair share, since the nodes are rarely all busy at once.
     int processorCount = Math.min(coreCount, Math.max(2, 2 * coreCount / nodeCount));
-    List<String> options =
-        new ArrayList<>(
-            List.of(
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-XX:+UseCompactObjectHeaders",
-                "-XX:ActiveProcessorCount=" + processorCount,
-                "-Xms64m",
-                "-Xmx" + heapMib + "m"));
-    if (nodeCount > coreCount) {
-      // With less than a core per node, collector threads and the optimizing compiler would take
-      // the time that the nodes need.
-      options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    List<String> options = new ArrayList<>(readOptionFile("common"));
+    options.addAll(List.of("-XX:ActiveProcessorCount=" + processorCount, "-Xmx" + heapMib + "m"));
+    // With less than a core per node, collector threads and the optimizing compiler would take the
+    // time that the nodes need.
+    boolean isOversubscribed = nodeCount > coreCount;
+    if (isOversubscribed) {
+      options.add("-XX:TieredStopAtLevel=1");
     }
+    if (overrides.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.add("-Xms64m");
+    } else if (isOversubscribed) {
+      options.addAll(List.of("-Xms64m", "-XX:+UseSerialGC"));
+    } else {
+      options.addAll(readOptionFile(settings.role().toString()));
+    }
+    options.addAll(overrides);
     return options;
+  }
+
+  /** Reads the build's copy of {@code bin/jvm/NAME.options}. */
+  private static List<String> readOptionFile(String name) throws IOException {
+    try (InputStream input = NodeLauncher.class.getResourceAsStream(name + ".options")) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    }
   }
 
   private static String getAbsoluteClassPath() {
