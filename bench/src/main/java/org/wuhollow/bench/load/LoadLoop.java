@@ -21,7 +21,7 @@ final class LoadLoop {
   private static final int MAX_TASKS_PER_ARRIVAL = 4;
 
   /** A sleep costs as much as several calls, so arrivals that are closer are sent together. */
-  private static final long MIN_SLEEP_NANOS = 250_000;
+  private static final long MIN_SLEEP_NANOS = 1_000_000;
 
   /** Bounded by the open calls plus the blocks that the ledger follower may queue. */
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -37,6 +37,9 @@ final class LoadLoop {
   private final long durationNanos;
   private long nextProgressNanos = PROGRESS_INTERVAL_NANOS;
   private volatile boolean isStopRequested;
+
+  /** The loop will soon wake by itself, so a task need not pay for waking it. */
+  private volatile boolean isArrivalImminent;
 
   LoadLoop(
       LoadModel model,
@@ -71,7 +74,9 @@ final class LoadLoop {
   /** Runs the task on the loop's thread. Thread-safe. */
   void executeTask(Runnable task) {
     tasks.add(task);
-    LockSupport.unpark(thread);
+    if (!isArrivalImminent) {
+      LockSupport.unpark(thread);
+    }
   }
 
   /** Ends the arrivals and any wait for results. Thread-safe. */
@@ -151,7 +156,8 @@ final class LoadLoop {
                   recorder.formatProgress(),
                   dispatcher.getOpenCount()));
     }
-    if (nowNanos < dueNanos && taskCount == 0) {
+    isArrivalImminent = dueNanos - nowNanos <= MIN_SLEEP_NANOS;
+    if (nowNanos < dueNanos && taskCount == 0 && tasks.isEmpty()) {
       long sleepNanos = Math.min(dueNanos, nextProgressNanos) - nowNanos;
       LockSupport.parkNanos(Math.max(MIN_SLEEP_NANOS, sleepNanos));
     }

@@ -131,8 +131,7 @@ final class ReceiptTable {
   private IntPredicate createRankFilter(int actor, Status status) {
     return rank -> {
       int slot = ranking.getIndex(rank);
-      ReceiptState state = getState(slot);
-      return state.status() == status && state.getActor() == actor && !isBusy(slot);
+      return states.hasActorAndStatus(slot, actor, status) && !isBusy(slot);
     };
   }
 

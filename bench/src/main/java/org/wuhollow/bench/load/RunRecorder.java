@@ -56,6 +56,7 @@ final class RunRecorder {
       tallies.add(statistics.getWindow(second).arrivals);
       PhaseStatistics phase = findPhase(arrivalNanos);
       tallies.add(phase.arrivals);
+      addBalanceTally(call, phase.hot, phase.exact, tallies);
       tallies.add(phase.getOrganizationTally(getOrganizationName(call)));
     }
     if (isMeasured) {
@@ -80,9 +81,14 @@ final class RunRecorder {
   private void addWriteTallies(Call call, List<Tally> tallies) {
     tallies.add(statistics.getOrganizationTally(getOrganizationName(call)));
     tallies.add(statistics.getFunctionTally(call.kind().getFunctionName()));
+    addBalanceTally(
+        call, statistics.getTally(Series.HOT), statistics.getTally(Series.EXACT), tallies);
+  }
+
+  private static void addBalanceTally(Call call, Tally hot, Tally exact, List<Tally> tallies) {
     switch (call.kind()) {
-      case ISSUE_RECEIPT, REDEEM_RECEIPT -> tallies.add(statistics.getTally(Series.HOT));
-      case ADJUST_STOCK -> tallies.add(statistics.getTally(Series.EXACT));
+      case ISSUE_RECEIPT, REDEEM_RECEIPT -> tallies.add(hot);
+      case ADJUST_STOCK -> tallies.add(exact);
       default -> {}
     }
   }

@@ -9,6 +9,8 @@ import java.util.TreeMap;
 /** The writes that arrived in one phase of the workload. Not thread-safe. */
 public final class PhaseStatistics {
   public final Tally arrivals = new Tally();
+  public final Tally hot = Tally.createCompact();
+  public final Tally exact = Tally.createCompact();
   public long notifiedCommitCount;
   public double durationS;
 
@@ -26,6 +28,8 @@ public final class PhaseStatistics {
   ObjectNode toJson() {
     ObjectNode json =
         arrivals.toJson().put("notified", notifiedCommitCount).put("duration_s", durationS);
+    json.set("hot", hot.toJson());
+    json.set("exact", exact.toJson());
     json.set("refusal_delay", refusalDelays.toJson());
     ObjectNode organizationsJson = json.putObject("organizations");
     organizations.forEach((name, tally) -> organizationsJson.set(name, tally.toJson()));
@@ -36,6 +40,8 @@ public final class PhaseStatistics {
     arrivals.addJson(json);
     notifiedCommitCount += json.required("notified").asLong();
     durationS = json.required("duration_s").asDouble();
+    hot.addJson(json.required("hot"));
+    exact.addJson(json.required("exact"));
     refusalDelays.addJson(json.required("refusal_delay"));
     for (var entry : json.required("organizations").properties()) {
       getOrganizationTally(entry.getKey()).addJson(entry.getValue());

@@ -122,6 +122,8 @@ public final class ReportSummary {
         .put("p99_ms", phase.arrivals.getPercentileMs(99))
         .put("admitted_p99_ms", phase.arrivals.getAdmittedPercentileMs(99))
         .put("refusal_p99_ms", phase.refusalDelays.getPercentileMs(99));
+    putClass(json.putObject("hot"), phase.hot);
+    putClass(json.putObject("exact"), phase.exact);
     putClasses(json.putObject("organizations"), phase.organizations);
   }
 
