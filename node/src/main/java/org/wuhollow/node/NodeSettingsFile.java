@@ -2,18 +2,10 @@ package org.wuhollow.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,29 +17,15 @@ import org.wuhollow.transport.PublicFiles;
 
 /** Reads and writes {@code node.yaml}. */
 final class NodeSettingsFile {
-  private static final YAMLMapper MAPPER =
-      YAMLMapper.builder()
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-          .build();
 
   private NodeSettingsFile() {}
 
   static NodeSettings read(Path file) throws IOException {
     try {
-      ObjectNode settings = mergeWithDefaults(MAPPER.readTree(Files.readString(file)), file);
-      return MAPPER.treeToValue(settings, NodeSettings.class);
-    } catch (CharacterCodingException e) {
-      throw new IOException(file + " is not UTF-8 text", e);
-    } catch (ValueInstantiationException e) {
-      throw new IOException(
-          file + ": " + Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
-    } catch (JsonMappingException e) {
-      String setting = e.getPath().isEmpty() ? "" : e.getPath().getLast().getFieldName();
-      throw new IOException(file + ": bad value for " + setting + ": " + e.getOriginalMessage(), e);
-    } catch (JsonProcessingException e) {
-      throw new IOException(file + " is not valid YAML: " + e.getOriginalMessage(), e);
+      JsonNode values = YamlDocuments.parseMapping(Files.readString(file));
+      return YamlDocuments.bindRecord(mergeWithDefaults(values, file), NodeSettings.class);
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
     }
   }
 
@@ -69,14 +47,14 @@ final class NodeSettingsFile {
         throw new IllegalArgumentException("unknown node setting '" + entry.getKey() + "'");
       }
       // JSON is valid YAML, and fits on one line.
-      JsonNode value = MAPPER.valueToTree(entry.getValue());
+      JsonNode value = YamlDocuments.MAPPER.valueToTree(entry.getValue());
       text = line.replaceFirst(Matcher.quoteReplacement(entry.getKey() + ": " + value));
     }
     return text;
   }
 
   private static ObjectNode mergeWithDefaults(JsonNode values, Path file) throws IOException {
-    ObjectNode settings = (ObjectNode) MAPPER.readTree(readTemplate());
+    ObjectNode settings = (ObjectNode) YamlDocuments.parseMapping(readTemplate());
     for (Map.Entry<String, JsonNode> entry : values.properties()) {
       if (!settings.has(entry.getKey())) {
         List<String> knownNames = settings.propertyStream().map(Map.Entry::getKey).toList();

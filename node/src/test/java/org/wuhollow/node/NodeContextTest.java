@@ -75,10 +75,17 @@ class NodeContextTest {
         "listen_host | listen_hots: a | unknown setting 'listen_hots'",
         "listen_port | listen_port: 70000 | listen_port is 70000",
         "listen_port | listen_port: abc | bad value for listen_port",
-        "role | role: judge | bad value for role",
+        "role | role: judge | bad value for role: it must be one of [peer, orderer]",
+        "state_store | state_store: 1 | bad value for state_store",
+        "state_store | state_store: [a] | bad value for state_store",
+        "listen_host | listen_host: {a: b} | bad value for listen_host",
+        "listen_port | listen_port: 1.5 | bad value for listen_port: it must be an integer",
+        "listen_port | listen_port: 07050 | is an octal number",
+        "memory_budget_mib | memory_budget_mib: \"\" | bad value for memory_budget_mib",
+        "state_store | --- | several documents",
         "name | '' | setting 'name' needs a value",
         "name | node_id: 5 | Duplicate field 'node_id'",
-        "name | name: [ | not valid YAML"
+        "name | name: [ | invalid YAML"
       })
   void badSettingIsNamed(String setting, String replacement, String expectedMessage)
       throws IOException {

@@ -115,7 +115,7 @@ class BadInputTest {
   }
 
   @Test
-  void strangerWithAMembersNameCannotConnect() throws IOException {
+  void nonMemberWithAMembersNameCannotConnect() throws IOException {
     var nonMember =
         OrganizationDirectory.create(directory.resolve("nonMember"), "trader1", Instant.now());
 

@@ -111,7 +111,7 @@ class TransportTest {
   }
 
   @Test
-  void serverRefusesStrangersAndExpiredCertificates() throws IOException {
+  void serverRefusesNonMembersAndExpiredCertificates() throws IOException {
     startServer(issueNode(north, "orderer1"));
 
     for (TlsCredential credential :

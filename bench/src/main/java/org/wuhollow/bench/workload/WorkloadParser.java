@@ -1,10 +1,6 @@
 package org.wuhollow.bench.workload;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -12,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.wuhollow.bench.BenchException;
+import org.wuhollow.node.YamlDocuments;
 
 /** Parses workload files and supplies the default of each omitted field. */
 public final class WorkloadParser {
@@ -19,11 +16,6 @@ public final class WorkloadParser {
   private static final double MAX_ZIPF = 10;
   private static final double MAX_WEIGHT = 1e9;
   private static final int MAX_MEMO_BYTES = 1 << 20;
-  private static final YAMLMapper MAPPER =
-      YAMLMapper.builder()
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .build();
 
   private WorkloadParser() {}
 
@@ -45,12 +37,13 @@ public final class WorkloadParser {
   }
 
   public static Workload parseText(String text) {
-    Workload workload;
+    JsonNode document;
     try {
-      workload = readWorkload(MAPPER.readTree(text));
-    } catch (JsonProcessingException e) {
-      throw new BenchException("invalid YAML: " + e.getOriginalMessage(), e);
+      document = YamlDocuments.parseMapping(text);
+    } catch (IllegalArgumentException e) {
+      throw new BenchException(String.valueOf(e.getMessage()), e);
     }
+    Workload workload = readWorkload(document);
     checkConsistency(workload);
     return workload;
   }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -33,7 +34,7 @@ public final class HostsFile {
     Map<String, NodeAddress> addresses = new LinkedHashMap<>();
     for (String name : nodeNames) {
       MatchResult line = lines.get(addresses.size() % lines.size());
-      String host = line.group(1);
+      String host = line.group(1).toLowerCase(Locale.ROOT);
       int basePort = line.group(2) == null ? defaultPort : Integer.parseInt(line.group(2));
       int port =
           basePort + 2 * (nodeCountsByAddress.merge(host + ":" + basePort, 1, Integer::sum) - 1);

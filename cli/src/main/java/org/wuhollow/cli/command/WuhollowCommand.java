@@ -3,6 +3,7 @@ package org.wuhollow.cli.command;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -115,6 +116,7 @@ public final class WuhollowCommand {
       case NoSuchFileException e -> e.getFile() + " does not exist";
       case AccessDeniedException e -> "no permission to access " + e.getFile();
       case FileAlreadyExistsException e -> e.getFile() + " already exists";
+      case CharacterCodingException _ -> "an input file is not UTF-8 text; save it as UTF-8";
       default -> FailureText.describeFailure(failure);
     };
   }

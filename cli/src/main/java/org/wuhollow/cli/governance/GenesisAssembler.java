@@ -1,9 +1,5 @@
 package org.wuhollow.cli.governance;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -19,6 +15,7 @@ import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.ConfigurationValidator;
 import org.wuhollow.core.config.GenesisApprovals;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.node.YamlDocuments;
 import org.wuhollow.protocol.Approval;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.ContractDefinition;
@@ -34,11 +31,6 @@ import org.wuhollow.transport.UpdatesFile;
  */
 public final class GenesisAssembler {
   private static final String SETTINGS_FILE = "network.yaml";
-  private static final YAMLMapper YAML =
-      YAMLMapper.builder()
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .build();
 
   private record Settings(
       @Nullable String name,
@@ -67,7 +59,7 @@ public final class GenesisAssembler {
               + " holds the files of a running network; use 'wuhollow member join --network-id'");
     }
     Settings settings = readSettings();
-    if (settings == null || settings.name() == null || settings.ordering() == null) {
+    if (settings.name() == null || settings.ordering() == null) {
       throw new IOException(
           directory.resolve(SETTINGS_FILE) + " must set name, and ordering to raft or bft");
     }
@@ -121,15 +113,13 @@ public final class GenesisAssembler {
     return genesis;
   }
 
-  private @Nullable Settings readSettings() throws IOException {
+  private Settings readSettings() throws IOException {
     Path file = directory.resolve(SETTINGS_FILE);
     try {
-      return YAML.readValue(Files.readString(file), Settings.class);
-    } catch (JsonProcessingException e) {
-      throw new IOException(
-          "%s: %s; the settings are name, ordering, governance_policy, limits and contract_policies"
-              .formatted(file, e.getOriginalMessage()),
-          e);
+      return YamlDocuments.bindRecord(
+          YamlDocuments.parseMapping(Files.readString(file)), Settings.class);
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
     }
   }
 

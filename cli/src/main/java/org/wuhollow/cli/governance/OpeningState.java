@@ -111,10 +111,11 @@ public final class OpeningState {
           if (!line.isBlank()) {
             runCall(JSON.readValue(line, Call.class));
           }
-        } catch (JsonProcessingException
-            | ContractRejection
-            | IllegalArgumentException
-            | DateTimeException e) {
+        } catch (JsonProcessingException e) {
+          throw new IOException(
+              "%s, line %d: %s; each line must be one JSON object with as, contract, function and arguments"
+                  .formatted(file, lineNumber, e.getOriginalMessage()));
+        } catch (ContractRejection | IllegalArgumentException | DateTimeException e) {
           throw new IOException("%s, line %d: %s".formatted(file, lineNumber, e.getMessage()), e);
         }
       }

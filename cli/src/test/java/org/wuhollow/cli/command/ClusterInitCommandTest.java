@@ -48,7 +48,7 @@ class ClusterInitCommandTest {
     "'', --orgs=4, names no host",
     "a b c, --orgs=4, hosts:1: expected HOST",
     "a:65535, --orgs=4, port 65535",
-    "'a:7000\na:7001', --orgs=4, both need a:7001",
+    "'a:7000\nA:7001', --orgs=4, both need a:7001",
     "a, --orgs=2, --orgs is 2",
     "a, --orderers=0, --orderers is 0",
     "a, --ordering=paxos, paxos",

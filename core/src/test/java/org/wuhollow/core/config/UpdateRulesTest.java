@@ -29,7 +29,7 @@ class UpdateRulesTest {
   }
 
   @Test
-  void refusesStrangersKey() {
+  void refusesNonMembersKey() {
     assertRefused("neither an admin key", 101, 102, 303);
   }
 

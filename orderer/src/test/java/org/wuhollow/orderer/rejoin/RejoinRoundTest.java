@@ -35,7 +35,7 @@ final class RejoinRoundTest {
   }
 
   @Test
-  void ignoresOtherNoncesStrangersItselfAndRepeats() {
+  void ignoresOtherNoncesNonMembersItselfAndRepeats() {
     assertThat(round.addAnswer(2, NONCE + 1, createAnswer(ESTABLISHED, true))).isFalse();
     assertThat(round.addAnswer(8, NONCE, createAnswer(ESTABLISHED, true))).isFalse();
     assertThat(round.addAnswer(1, NONCE, createAnswer(ESTABLISHED, true))).isFalse();
