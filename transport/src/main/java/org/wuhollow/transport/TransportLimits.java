@@ -34,7 +34,7 @@ public final class TransportLimits {
    * A server pings a connection that is silent for this long. It only frees a dead client's
    * resources, and a node can have thousands of idle connections.
    */
-  static final Duration PING_INTERVAL = Duration.ofSeconds(30);
+  static final Duration PING_INTERVAL = Duration.ofSeconds(20);
 
   static final Duration PING_TIMEOUT = Duration.ofSeconds(6);
 

@@ -64,7 +64,9 @@ final class WitnessSelector {
       return need.required();
     }
     List<Integer> candidateIds = new ArrayList<>(getRankedIds());
-    candidateIds.sort(Comparator.comparing(id -> id == need.avoidedId()));
+    if (candidateIds.remove(Integer.valueOf(need.avoidedId()))) {
+      candidateIds.add(need.avoidedId());
+    }
     List<Integer> witnessIds = new ArrayList<>();
     for (int id : candidateIds) {
       witnessIds.add(id);

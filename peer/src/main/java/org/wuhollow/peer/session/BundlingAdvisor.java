@@ -12,6 +12,9 @@ final class BundlingAdvisor {
   /** Up to this many bundles a second, clients get no advice: 16 clients at their own 20 ms. */
   private static final double FREE_BUNDLES_PER_SECOND = 800;
 
+  /** A bundle needs more endorsers in a larger network, so the free rate falls above this size. */
+  private static final int FULL_RATE_ORGANIZATION_COUNT = 15;
+
   /**
    * A longer window lowers the measured rate half a second later. A higher gain or a shorter time
    * constant would make that loop oscillate.
@@ -44,8 +47,12 @@ final class BundlingAdvisor {
             + bundleCount / TIME_CONSTANT_SECONDS;
   }
 
-  int computeWindowMs(long rootWindowMs) {
-    double windowMs = (bundlesPerSecond - FREE_BUNDLES_PER_SECOND) * WINDOW_MS_PER_EXCESS_BUNDLE;
+  int computeWindowMs(int organizationCount, long rootWindowMs) {
+    double freeRate =
+        FREE_BUNDLES_PER_SECOND
+            * FULL_RATE_ORGANIZATION_COUNT
+            / Math.max(organizationCount, FULL_RATE_ORGANIZATION_COUNT);
+    double windowMs = (bundlesPerSecond - freeRate) * WINDOW_MS_PER_EXCESS_BUNDLE;
     return (int) Math.max(0, Math.min(windowMs, (double) (DELAY_BUDGET_MS - 2 * rootWindowMs)));
   }
 }

@@ -54,6 +54,7 @@ final class LoadMeter {
             .setSessionCount(sessionCount)
             .setBundlingWindowMs(
                 bundlingAdvisor.computeWindowMs(
+                    block.configuration().getOrganizations().size(),
                     RootWindows.computeMaxWindowMs(block.configuration())))
             .setIsWarmingUp(transactionCount < WARM_UP_TRANSACTION_COUNT)
             .build();

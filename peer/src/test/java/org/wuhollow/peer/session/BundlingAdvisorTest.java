@@ -13,9 +13,18 @@ class BundlingAdvisorTest {
   private static final int FEEDBACK_DELAY_BLOCKS = 24;
 
   @ParameterizedTest
-  @CsvSource({"14, 42, 0, 0", "60, 80, 50, 65", "240, 120, 120, 120", "1000, 42, 276, 276"})
+  @CsvSource({
+    "14, 14, 42, 0, 0",
+    "60, 60, 80, 90, 110",
+    "240, 240, 120, 120, 120",
+    "14, 1000, 42, 276, 276"
+  })
   void settlesWithBusyClientsAndEndsAfterAPause(
-      int clientCount, int rootWindowMs, int minExpectedMs, int maxExpectedMs) {
+      int organizationCount,
+      int clientCount,
+      int rootWindowMs,
+      int minExpectedMs,
+      int maxExpectedMs) {
     var advisor = new BundlingAdvisor();
     Queue<Integer> windowsMs = new ArrayDeque<>(Collections.nCopies(FEEDBACK_DELAY_BLOCKS, 0));
     long nowNanos = 0;
@@ -23,14 +32,14 @@ class BundlingAdvisorTest {
       nowNanos += BLOCK_INTERVAL_MS * 1_000_000L;
       advisor.recordBundles(
           clientCount * BLOCK_INTERVAL_MS / Math.max(20, windowsMs.remove()), nowNanos);
-      int windowMs = advisor.computeWindowMs(rootWindowMs);
+      int windowMs = advisor.computeWindowMs(organizationCount, rootWindowMs);
       windowsMs.add(windowMs);
       if (height > 600) {
         assertThat(windowMs).isBetween(minExpectedMs, maxExpectedMs);
       }
     }
 
-    advisor.recordBundles(1, nowNanos + 10_000_000_000L);
-    assertThat(advisor.computeWindowMs(rootWindowMs)).isZero();
+    advisor.recordBundles(1, nowNanos + 15_000_000_000L);
+    assertThat(advisor.computeWindowMs(organizationCount, rootWindowMs)).isZero();
   }
 }
