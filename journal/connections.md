@@ -23,7 +23,7 @@ attempts, with no public setting for either.
 |---|---|
 | TCP keepalive and `TCP_USER_TIMEOUT` | The kernel of a paused process still acknowledges. Not built. |
 | Server pings every 2 s, client read timeout | A server pings only a silent client, so a client that only sends would time out on a healthy server. Not built alone. |
-| The same, plus one probe RPC after 3 s of silence, and a disconnection after 6 s | Chosen. A healthy idle connection carries only the server's pings. |
+| The same, plus one probe RPC after 3 s of silence, and a disconnection after 6 s | Chosen. The guess that the server pings every 2 s was wrong: gRPC raises that interval to 10 s too. |
 
 While a channel is in `TRANSIENT_FAILURE`, a timer calls `resetConnectBackoff` after 0.1 s, doubling
 to 1 s. None of the alternatives was timed.

@@ -28,6 +28,9 @@ final class RocksTuning implements AutoCloseable {
   RocksTuning(long memoryBytes) {
     options
         .setCreateIfMissing(true)
+        // Without a write-ahead log, RocksDB promises to recover a prefix of the writes only with
+        // this.
+        .setAtomicFlush(true)
         .setWriteBufferSize(Math.clamp(memoryBytes / 4 / MEMTABLE_COUNT, MIB, MAX_MEMTABLE_BYTES))
         .setMaxWriteBufferNumber(MEMTABLE_COUNT)
         .setMemtablePrefixBloomSizeRatio(0.02)
