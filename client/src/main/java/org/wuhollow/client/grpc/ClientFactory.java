@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.engine.DefaultLedgerClient;
+import org.wuhollow.client.runtime.EventLoop;
 import org.wuhollow.client.runtime.SharedEventLoop;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -25,12 +26,17 @@ public final class ClientFactory {
   private ClientFactory() {}
 
   public static LedgerClient openClient(Path organizationDirectory) throws IOException {
+    return openClient(organizationDirectory, SharedEventLoop.selectNext());
+  }
+
+  public static LedgerClient openClient(Path organizationDirectory, EventLoop loop)
+      throws IOException {
     OrganizationDirectory directory = OrganizationDirectory.load(organizationDirectory);
     NetworkConfiguration configuration =
         UpdatesFile.applyUpdates(organizationDirectory, loadGenesis(directory));
     LedgerClient client =
         new DefaultLedgerClient(
-            SharedEventLoop.selectNext(),
+            loop,
             new GrpcConnector(directory, configuration),
             configuration,
             directory.getName(),

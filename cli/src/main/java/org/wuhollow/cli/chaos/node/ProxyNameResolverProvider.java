@@ -12,12 +12,12 @@ import java.util.Map;
 import java.util.Objects;
 
 /** Resolves the address of each other node to the loopback proxy of this node's link to it. */
-final class ProxyNameResolverProvider extends NameResolverProvider {
+public final class ProxyNameResolverProvider extends NameResolverProvider {
   private static final int HIGHEST_PRIORITY = 10;
 
   private final Map<Integer, Integer> proxyPortsByNodePort;
 
-  ProxyNameResolverProvider(Map<Integer, Integer> proxyPortsByNodePort) {
+  public ProxyNameResolverProvider(Map<Integer, Integer> proxyPortsByNodePort) {
     this.proxyPortsByNodePort = Map.copyOf(proxyPortsByNodePort);
   }
 

@@ -1,0 +1,164 @@
+package org.wuhollow.system.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.wuhollow.audit.AuditOptions;
+import org.wuhollow.audit.AuditReport;
+import org.wuhollow.audit.Auditor;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.Outcome;
+import org.wuhollow.client.reader.ProofVerifier;
+import org.wuhollow.client.reader.VerifiedProof;
+import org.wuhollow.core.config.UnsupportedVersionException;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.peer.commit.LedgerEnvironment;
+import org.wuhollow.peer.recovery.PeerBackup;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SnapshotManifest;
+import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.storage.AtomicFile;
+import org.wuhollow.storage.LocalFileSystem;
+
+/**
+ * This release reads every fixture. When one fails, add a migration; never regenerate a released
+ * fixture.
+ */
+final class FormatCompatibilityTest {
+  private static final String ARCHIVES = "org.wuhollow.system.formats.Fixture#listArchives";
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @MethodSource(ARCHIVES)
+  void storedFilesHaveTheExpectedContent(Path archive) throws IOException {
+    Fixture fixture = Fixture.unpackArchive(archive, directory);
+    Fixture.Expectation expected = fixture.readExpectation();
+
+    AuditReport audit = Auditor.audit(AuditOptions.of(fixture.getCluster().path()));
+    assertThat(audit.failures()).isEmpty();
+    assertThat(audit.commitHash()).isEqualTo(expected.commitHash());
+    assertThat(audit.flagCounts()).isEqualTo(expected.flagCounts());
+    for (String peer :
+        List.of(Fixture.SORTED_RUNS_PEER, Fixture.ROCKSDB_PEER, Fixture.ARCHIVING_PEER)) {
+      // Unlike a start, this does not rebuild a state that it cannot read.
+      try (Ledger ledger =
+          Ledger.openExisting(fixture.createLedgerEnvironment(peer)).orElseThrow()) {
+        assertThat(ledger.getFirstHeight()).isEqualTo(1);
+        assertThat(ledger.getHead().commitHash().toHex()).isEqualTo(expected.commitHash());
+        assertThat(ledger.getConfiguration().getNumber()).isEqualTo(1);
+        assertThat(
+                ledger
+                    .getTransactionStatus(
+                        Hash.fromHex(expected.firstDepositId()), 0, expected.height())
+                    .getFlag())
+            .isEqualTo(ValidityFlag.VALID);
+      }
+    }
+    Hash networkId = fixture.getCluster().loadGenesisConfiguration().getNetworkId();
+    assertThat(
+            ProofVerifier.verifyProof(Files.readAllBytes(fixture.getProofFile()), networkId)
+                .claim())
+        .isInstanceOf(VerifiedProof.ValidTransaction.class);
+  }
+
+  @ParameterizedTest
+  @MethodSource(ARCHIVES)
+  void nodesStartFromTheirDataAndCommitMore(Path archive) throws Exception {
+    assertNetworkContinues(Fixture.unpackArchive(archive, directory));
+  }
+
+  @ParameterizedTest
+  @MethodSource(ARCHIVES)
+  void peersStartFromTheBackupAndFromTheSnapshot(Path archive) throws Exception {
+    Fixture fixture = Fixture.unpackArchive(archive, directory);
+    ClusterDirectory cluster = fixture.getCluster();
+    for (NodeDefinition definition : cluster.loadGenesisConfiguration().getPeers()) {
+      NodeDirectory peer = cluster.getNode(definition.getName());
+      LocalFileSystem.INSTANCE.deleteRecursively(peer.getDataDirectory());
+      if (definition.getName().equals(Fixture.SORTED_RUNS_PEER)) {
+        PeerBackup.restoreBackup(fixture.getBackupDirectory(), peer);
+      } else {
+        Fixture.copyFiles(
+            fixture.getBackupDirectory().resolve("data/snapshot"),
+            peer.getDataDirectory().resolve("snapshot"));
+      }
+      // Without this file, no peer can replay from the genesis instead.
+      Files.delete(peer.getInitialStateFile());
+    }
+
+    assertNetworkContinues(fixture);
+  }
+
+  @Test
+  void refusesABlockLogAndAnInitialStateOfALaterVersion() throws IOException {
+    Fixture fixture = Fixture.unpackArchive(Fixture.listArchives().getLast(), directory);
+    LedgerEnvironment environment = fixture.createLedgerEnvironment(Fixture.SORTED_RUNS_PEER);
+    Path segment =
+        Fixture.listFiles(environment.getBlockDirectory()).stream()
+            .filter(file -> file.toString().endsWith(".log"))
+            .toList()
+            .getLast();
+
+    for (Path file : List.of(environment.initialStateFile(), segment)) {
+      byte[] content = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(4, 99).array();
+      Files.write(file, content);
+      assertThatThrownBy(() -> Ledger.rebuild(environment))
+          .isInstanceOf(IOException.class)
+          .hasMessageContainingAll(file.toString(), "later release", "version is 99");
+      assertThat(file).hasBinaryContent(content);
+    }
+  }
+
+  @Test
+  void refusesASnapshotAndABackupOfALaterVersion() throws IOException {
+    Fixture fixture = Fixture.unpackArchive(Fixture.listArchives().getLast(), directory);
+    Path backup = fixture.getBackupDirectory();
+    NodeDirectory peer = fixture.getCluster().getNode(Fixture.SORTED_RUNS_PEER);
+    new AtomicFile(LocalFileSystem.INSTANCE, peer.getDataDirectory().resolve("snapshot/manifest"))
+        .write(SnapshotManifest.newBuilder().setFormatVersion(99).build().toByteArray());
+    Files.move(backup.resolve("backup-complete-1"), backup.resolve("backup-complete-99"));
+
+    try (var network = new FixtureNetwork(fixture, Clock.systemUTC())) {
+      assertThatThrownBy(network::startNodes)
+          .isInstanceOf(UnsupportedVersionException.class)
+          .hasMessageContaining("snapshot is 99");
+    }
+    assertThatThrownBy(() -> PeerBackup.restoreBackup(backup, peer))
+        .isInstanceOf(UnsupportedVersionException.class)
+        .hasMessageContaining("backup is 99");
+  }
+
+  private static void assertNetworkContinues(Fixture fixture) throws Exception {
+    Fixture.Expectation expected = fixture.readExpectation();
+    try (var network = new FixtureNetwork(fixture, Clock.systemUTC())) {
+      network.startNodes();
+      network.waitUntilAll(status -> status.height() == expected.height());
+      assertThat(network.getStatus(Fixture.ROCKSDB_PEER).commitHash())
+          .isEqualTo(expected.commitHash());
+      assertThat(network.fetchHoldings()).isEqualTo(expected.holdings());
+
+      LedgerClient client = network.getClient();
+      assertThat(client.submit(network.createDeposit(0)).join())
+          .isInstanceOf(Outcome.AlreadyCommitted.class);
+      assertThat(client.submit(network.createDeposit(expected.depositCount())).join())
+          .isInstanceOf(Outcome.Committed.class);
+      assertThat(network.fetchBalance()).isEqualTo((expected.depositCount() + 1) + ".00");
+      network.waitUntilAll(status -> status.height() > expected.height());
+    }
+    assertThat(Auditor.audit(AuditOptions.of(fixture.getCluster().path())).failures()).isEmpty();
+  }
+}

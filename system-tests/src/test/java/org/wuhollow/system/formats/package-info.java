@@ -1,0 +1,2 @@
+/** Data directories that earlier releases wrote, and the tests that every release reads them. */
+package org.wuhollow.system.formats;
