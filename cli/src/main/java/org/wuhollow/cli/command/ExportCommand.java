@@ -57,6 +57,9 @@ final class ExportCommand implements Callable<Integer> {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new IllegalArgumentException("--output " + file + " must be a regular file");
     }
+    if (!Files.isDirectory(file.toAbsolutePath().resolveSibling(""))) {
+      throw new IllegalArgumentException("the directory of --output " + file + " does not exist");
+    }
     Path temporaryFile = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
     Summary summary;
     try {

@@ -123,6 +123,9 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
   }
 
   private static String readText(Path file, ReadOptions options) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IllegalArgumentException(file + " is a directory; name a CSV file");
+    }
     byte[] bytes;
     try (InputStream input = Files.newInputStream(file)) {
       bytes = input.readNBytes(MAX_FILE_BYTES + 1);
