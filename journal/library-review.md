@@ -16,6 +16,11 @@ Three classes had their own copy of the remedy, and the others had none. Now eve
 `FileSystemException`, and `FailureText` adds root cause and remedy. Matching the text of `strerror`
 was rejected, because it depends on the locale.
 
+Twelve runs of that test with other seeds, half of them on RocksDB, passed, but their exit messages
+showed two more faults. A second thread could halt a peer before its damaged state was discarded, and
+so without the remedy. A store that threw its failure again at `close` turned it into "Self-suppression
+not permitted". Both are fixed and tested.
+
 ## The two-minute stall
 
 Two of three peers had a damaged block that their start needed. Each waited for two organizations to

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -134,9 +135,8 @@ public final class Ledger implements LedgerView, AutoCloseable {
       ledger.replayLog();
       return ledger;
     } catch (IOException | RuntimeException e) {
-      try (ledger) {
-        throw e;
-      }
+      LedgerStorage.closeAfterFailure(ledger, e);
+      throw e;
     }
   }
 
@@ -311,27 +311,34 @@ public final class Ledger implements LedgerView, AutoCloseable {
     storage.close(areReadersFinished);
   }
 
-  private void stopWithError(Throwable error) {
+  /**
+   * No other thread can report the failure, and so halt the node, before a damaged state is
+   * discarded.
+   */
+  private synchronized void stopWithError(Throwable error) {
     if (!failure.compareAndSet(null, error)) {
       return;
     }
-    budget.abort();
-    if (!isRecovered || isClosed.get()) {
-      return;
-    }
-    Throwable reportedError = error;
-    if (error instanceof StateDamagedException) {
-      try {
-        environment.stateStoreFactory().discard();
-        reportedError =
-            new StateDamagedException(
-                "The state is damaged, and the next start rebuilds it: " + error.getMessage(),
-                error);
-      } catch (IOException e) {
-        error.addSuppressed(e);
+    try {
+      if (isRecovered && !isClosed.get()) {
+        environment
+            .onFatalError()
+            .accept(error instanceof StateDamagedException ? discardState(error) : error);
       }
+    } finally {
+      budget.abort();
     }
-    environment.onFatalError().accept(reportedError);
+  }
+
+  private Throwable discardState(Throwable damage) {
+    try {
+      environment.stateStoreFactory().discard();
+      return new StateDamagedException(
+          "The state is damaged, and the next start rebuilds it: " + damage.getMessage(), damage);
+    } catch (IOException e) {
+      return new UncheckedIOException(
+          "Cannot discard the state after this: " + damage.getMessage(), e);
+    }
   }
 
   private RuntimeException describeStop() {

@@ -194,11 +194,14 @@ record LedgerStorage(
     }
   }
 
-  private static void closeAfterFailure(AutoCloseable resource, Exception failure) {
+  static void closeAfterFailure(AutoCloseable resource, Exception failure) {
     try {
       resource.close();
     } catch (Exception e) {
-      failure.addSuppressed(e);
+      // A failed store throws its first failure again.
+      if (!e.equals(failure)) {
+        failure.addSuppressed(e);
+      }
     }
   }
 }

@@ -3,7 +3,6 @@ package org.wuhollow.peer.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -113,6 +112,18 @@ class RecoveryTest {
   }
 
   @Test
+  void startReportsAFailureThatTheStoreThrowsAgainAtClose() throws Exception {
+    TestLedger ledger = openFaultyLedger();
+    ledger.commit(new TestTransaction(1, 5).addRead("open/a", 0));
+    ledger.close();
+    var error = new UncheckedIOException(new IOException("No space left on device"));
+    storeFactory.setReadError(error);
+    storeFactory.setCloseError(error);
+
+    assertThatThrownBy(ledger::reopen).isSameAs(error);
+  }
+
+  @Test
   void stateReadErrorStopsThePeerAndNeverBecomesAFlag() throws Exception {
     try (TestLedger ledger = openFaultyLedger()) {
       ledger.get().setReady(true);
@@ -121,7 +132,6 @@ class RecoveryTest {
 
       assertThatThrownBy(() -> ledger.commit(new TestTransaction(1, 5).addRead("open/a", 0)))
           .isSameAs(error);
-      waitUntil("the error is reported", () -> !ledger.getFatalErrors().isEmpty());
       assertThat(ledger.getFatalErrors().getFirst())
           .hasRootCauseMessage("injected")
           .hasMessageContaining("damaged, and the next start rebuilds it");
