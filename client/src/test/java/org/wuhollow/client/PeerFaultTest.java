@@ -48,6 +48,23 @@ class PeerFaultTest extends SimulatedClientTest {
   }
 
   @Test
+  void returnsGraduallyToPeerAfterLongOutage() {
+    FakePeer peer = network.getPeer(11);
+    peer.kill();
+    network.runLoad(client, 250, 2, index -> createIncrement("a" + index));
+    peer.restart();
+
+    assertAllCommitted(
+        network.runLoad(client, 500, 50, index -> createIncrement("b" + index)), 100);
+    assertThat(peer.proposalCount).isBetween(10, 100);
+
+    network.runLoad(client, 50, 2, index -> createIncrement("c" + index));
+    peer.proposalCount = 0;
+    network.runLoad(client, 100, 50, index -> createIncrement("d" + index));
+    assertThat(peer.proposalCount).isEqualTo(100);
+  }
+
+  @Test
   void watchesAgainAfterWatchingPeerDies() {
     loop.schedule(15, network.getPeer(11)::kill);
     assertAllCommitted(List.of(network.run(client, createIncrement("a"))), 50);

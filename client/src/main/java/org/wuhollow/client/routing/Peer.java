@@ -22,6 +22,7 @@ public final class Peer {
   private final NodeDefinition definition;
   private final NodeHealth health = new NodeHealth();
   private final DelayEstimator delay = new DelayEstimator();
+  private final SlowStart slowStart = new SlowStart();
   private final PeerConnection connection;
   private long lastMessageTimeMs = -1;
   private long lastSuccessMs = -1;
@@ -41,6 +42,7 @@ public final class Peer {
             },
             () -> {
               suspend();
+              slowStart.recordDisconnect(loop.getTimeMs());
               listener.onDisconnect(this);
             });
   }
@@ -69,6 +71,7 @@ public final class Peer {
         response -> {
           if (!response.hasFailure()) {
             lastSuccessMs = loop.getTimeMs();
+            slowStart.recordAnswer(lastSuccessMs);
           }
           if (isMeasured && response.hasFailure()) {
             delay.recordFailure(sendTimeMs);
@@ -96,6 +99,10 @@ public final class Peer {
     return lastMessageTimeMs;
   }
 
+  SlowStart getSlowStart() {
+    return slowStart;
+  }
+
   NodeHealth getHealth() {
     return health;
   }
@@ -117,6 +124,7 @@ public final class Peer {
           isProbeOpen = false;
           if (!response.hasFailure()) {
             health.recordSuccess();
+            slowStart.recordAnswer(loop.getTimeMs());
           }
         });
   }

@@ -67,10 +67,17 @@ public final class PeerGroup {
     return new PeerCall.Route(
         this,
         endorsementLatency,
-        isPinned ? 0 : spreader.selectIndex(),
+        isPinned ? 0 : selectEndorserIndex(),
         isPinned,
         allowsFailover,
         /* callsInstalledContract= */ false);
+  }
+
+  private int selectEndorserIndex() {
+    int index = spreader.selectIndex();
+    return peers.isEmpty() || peers.get(index).getSlowStart().admitRequest(loop.getTimeMs())
+        ? index
+        : index + 1;
   }
 
   /** Sends all endorsements to the first peer for a while. */
