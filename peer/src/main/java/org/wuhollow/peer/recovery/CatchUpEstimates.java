@@ -2,7 +2,7 @@ package org.wuhollow.peer.recovery;
 
 /** Predicts the time of each way to catch up. The rates are those of peers with 2 cores. */
 final class CatchUpEstimates {
-  private static final double HASH_BYTES_PER_SECOND = 100e6;
+  private static final double HASH_BYTES_PER_SECOND = 70e6;
   private static final double FETCH_BYTES_PER_SECOND = 80e6;
   private static final double INSTALL_BYTES_PER_SECOND = 120e6;
 
@@ -27,28 +27,15 @@ final class CatchUpEstimates {
     return stateBytes / INSTALL_BYTES_PER_SECOND;
   }
 
-  static double estimateFetchAndInstallSeconds(long stateBytes) {
-    return stateBytes / FETCH_BYTES_PER_SECOND + estimateInstallSeconds(stateBytes);
-  }
-
   static double estimateSnapshotSeconds(long stateBytes) {
+    double transferSeconds =
+        Math.max(estimateHashSeconds(stateBytes), stateBytes / FETCH_BYTES_PER_SECOND);
     return FOLLOWING_REPLAY_FACTOR
-        * (SNAPSHOT_FIXED_SECONDS
-            + estimateHashSeconds(stateBytes)
-            + estimateFetchAndInstallSeconds(stateBytes));
+        * (SNAPSHOT_FIXED_SECONDS + transferSeconds + estimateInstallSeconds(stateBytes));
   }
 
   static double estimateReplaySeconds(long blockBytes, int processorCount) {
     return blockBytes
         / Math.min(REPLAY_BYTES_PER_CORE_SECOND * processorCount, MAX_REPLAY_BYTES_PER_SECOND);
-  }
-
-  /** Returns whether a replay whose gap shrank as given ends before a snapshot can be installed. */
-  static boolean isReplayFaster(
-      long earlierGapBlocks, long gapBlocks, double elapsedSeconds, long missingBytes) {
-    return gapBlocks * elapsedSeconds
-        < (earlierGapBlocks - gapBlocks)
-            * FOLLOWING_REPLAY_FACTOR
-            * estimateFetchAndInstallSeconds(missingBytes);
   }
 }

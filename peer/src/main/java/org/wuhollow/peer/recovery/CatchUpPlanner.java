@@ -11,7 +11,9 @@ final class CatchUpPlanner {
   private static final Duration MIN_SNAPSHOT_INTERVAL = Duration.ofMinutes(10);
 
   /** A shorter measurement of the replay mostly measures the JIT compiler. */
-  private static final Duration MIN_MEASURED_INTERVAL = Duration.ofSeconds(15);
+  private static final double MIN_MEASURED_SECONDS = 15;
+
+  private static final double MAX_UNMEASURED_SECONDS = 60;
 
   private final CatchUpMode mode;
   private final PeerSurvey survey;
@@ -82,7 +84,10 @@ final class CatchUpPlanner {
       // The replay would start by loading the initial state, which has about the state's size.
       return predictedSeconds + CatchUpEstimates.estimateInstallSeconds(source.getStateBytes());
     }
-    return maxGapBlocks == 0 || progress.getPhaseDuration().compareTo(MIN_MEASURED_INTERVAL) < 0
+    // A slow start must not replace a short replay by a snapshot, which pauses it.
+    double unmeasuredSeconds =
+        Math.clamp(2 * predictedSeconds, MIN_MEASURED_SECONDS, MAX_UNMEASURED_SECONDS);
+    return maxGapBlocks == 0 || progress.getPhaseDuration().toSeconds() < unmeasuredSeconds
         ? predictedSeconds
         : progress.estimatePhaseSeconds().orElse(Double.POSITIVE_INFINITY);
   }

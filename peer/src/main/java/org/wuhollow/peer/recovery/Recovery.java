@@ -139,7 +139,7 @@ public final class Recovery {
           if (ledger.isReady()) {
             deleteDisplacedBlocksOnce(ledger);
             maintainHistory(keeper);
-          } else if (tryToStageSnapshot(ledger, knownHeight)) {
+          } else if (tryToStageSnapshot(ledger)) {
             return;
           } else if (!keeper.repairSegment()) {
             Thread.sleep(STEP_INTERVAL);
@@ -193,26 +193,14 @@ public final class Recovery {
     return nowNanos - backfillStartNanos.getAsLong() >= 0;
   }
 
-  /**
-   * Replay continues while the sources hash, so a wrong prediction costs little. It pauses during
-   * the download, whose CPU, link and disk it would share, unless its measured rate lets it finish
-   * first.
-   */
-  private boolean tryToStageSnapshot(Ledger ledger, LongSupplier knownHeight)
-      throws IOException, InterruptedException {
-    long attemptNanos = System.nanoTime();
-    long gapBlocks = knownHeight.getAsLong() - ledger.getHeight();
+  /** The replay pauses during the download, whose CPU, link and disk it would share. */
+  private boolean tryToStageSnapshot(Ledger ledger) throws IOException, InterruptedException {
     var isReplayPaused = new AtomicBoolean();
     snapshots.setCancellationCondition(ledger::isReady);
     snapshots.setDownloadListener(
-        missingBytes -> {
-          if (!CatchUpEstimates.isReplayFaster(
-              gapBlocks,
-              knownHeight.getAsLong() - ledger.getHeight(),
-              (System.nanoTime() - attemptNanos) / 1e9,
-              missingBytes)) {
+        () -> {
+          if (!isReplayPaused.getAndSet(true)) {
             replayPermit.acquireUninterruptibly();
-            isReplayPaused.set(true);
           }
         });
     try {
@@ -232,7 +220,7 @@ public final class Recovery {
       LOG.info("The replay reached the head before the snapshot arrived");
     } finally {
       snapshots.setCancellationCondition(() -> false);
-      snapshots.setDownloadListener(_ -> {});
+      snapshots.setDownloadListener(() -> {});
       if (isReplayPaused.get()) {
         replayPermit.release();
       }

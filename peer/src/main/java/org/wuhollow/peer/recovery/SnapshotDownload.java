@@ -54,7 +54,7 @@ final class SnapshotDownload {
 
   private int timeoutCount;
   private BooleanSupplier isObsolete = () -> false;
-  private LongConsumer downloadListener = _ -> {};
+  private Runnable downloadListener = () -> {};
 
   SnapshotDownload(
       FileSystem fileSystem,
@@ -86,8 +86,11 @@ final class SnapshotDownload {
       return resumedHeight;
     }
     Map<NodeDefinition, LedgerDescription> ledgers = describeReadyLedgers(candidates);
-    ManifestCollector.SignedManifest signed = obtainManifest(ledgers, committedHeight, adminKey);
-    try (StagedSnapshot staged = StagedSnapshot.create(fileSystem, directory, signed.manifest())) {
+    ChunkFiles chunks = StagedSnapshot.resetDirectory(fileSystem, directory);
+    ManifestCollector.SignedManifest signed =
+        obtainManifest(ledgers, committedHeight, adminKey, chunks);
+    try (StagedSnapshot staged =
+        StagedSnapshot.create(fileSystem, directory, signed.manifest(), chunks)) {
       downloadParts(staged, signed.signers());
     }
     return signed.manifest().getHeight();
@@ -120,8 +123,8 @@ final class SnapshotDownload {
     isObsolete = condition;
   }
 
-  /** {@code listener} gets the bytes of the missing chunks when their download begins. */
-  void setDownloadListener(LongConsumer listener) {
+  /** {@code listener} runs at least once when a download begins. */
+  void setDownloadListener(Runnable listener) {
     downloadListener = listener;
   }
 
@@ -147,7 +150,8 @@ final class SnapshotDownload {
   private ManifestCollector.SignedManifest obtainManifest(
       Map<NodeDefinition, LedgerDescription> ledgers,
       long committedHeight,
-      @Nullable SigningKey adminKey)
+      @Nullable SigningKey adminKey,
+      ChunkFiles chunks)
       throws SourcesUnavailableException, InterruptedException {
     TrustRule rule = trustRules.apply(survey.getConfiguration());
     long height =
@@ -178,18 +182,38 @@ final class SnapshotDownload {
         height,
         peers.stream().map(NodeDefinition::getName).toList());
     long stateBytes = Math.max(1, getMedian(ledgers.values(), LedgerDescription::getStateBytes));
+    try (var prefetcher = new ChunkPrefetcher(connections, peers, height, chunks)) {
+      var collector =
+          new ManifestCollector(connections, survey, trustRules, genesis, adminKey, height);
+      return collectManifest(collector, peers, stateBytes, prefetcher);
+    }
+  }
+
+  private ManifestCollector.SignedManifest collectManifest(
+      ManifestCollector collector,
+      List<NodeDefinition> peers,
+      long stateBytes,
+      ChunkPrefetcher prefetcher)
+      throws SourcesUnavailableException, InterruptedException {
+    // Another organization's hashes could fill the disk, and repeated failures starve the replay.
+    boolean shouldPrefetch =
+        failedAttemptCount == 0
+            && peers.getFirst().getOrganizationId() == survey.getOwnOrganizationId();
+    LongConsumer onProgress =
+        hashedBytes -> {
+          reportProgress(
+              RecoveryProgress.Phase.HASHING_SNAPSHOT,
+              (double) hashedBytes / stateBytes,
+              CatchUpEstimates.estimateInstallSeconds(stateBytes));
+          if (shouldPrefetch && hashedBytes > 0) {
+            downloadListener.run();
+            prefetcher.startOnce();
+          }
+        };
     var deadline = new SigningDeadline(System::nanoTime, stateBytes, timeoutCount);
     try {
       ManifestCollector.SignedManifest signed =
-          new ManifestCollector(connections, survey, trustRules, genesis, adminKey, height)
-              .collectManifest(
-                  peers,
-                  deadline,
-                  hashedBytes ->
-                      reportProgress(
-                          RecoveryProgress.Phase.HASHING_SNAPSHOT,
-                          (double) hashedBytes / stateBytes,
-                          CatchUpEstimates.estimateFetchAndInstallSeconds(stateBytes)));
+          collector.collectManifest(peers, deadline, onProgress);
       failedAttemptCount = 0;
       timeoutCount = 0;
       return signed;
@@ -233,7 +257,7 @@ final class SnapshotDownload {
                 1 - (missingChunkCount + staged.listMissingBlocks().size() / 8.0) / partCount,
                 installSeconds);
     onPart.accept(missingChunks.size());
-    downloadListener.accept((long) missingChunks.size() * StateChunk.TARGET_BYTES);
+    downloadListener.run();
     new ParallelDownload(connections, sources, ParallelDownload.CATCH_UP_WINDOW_PARTS)
         .downloadParts(
             missingChunks.size(),

@@ -1,7 +1,6 @@
 package org.wuhollow.peer.recovery;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -12,7 +11,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.commit.SnapshotInstaller;
@@ -25,7 +23,6 @@ import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.DamagedFileException;
-import org.wuhollow.storage.FileHandle;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LogOptions;
 import org.wuhollow.storage.SegmentedLog;
@@ -38,13 +35,17 @@ import org.wuhollow.storage.StateRecord;
  */
 final class StagedSnapshot implements AutoCloseable {
   private static final String MANIFEST_NAME = "manifest";
+  private static final String COMPLETE_NAME = "complete";
+  private static final String WINDOW_NAME = "window";
 
   private final FileSystem fileSystem;
   private final Path directory;
   private final SnapshotManifest manifest;
+  private final ChunkFiles chunks;
   private final SegmentedLog window;
 
-  private StagedSnapshot(FileSystem fileSystem, Path directory, SnapshotManifest manifest) {
+  private StagedSnapshot(
+      FileSystem fileSystem, Path directory, SnapshotManifest manifest, ChunkFiles chunks) {
     if (manifest.getFormatVersion() != PinnedSnapshot.FORMAT_VERSION) {
       throw new UnsupportedVersionException(
           "format_version of " + directory,
@@ -54,20 +55,30 @@ final class StagedSnapshot implements AutoCloseable {
     this.fileSystem = fileSystem;
     this.directory = directory;
     this.manifest = manifest;
+    this.chunks = chunks;
     window =
         SegmentedLog.open(
             fileSystem,
-            directory.resolve("window"),
+            directory.resolve(WINDOW_NAME),
             LogOptions.startingAt(manifest.getHeight() - manifest.getWindowBlocksCount() + 1)
                 .withDamagedTailTruncation());
   }
 
-  /** Replaces the directory's content. */
-  static StagedSnapshot create(FileSystem fileSystem, Path directory, SnapshotManifest manifest)
-      throws IOException {
-    delete(fileSystem, directory);
+  /** Prepares the directory for another snapshot. Chunk files stay, since some may belong to it. */
+  static ChunkFiles resetDirectory(FileSystem fileSystem, Path directory) throws IOException {
+    fileSystem.createDirectories(directory);
+    new AtomicFile(fileSystem, directory.resolve(MANIFEST_NAME)).delete();
+    new AtomicFile(fileSystem, directory.resolve(COMPLETE_NAME)).delete();
+    fileSystem.deleteRecursively(directory.resolve(WINDOW_NAME));
+    fileSystem.syncDirectory(directory);
+    return new ChunkFiles(fileSystem, directory);
+  }
+
+  /** {@code chunks} is the result of {@link #resetDirectory}. */
+  static StagedSnapshot create(
+      FileSystem fileSystem, Path directory, SnapshotManifest manifest, ChunkFiles chunks) {
     new AtomicFile(fileSystem, directory.resolve(MANIFEST_NAME)).write(manifest.toByteArray());
-    return new StagedSnapshot(fileSystem, directory, manifest);
+    return new StagedSnapshot(fileSystem, directory, manifest, chunks);
   }
 
   static Optional<StagedSnapshot> open(FileSystem fileSystem, Path directory) throws IOException {
@@ -77,7 +88,11 @@ final class StagedSnapshot implements AutoCloseable {
       return bytes == null
           ? Optional.empty()
           : Optional.of(
-              new StagedSnapshot(fileSystem, directory, SnapshotManifest.parseFrom(bytes)));
+              new StagedSnapshot(
+                  fileSystem,
+                  directory,
+                  SnapshotManifest.parseFrom(bytes),
+                  new ChunkFiles(fileSystem, directory)));
     } catch (DamagedFileException e) {
       delete(fileSystem, directory);
       return Optional.empty();
@@ -108,31 +123,26 @@ final class StagedSnapshot implements AutoCloseable {
     window.append(block.toByteArray());
   }
 
-  /** Reads and hashes every chunk that is present. */
   List<Integer> listMissingChunks() {
     return IntStream.range(0, manifest.getStateChunkHashesCount())
         .parallel()
-        .filter(index -> readChunk(index) == null)
+        .filter(index -> !chunks.containsChunk(index, manifest.getStateChunkHashes(index)))
         .boxed()
         .toList();
   }
 
   void writeChunk(int index, ByteString records) throws IOException {
-    try (FileHandle file = fileSystem.openForWriting(getChunkFile(index))) {
-      file.truncate(0);
-      file.write(0, records.asReadOnlyByteBuffer());
-      file.sync();
-    }
+    chunks.writeChunk(index, manifest.getStateChunkHashes(index), records);
   }
 
   /** Records that every part has arrived. */
   void markComplete() {
     window.sync();
-    new AtomicFile(fileSystem, directory.resolve("complete")).write(new byte[0]);
+    new AtomicFile(fileSystem, directory.resolve(COMPLETE_NAME)).write(new byte[0]);
   }
 
   boolean isMarkedComplete() {
-    return fileSystem.exists(directory.resolve("complete")) && listMissingBlocks().isEmpty();
+    return fileSystem.exists(directory.resolve(COMPLETE_NAME)) && listMissingBlocks().isEmpty();
   }
 
   /** Throws {@link DamagedFileException} if a part is missing or damaged. */
@@ -185,31 +195,6 @@ final class StagedSnapshot implements AutoCloseable {
     if (index == manifest.getStateChunkHashesCount()) {
       return List.of();
     }
-    ByteString records = readChunk(index);
-    if (records == null) {
-      throw new DamagedFileException(getChunkFile(index), "it does not have the manifest's hash");
-    }
-    return StateChunk.decodeRecords(records);
-  }
-
-  private @Nullable ByteString readChunk(int index) {
-    if (!fileSystem.exists(getChunkFile(index))) {
-      return null;
-    }
-    try (FileHandle file = fileSystem.openForReading(getChunkFile(index))) {
-      int sizeBytes = (int) Math.min(file.getSize(), StateChunk.MAX_BYTES);
-      ByteString records = UnsafeByteOperations.unsafeWrap(file.readBytes(0, sizeBytes));
-      boolean isIntact =
-          StateChunk.computeHash(records)
-              .toByteString()
-              .equals(manifest.getStateChunkHashes(index));
-      return isIntact ? records : null;
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read " + getChunkFile(index), e);
-    }
-  }
-
-  private Path getChunkFile(int index) {
-    return directory.resolve(index + ".chunk");
+    return StateChunk.decodeRecords(chunks.readChunk(index, manifest.getStateChunkHashes(index)));
   }
 }

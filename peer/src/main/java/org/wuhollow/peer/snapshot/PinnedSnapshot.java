@@ -21,7 +21,9 @@ import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.protocol.HashedChunk;
 import org.wuhollow.protocol.PrepareSnapshotResponse;
+import org.wuhollow.protocol.ReadChunkRequest;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.StoredBlock;
 
@@ -40,6 +42,7 @@ public final class PinnedSnapshot implements AutoCloseable {
   /** A pin keeps overwritten entries alive in the store. */
   private static final Duration MAX_LIFETIME = Duration.ofMinutes(30);
 
+  private static final int MAX_LISTED_CHUNKS = 1_024;
   private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
 
   private final Ledger ledger;
@@ -48,7 +51,7 @@ public final class PinnedSnapshot implements AutoCloseable {
   private final long height;
   private final CompletableFuture<LedgerSnapshot> pin;
   private final Thread thread;
-  private final List<ByteString> chunkStartKeys = new CopyOnWriteArrayList<>();
+  private final List<HashedChunk> chunks = new CopyOnWriteArrayList<>();
   private final AtomicLong hashedBytes = new AtomicLong();
   private volatile @Nullable PrepareSnapshotResponse result;
   private volatile long lastUseNanos = System.nanoTime();
@@ -76,10 +79,18 @@ public final class PinnedSnapshot implements AutoCloseable {
         : PrepareSnapshotResponse.newBuilder().setHashedBytes(hashedBytes.get()).build();
   }
 
-  ByteString readChunk(int index, ChunkEncoder encoder) throws InterruptedException {
+  List<HashedChunk> listHashedChunks(long firstIndex) {
+    return chunks.stream().skip(firstIndex).limit(MAX_LISTED_CHUNKS).toList();
+  }
+
+  ByteString readChunk(ReadChunkRequest request, ChunkEncoder encoder) throws InterruptedException {
     lastUseNanos = System.nanoTime();
     long startNanos = System.nanoTime();
-    encodeChunk(encoder, chunkStartKeys.get(index));
+    encodeChunk(
+        encoder,
+        request.getStartKey().isEmpty()
+            ? chunks.get(request.getIndex()).getStartKey()
+            : request.getStartKey());
     throttle.pauseAfter(startNanos, 0);
     return encoder.copyBytes();
   }
@@ -158,8 +169,9 @@ public final class PinnedSnapshot implements AutoCloseable {
       long startNanos = System.nanoTime();
       ByteString nextStartKey = encodeChunk(encoder, startKey);
       if (encoder.getSizeBytes() > 0) {
-        chunkStartKeys.add(startKey);
-        manifest.addStateChunkHashes(encoder.computeHash().toByteString());
+        ByteString hash = encoder.computeHash().toByteString();
+        chunks.add(HashedChunk.newBuilder().setStartKey(startKey).setHash(hash).build());
+        manifest.addStateChunkHashes(hash);
         manifest.setStateBytes(manifest.getStateBytes() + encoder.getSizeBytes());
         hashedBytes.addAndGet(encoder.getSizeBytes());
       }
@@ -169,8 +181,8 @@ public final class PinnedSnapshot implements AutoCloseable {
   }
 
   private synchronized @Nullable ByteString encodeChunk(ChunkEncoder encoder, ByteString startKey) {
-    if (isReleased) {
-      throw new IllegalStateException("the snapshot at height " + height + " is released");
+    if (isReleased || !pin.isDone()) {
+      throw new IllegalStateException("the snapshot at height " + height + " is not pinned");
     }
     return encoder.encodeChunk(pin.join(), startKey);
   }

@@ -25,7 +25,9 @@ import org.wuhollow.protocol.BlockSummary;
 import org.wuhollow.protocol.BlockSummaryList;
 import org.wuhollow.protocol.ChunkHashList;
 import org.wuhollow.protocol.DescribeLedgerRequest;
+import org.wuhollow.protocol.HashedChunkList;
 import org.wuhollow.protocol.LedgerDescription;
+import org.wuhollow.protocol.ListHashedChunksRequest;
 import org.wuhollow.protocol.ListInitialStateChunksRequest;
 import org.wuhollow.protocol.PrepareSnapshotRequest;
 import org.wuhollow.protocol.PrepareSnapshotResponse;
@@ -117,6 +119,21 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
   }
 
   @Override
+  public void listHashedChunks(
+      ListHashedChunksRequest request, StreamObserver<HashedChunkList> responses) {
+    submitRequest(
+        controlExecutor,
+        responses,
+        () ->
+            HashedChunkList.newBuilder()
+                .addAllChunks(
+                    snapshots
+                        .getSnapshot(request.getSnapshotHeight())
+                        .listHashedChunks(Integer.toUnsignedLong(request.getFirstIndex())))
+                .build());
+  }
+
+  @Override
   public void readChunk(ReadChunkRequest request, StreamObserver<StateChunkData> responses) {
     submitRequest(
         bulkExecutor,
@@ -128,7 +145,7 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
                   ? initialState.readChunk(request.getIndex())
                   : snapshots
                       .getSnapshot(request.getSnapshotHeight())
-                      .readChunk(request.getIndex(), chunkEncoder);
+                      .readChunk(request, chunkEncoder);
           byteThrottle.pauseAfter(startNanos, records.size());
           return StateChunkData.newBuilder().setRecords(records).build();
         });

@@ -32,7 +32,7 @@ import org.wuhollow.protocol.SnapshotManifest;
  */
 class ManifestCollectorTest {
   private static final long HEIGHT = 7;
-  private static final long STATE_BYTES = 2_300_000_000L;
+  private static final long STATE_BYTES = 1_600_000_000L;
   private static final long POLL_SECONDS = 40;
 
   private enum Behavior {

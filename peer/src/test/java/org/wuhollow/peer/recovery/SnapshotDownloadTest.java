@@ -1,0 +1,188 @@
+package org.wuhollow.peer.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.generator.NetworkGenerator;
+import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.protocol.DescribeLedgerRequest;
+import org.wuhollow.protocol.HashedChunk;
+import org.wuhollow.protocol.HashedChunkList;
+import org.wuhollow.protocol.LedgerDescription;
+import org.wuhollow.protocol.ListHashedChunksRequest;
+import org.wuhollow.protocol.PrepareSnapshotRequest;
+import org.wuhollow.protocol.PrepareSnapshotResponse;
+import org.wuhollow.protocol.ReadChunkRequest;
+import org.wuhollow.protocol.RecoveryServiceGrpc;
+import org.wuhollow.protocol.SnapshotManifest;
+import org.wuhollow.protocol.StateChunkData;
+import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.storage.StateChunk;
+
+/** Downloads from one scripted source, which signs only after its last chunk was prefetched. */
+class SnapshotDownloadTest {
+  private static final long HEIGHT = 7;
+  private static final List<String> SIGNED_CHUNKS = List.of("first", "second", "third");
+
+  private final List<String> servedChunks = new CopyOnWriteArrayList<>();
+  private volatile List<String> unsignedChunks = SIGNED_CHUNKS;
+  private volatile boolean isSigning = true;
+  private Path stagingDirectory;
+  private NetworkConfiguration genesis;
+  private NodeContext context;
+  private PeerConnections connections;
+
+  @BeforeEach
+  void startSource(@TempDir Path directory) throws IOException {
+    stagingDirectory = directory.resolve("snapshot");
+    ClusterDirectory cluster =
+        NetworkGenerator.generate(
+            directory.resolve("cluster"),
+            new NetworkSpecification().setOrganizationCount(1).setOrdererCount(1));
+    genesis = cluster.loadGenesisConfiguration();
+    context = NodeContext.open(cluster.getNode(genesis.getPeers().getFirst().getName()));
+    context.startServer(List.of(new ScriptedSource()));
+    connections = new PeerConnections(context.getTransport());
+  }
+
+  @AfterEach
+  void stopSource() {
+    connections.close();
+    context.close();
+  }
+
+  @Test
+  void prefetchedChunkThatTheManifestLacksIsReplaced() throws Exception {
+    unsignedChunks = List.of("first", "a longer forgery", "third");
+
+    assertThat(stageSnapshot(createDownload())).isEqualTo(HEIGHT);
+
+    assertSignedChunksAreStaged();
+    assertThat(servedChunks)
+        .containsExactlyInAnyOrder("first", "a longer forgery", "third", "second");
+  }
+
+  @Test
+  void restartBeforeTheManifestKeepsThePrefetchedChunks() throws Exception {
+    isSigning = false;
+    SnapshotDownload cancelled = createDownload();
+    cancelled.setCancellationCondition(this::hasLastChunk);
+    assertThatThrownBy(() -> stageSnapshot(cancelled)).isInstanceOf(CancellationException.class);
+    assertThat(StagedSnapshot.open(LocalFileSystem.INSTANCE, stagingDirectory)).isEmpty();
+    isSigning = true;
+
+    assertThat(stageSnapshot(createDownload())).isEqualTo(HEIGHT);
+
+    assertSignedChunksAreStaged();
+    assertThat(servedChunks).containsExactlyInAnyOrderElementsOf(SIGNED_CHUNKS);
+  }
+
+  private void assertSignedChunksAreStaged() {
+    for (int i = 0; i < SIGNED_CHUNKS.size(); i++) {
+      assertThat(stagingDirectory.resolve(i + ".chunk")).hasContent(SIGNED_CHUNKS.get(i));
+    }
+  }
+
+  private boolean hasLastChunk() {
+    return Files.exists(stagingDirectory.resolve("2.chunk"));
+  }
+
+  private long stageSnapshot(SnapshotDownload download) throws Exception {
+    return download.stageSnapshot(stagingDirectory, genesis.getPeers(), 0, null);
+  }
+
+  private SnapshotDownload createDownload() {
+    var survey = new PeerSurvey(context.getNodeId(), () -> genesis, connections);
+    return new SnapshotDownload(
+        LocalFileSystem.INSTANCE,
+        genesis,
+        connections,
+        survey,
+        survey::createSnapshotRule,
+        new RecoveryProgress());
+  }
+
+  private final class ScriptedSource extends RecoveryServiceGrpc.RecoveryServiceImplBase {
+    @Override
+    public void describeLedger(
+        DescribeLedgerRequest request, StreamObserver<LedgerDescription> responses) {
+      sendResponse(
+          responses,
+          LedgerDescription.newBuilder().setIsReady(true).addSnapshotHeights(HEIGHT).build());
+    }
+
+    @Override
+    public void prepareSnapshot(
+        PrepareSnapshotRequest request, StreamObserver<PrepareSnapshotResponse> responses) {
+      var response =
+          PrepareSnapshotResponse.newBuilder().setHashedBytes(System.currentTimeMillis());
+      if (isSigning && hasLastChunk()) {
+        ByteString manifest =
+            SnapshotManifest.newBuilder()
+                .setFormatVersion(1)
+                .setHeight(HEIGHT)
+                .addAllStateChunkHashes(
+                    SIGNED_CHUNKS.stream().map(ScriptedSource::computeHash).toList())
+                .build()
+                .toByteString();
+        response
+            .setManifest(manifest)
+            .setSignature(
+                context
+                    .getSigningKey()
+                    .sign(SignatureDomain.SNAPSHOT, genesis.getNetworkId(), manifest));
+      }
+      sendResponse(responses, response.build());
+    }
+
+    @Override
+    public void listHashedChunks(
+        ListHashedChunksRequest request, StreamObserver<HashedChunkList> responses) {
+      var list = HashedChunkList.newBuilder();
+      for (String chunk : unsignedChunks.subList(request.getFirstIndex(), unsignedChunks.size())) {
+        list.addChunks(
+            HashedChunk.newBuilder()
+                .setStartKey(ByteString.copyFromUtf8(chunk))
+                .setHash(computeHash(chunk)));
+      }
+      sendResponse(responses, list.build());
+    }
+
+    @Override
+    public void readChunk(ReadChunkRequest request, StreamObserver<StateChunkData> responses) {
+      String chunk =
+          request.getStartKey().isEmpty()
+              ? SIGNED_CHUNKS.get(request.getIndex())
+              : request.getStartKey().toStringUtf8();
+      servedChunks.add(chunk);
+      sendResponse(
+          responses,
+          StateChunkData.newBuilder().setRecords(ByteString.copyFromUtf8(chunk)).build());
+    }
+
+    private static ByteString computeHash(String chunk) {
+      return StateChunk.computeHash(ByteString.copyFromUtf8(chunk)).toByteString();
+    }
+
+    private static <T> void sendResponse(StreamObserver<T> responses, T response) {
+      responses.onNext(response);
+      responses.onCompleted();
+    }
+  }
+}
