@@ -166,9 +166,9 @@ public final class Recovery {
     if (environment.fileSystem().exists(getStagingDirectory())) {
       StagedSnapshot.delete(environment.fileSystem(), getStagingDirectory());
     }
+    // Archiving waits for the backfill, so that each directory holds consecutive segments.
     if (keeper.repairSegment()
-        || (isBackfillDue && keeper.backfillSegment())
-        || keeper.archiveSegment()) {
+        || (isBackfillDue && (keeper.backfillSegment() || keeper.archiveSegment()))) {
       return;
     }
     keeper.scrubBlocks();
