@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -107,7 +106,8 @@ final class SnapshotDownload {
       if (staged == null || height <= Math.max(committedHeight, lastAttemptedHeight)) {
         return 0;
       }
-      List<NodeDefinition> holders = listHolders(describeReadyLedgers(candidates), height);
+      List<NodeDefinition> holders =
+          SnapshotHeights.listHolders(describeReadyLedgers(candidates), height);
       if (holders.isEmpty()) {
         return 0;
       }
@@ -155,24 +155,27 @@ final class SnapshotDownload {
       throws SourcesUnavailableException, InterruptedException {
     TrustRule rule = trustRules.apply(survey.getConfiguration());
     long height =
-        ledgers.values().stream()
-            .flatMap(ledger -> ledger.getSnapshotHeightsList().stream())
-            .filter(held -> held > Math.max(committedHeight, lastAttemptedHeight))
-            .filter(held -> rule.isSatisfiedBy(listHolders(ledgers, held)))
-            .max(Comparator.naturalOrder())
-            .orElse(0L);
+        SnapshotHeights.findSharedHeight(
+            ledgers, rule, Math.max(committedHeight, lastAttemptedHeight));
+    List<NodeDefinition> candidates = SnapshotHeights.listHolders(ledgers, height);
+    if (height == 0) {
+      List<NodeDefinition> readyPeers = List.copyOf(ledgers.keySet());
+      long leadBlocks = measureLeadBlocks(readyPeers);
+      // A second requester sees this request only if it surveys later, so the survey comes last.
+      Map<NodeDefinition, LedgerDescription> latest = describeReadyLedgers(readyPeers);
+      height =
+          SnapshotHeights.computeNewHeight(
+              getMedian(latest.values(), LedgerDescription::getHeight), leadBlocks);
+      candidates = PeerSurvey.listLeastBusyPeers(latest, connections::hasFailedRecently);
+    }
     List<NodeDefinition> peers =
         PeerSurvey.selectOnePerOrganization(
-            height > 0
-                ? listHolders(ledgers, height)
-                : PeerSurvey.listLeastBusyPeers(ledgers, connections::hasFailedRecently),
-            rule.getMinOrganizationCount() + getSpareSignerCount(rule));
+            candidates, rule.getMinOrganizationCount() + getSpareSignerCount(rule));
     if (peers.isEmpty() || (adminKey == null && !rule.isSatisfiedBy(peers))) {
       throw new SourcesUnavailableException(
           "a snapshot needs ready peers of %d organizations, this one among them"
               .formatted(rule.getMinOrganizationCount()));
     }
-    height = height > 0 ? height : chooseHeight(peers);
     if (height <= committedHeight) {
       throw new SourcesUnavailableException("no peer is above height " + committedHeight);
     }
@@ -230,14 +233,16 @@ final class SnapshotDownload {
         SPARE_SIGNER_COUNT, failedAttemptCount == 0 ? 0 : rule.getMinOrganizationCount() - 1);
   }
 
-  /** Returns the head of an idle network, and otherwise a height that it reaches soon. */
-  private long chooseHeight(List<NodeDefinition> peers) throws InterruptedException {
+  /**
+   * Returns the blocks that the network commits in {@link #LEAD_TIME}, which is 0 if it is idle.
+   */
+  private long measureLeadBlocks(List<NodeDefinition> peers) throws InterruptedException {
     long earlierHeight = sampleHeight(peers);
     long startNanos = System.nanoTime();
     Thread.sleep(RATE_SAMPLE_INTERVAL);
     long laterHeight = sampleHeight(peers);
     double leadFactor = (double) LEAD_TIME.toNanos() / (System.nanoTime() - startNanos);
-    return laterHeight + (long) Math.ceil(Math.max(0, laterHeight - earlierHeight) * leadFactor);
+    return (long) Math.ceil(Math.max(0, laterHeight - earlierHeight) * leadFactor);
   }
 
   private long sampleHeight(List<NodeDefinition> peers) throws InterruptedException {
@@ -290,14 +295,6 @@ final class SnapshotDownload {
       throw new CancellationException("the snapshot is no longer needed");
     }
     progress.update(phase, fraction, laterSeconds);
-  }
-
-  private static List<NodeDefinition> listHolders(
-      Map<NodeDefinition, LedgerDescription> ledgers, long height) {
-    return ledgers.entrySet().stream()
-        .filter(entry -> entry.getValue().getSnapshotHeightsList().contains(height))
-        .map(Map.Entry::getKey)
-        .toList();
   }
 
   /** The median, so that one liar cannot move the result. */

@@ -87,6 +87,7 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
   @Override
   public void describeLedger(
       DescribeLedgerRequest request, StreamObserver<LedgerDescription> responses) {
+    int organizationId = CallerIdentity.getCurrent().organizationId();
     submitRequest(
         controlExecutor,
         responses,
@@ -101,6 +102,7 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
                         .getBlockLog()
                         .estimateBytesAbove(
                             Math.clamp(request.getCommittedHeight(), 0, ledger.getHeight())))
+                .setRequestedSnapshotHeight(snapshots.findRequestedHeight(organizationId))
                 .addAllSnapshotHeights(snapshots.listHeights())
                 .addAllConfigurationUpdates(
                     ledger.getConfigurationUpdates(

@@ -36,6 +36,18 @@ final class SnapshotRegistry implements AutoCloseable {
     return List.copyOf(entryByHeight.keySet());
   }
 
+  /** Returns 0 if the organization has no snapshot here. */
+  synchronized long findRequestedHeight(int organizationId) {
+    return entryByHeight.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().organizationId() == organizationId
+                    && !entry.getValue().snapshot().isReleased())
+        .mapToLong(Map.Entry::getKey)
+        .max()
+        .orElse(0);
+  }
+
   synchronized PinnedSnapshot getSnapshot(long height) {
     if (!listHeights().contains(height)) {
       throw Status.NOT_FOUND
