@@ -1,0 +1,110 @@
+# Many clients and many organizations
+
+## Problem
+
+On the reference setup, 1,008 SDK instances [committed 8,040 of 12,000 tx/s](tuning-the-reference-setup.md#many-sdk-instances),
+and no network above 63 nodes had run. Both cases have one cause: few operations per bundle and endorser.
+
+All measurements here come from 20 cores shared with unrelated work, at a load average of 60 to 200.
+Counts are reliable, CPU times are inflated, and latencies mean little. No run reached 12,000 tx/s.
+
+## Connections
+
+One cold JVM opened 1,008 connections to another, each sized for two cores. One run of each version.
+
+| CPU time, without the JIT compiler and the collector | Before | After | Change |
+|---|---|---|---|
+| Client, per connection | 7.8 ms | 6.4 ms | The credential is parsed, and a certificate verified, only once |
+| Server, per connection | 4.4 ms | 3.3 ms | The same |
+| Client, all connections idle | 8% of a core | 1% | A ping every 30 s (now 20 s) instead of 2 s; [probes](connections.md#failure-detection) only while a client waits |
+| Server, all connections idle | 7% | 0 | The same; the 6 s sample held no ping |
+
+The compiler takes about as much again. A 2-core host has one event loop, so its connections took it
+8 s. A request is hedged after about 1 s, which opens a connection to the next peer, and a handshake that
+is silent for 6 s is closed. A starved local run reproduced the errors of the reference setup. The
+limit of 1,024 connections per organization is not involved: each had 72 at a node.
+
+The guess that our own certificate code dominated was wrong: it was a fifth, and the rest is cold gRPC,
+Netty and TLS code. **A thousand cold clients that start at full rate in the same second still see
+seconds of delay or timeouts**, so `many-clients.yaml` starts slowly. A limit on concurrent handshakes
+was rejected on paper, because connections to dead hosts would hold its permits.
+
+## Messages
+
+A bundle costs a request and a response per endorser, and five more messages for its submission, watch
+and notification. At 12 tx/s a client has bundles of one.
+
+| Option | Result |
+|---|---|
+| A longer fixed window | Rejected on paper: it delays an idle network. |
+| A window from the peer's session count | Rejected on paper: idle sessions would delay one busy client. |
+| Peers advise a window from the bundles per second in recent blocks | Chosen. One rule covers many clients and many organizations, and gives no advice at the reference setup's 700 bundles a second. A member that floods small bundles can add up to 300 ms to other small clients. |
+| Also a window from the latency of the own peer, for a client too starved to commit anything | Above 100 ms it added 300 ms behind a merely distant peer, and failed `PeerFaultTest`. It now applies above 500 ms. Its gain is not measured. |
+| No separate watch request | Not built: it saves 2 of about 15 messages per bundle. |
+
+An eighteenth of the target: 56 instances at 12 tx/s each, 14 peers, one orderer, the first-tier compiler
+only, and the advisor's rates divided by 18. Two alternated runs of 12 s each; all committed and passed the audit.
+
+| | No advice | Advised 276 ms |
+|---|---|---|
+| Messages a second at the busiest trader's peer | 1,048; 1,082 | 379; 383 |
+| Endorsement requests a second at a warehouse's peer | 221; 224 | 114; 113 |
+| Messages a second at the orderer | 1,426; 1,522 | 550; 550 |
+| Ledger bytes per transaction | 619; 625 | 379; 377 |
+| CPU ms per transaction: load generator | 2.2; 2.2 | 1.6; 1.4 |
+| The busiest peer | 0.70; 0.67 | 0.49; 0.43 |
+| The orderer | 0.57; 0.57 | 0.40; 0.33 |
+| p99, ms | 210; 113 | 382; 405 |
+
+At this rate the CPU figures are mostly per-block costs and thread wake-ups. At a ninth of the target,
+the generator took 1.3 ms per transaction. A third of the target collapsed for lack of CPU, with the advice too.
+
+## Model at 12,000 tx/s
+
+A throwaway simulation drew the default workload's callers and guards, and applied the bundling window,
+the choice of witnesses and the root window. It gives 378 bytes for the run above, and 291 bytes and
+1,900 roots a second for the reference setup, which measured 306 bytes. For 1,008 instances without
+advice it gives 1,003 bytes, against 829 measured in overload. CPU assumes 130 µs per message and 100 µs per proposal.
+
+| Organizations, clients | Bundling, root window (ms) | Endorsers each | Bundles/s | Requests per tx | Proposals per request | Client messages per tx | Roots/s | Bytes per tx | Busiest endorser, % of a core |
+|---|---|---|---|---|---|---|---|---|---|
+| 14, 14 | 20, 14 | 2 | 700 | 0.43 | 7.4 | 1.2 | 1,900 | 291 | 33 |
+| 14, 1,008 before | under 7, 42 | 3 | 11,900 | 3.2 | 1.0 | 11.3 | 1,000 | 1,003 | **150** |
+| 14, 1,008 | 276, 42 | 3 | 2,900 | 1.2 | 2.7 | 3.6 | 1,000 | 482 | 40 |
+| 60, 60 before | 20, 150 | 3 | 2,500 | 1.5 | 2.2 | 3.9 | 1,300 | 538 | 11 |
+| 60, 60 | 100, 60 | 1 | 600 | 0.78 | 4.1 | 1.8 | 1,000 | 385 | 27 |
+| 60, 60, all spread | 100, 80 | 3 | 600 | 0.78 | 4.1 | 1.8 | 2,200 | 355 | 9 |
+| 240, 240 before | 20, 150 | 1 | 8,000 | 2.5 | 1.3 | 8.3 | 1,700 | 756 | 17 |
+| 240, 240 | 120, 120 | 1 | 1,700 | 1.5 | 2.2 | 3.6 | 2,100 | 512 | 14 |
+
+Before, the busiest of the 14 load hosts needed 29,400 messages a second, or 3.8 of its 2 cores. That run
+would have failed with free handshakes too. It now needs 4,600.
+
+A transaction waits for the bundling window and two root windows. They share a budget of 360 ms, on
+top of a p99 of about 350 ms without them. The root window's limit therefore fell from 150 to 120 ms, and
+to 80 ms where only load raises it. The SDK's thresholds for a busy peer and for congestion allow for these windows.
+
+| One-core peer, % of its core | 60 organizations | 240 | Source |
+|---|---|---|---|
+| Receiving, validating and committing | 33 | 35 | The reference setup's 50 µs, less roots, endorsement, reads and compilation |
+| Roots | 5 to 11 | 10 | 47 µs each |
+| The machine's network tunnel | 20 to 40 | 20 to 40 | The reference setup |
+| Either endorsing | 9 to 27 | 14 | The table above |
+| or relaying 7 streams | 19 | 26 | 6 ms per MB |
+| Sum, without the JIT compiler | 70 to 105 | 80 to 110 | |
+
+So the load hardly grows with the network, but one core has no margin for a slow processor or stolen time.
+
+## Rehearsals
+
+| Network | Result |
+|---|---|
+| 60 x 1 peers, 4 orderers, 150 tx/s | All 7,265 operations committed, and the audit passed. A peer had at most 73 connections, verified 400 roots a second, and had at most 2 peers above it. |
+| 60 x 2, 7 orderers, 300 tx/s from two generators | Starved at a load average of 205: 16% committed. The audit of 120 peers passed. Every orderer had exactly 2 block streams. |
+| 240 x 4: `cluster init` with a million keys; 7 orderers and 8 peers started | 26 s of CPU, a genesis of 198 KB (12 KB at 14 x 2). The sampled peers became ready, with up to 4 peers above them. |
+
+## What still grows
+
+- An orderer has a connection from every peer. Its head checks stay at about 130 a second above 256 peers.
+- An endorser has a connection from every client that needs it, and a client up to four per organization.
+- The children of a saturated relay all move to its parent, which can saturate that one in turn. Not tested.
