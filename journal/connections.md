@@ -23,7 +23,8 @@ attempts, with no public setting for either.
 |---|---|
 | TCP keepalive and `TCP_USER_TIMEOUT` | The kernel of a paused process still acknowledges. Not built. |
 | Server pings every 2 s, client read timeout | A server pings only a silent client, so a client that only sends would time out on a healthy server. Not built alone. |
-| The same, plus one probe RPC after 3 s of silence, and a disconnection after 6 s | Chosen. The guess that the server pings every 2 s was wrong: gRPC raises that interval to 10 s too. |
+| The same, plus one probe RPC after 3 s of silence, and a disconnection after 6 s | Used at first. The guess that the server pings every 2 s was wrong: gRPC raises that interval to 10 s too. Every idle connection was therefore probed, and 1,000 took [7% of a core at each end](scaling.md#connections). |
+| Pings every 20 s, and the probe only while a call is open. An SDK stream counts only after a request. | Chosen. With a stopped server, both kinds of call failed after 5.5 s. A server holds a dead client's streams for 26 s. |
 
 While a channel is in `TRANSIENT_FAILURE`, a timer calls `resetConnectBackoff` after 0.1 s, doubling
 to 1 s. None of the alternatives was timed.

@@ -29,6 +29,13 @@ Serials encode a slot and a generation, so the model is a few flat arrays and no
 organization's receipts are in pools tiered by the logarithm of their rank. Rejection sampling over
 all receipts would take about 280 draws to find an offer to one of 14 organizations, and thousands at 240.
 
+Filling those pools for 40 million receipts took up to 45 s on a load host, so only the first million
+ranks are now listed. The others are drawn by rejection, and an unchanged receipt is derived when it is
+read. On a loaded machine, building the model fell from 9.2 s of CPU and 869 MiB to 0.6 s and 28 MiB. The
+price is in the draws: 3 µs for a free receipt and 65 µs for an offer, in the first version. That was
+wrongly judged harmless: it saturated the generators' scheduling threads at 75,000 operations a second
+and spoiled an overload run.
+
 ## What failed
 
 - Chained and racing operations first replaced any later arrival. With `chain_fraction: 0.1` and

@@ -16,8 +16,8 @@ One cold JVM opened 1,008 connections to another, each sized for two cores. One 
 |---|---|---|---|
 | Client, per connection | 7.8 ms | 6.4 ms | The credential is parsed, and a certificate verified, only once |
 | Server, per connection | 4.4 ms | 3.3 ms | The same |
-| Client, all connections idle | 8% of a core | 1% | A ping every 30 s (now 20 s) instead of 2 s; [probes](connections.md#failure-detection) only while a client waits |
-| Server, all connections idle | 7% | 0 | The same; the 6 s sample held no ping |
+| Client, all connections idle | 8% of a core | 1% | The [probe](connections.md#failure-detection) every 3 s is sent only while a client waits |
+| Server, all connections idle | 7% | 0 | The same; the 6 s sample held none of the server's pings |
 
 The compiler takes about as much again. A 2-core host has one event loop, so its connections took it
 8 s. A request is hedged after about 1 s, which opens a connection to the next peer, and a handshake that

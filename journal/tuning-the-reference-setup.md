@@ -61,5 +61,5 @@ organization, and moving deltas off the first peer while no exact reader exists.
 1,008 instances on 14 load hosts committed 8,040 of 12,000 tx/s, and some operations failed from the
 first seconds, at 1,500 tx/s, with timeouts and connections closed during the TLS handshake. Each
 instance opens a connection to every organization at once, 14,000 in all, on cold JVMs. Whether the
-handshakes, the limit on connections per organization or the load hosts' CPU is the cause was not
-examined. The audit passed, with 71,076 duplicates and 15,987 cancellations among 725,704 transactions.
+handshakes, the limit on connections per organization or the load hosts' CPU is the cause is
+examined in [scaling.md](scaling.md). The audit passed, with 71,076 duplicates and 15,987 cancellations among 725,704 transactions.
