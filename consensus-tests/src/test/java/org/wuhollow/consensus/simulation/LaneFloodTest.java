@@ -54,6 +54,20 @@ class LaneFloodTest {
   }
 
   @Test
+  void burstOfDeclaredTransactionsDoesNotBlockAQuietLane() {
+    var cluster = new WideAreaCluster(Set.of());
+    addUsefulLoad(cluster, 0, 0, 1_000);
+    cluster.runFor(1);
+    cluster.addLoad(new Load(3, 2, 4_000, 250, 0, true), DURATION_MS);
+    cluster.runFor(5);
+
+    Measurement measurement = cluster.runFor(2);
+
+    assertThat(measurement.refusedUsefulCount()).isZero();
+    assertThat(measurement.p99Ms()).isLessThan(2 * MAX_P99_MS);
+  }
+
+  @Test
   void oneCorrectLaneCarriesAllTraffic() {
     var cluster = new WideAreaCluster(Set.of());
     addUsefulLoad(cluster, 0, 0, 60_000);

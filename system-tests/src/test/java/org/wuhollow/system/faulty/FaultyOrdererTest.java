@@ -21,6 +21,7 @@ final class FaultyOrdererTest {
       cluster.waitUntilLeaderIsNotIn(
           runPair(cluster, "stall+withhold_blocks", "slow_leader+censor_organization"));
       runPair(cluster, "censor_lane+force_view_changes", "delay_proposals+flood_lane");
+      runPair(cluster, "flood_garbage", "flood_bytes");
       List<String> equivocators = runPair(cluster, "equivocate", "equivocate+forge_blocks");
       for (String name : equivocators) {
         cluster.waitUntilAllHoldProofAgainst(name);
