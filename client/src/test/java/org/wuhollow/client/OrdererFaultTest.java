@@ -62,6 +62,20 @@ class OrdererFaultTest extends SimulatedClientTest {
   }
 
   @Test
+  void doesNotWaitInTheQueueOfOneSlowOrderer() {
+    FakeOrderer slowOrderer = network.getOrderer(101);
+    long startTimeMs = loop.getTimeMs();
+    slowOrderer.ordersBundle =
+        _ -> {
+          slowOrderer.orderingDelayMs = 20 * (loop.getTimeMs() - startTimeMs);
+          return true;
+        };
+
+    assertAllCommitted(
+        network.runLoad(client, 1_000, 200, index -> createIncrement("k" + index)), 2_500);
+  }
+
+  @Test
   void stopsResubmittingOnNetworkThatIsAlwaysSlow() {
     network.getOrderers().forEach(orderer -> orderer.orderingDelayMs = 1_400);
     assertAllCommitted(

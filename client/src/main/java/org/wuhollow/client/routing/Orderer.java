@@ -47,7 +47,11 @@ public final class Orderer {
    * have committed since {@code sinceMs}, and no later one has overtaken it.
    */
   public boolean isWorkingThroughQueue(long sendTimeMs, long sinceMs) {
-    return lastCommitMs >= sinceMs && latestCommittedSendTimeMs <= sendTimeMs;
+    return lastCommitMs >= sinceMs && !hasCommittedBundleSentAfter(sendTimeMs);
+  }
+
+  boolean hasCommittedBundleSentAfter(long timeMs) {
+    return latestCommittedSendTimeMs > timeMs;
   }
 
   void recordCommit(long sendTimeMs) {

@@ -78,6 +78,11 @@ public final class OrdererRouter {
     orderer.recordCommit(sendTimeMs);
   }
 
+  /** If so, an older bundle waits in its own orderer's queue and not in that of the network. */
+  public boolean hasCommittedBundleSentAfter(long timeMs) {
+    return orderers.stream().anyMatch(orderer -> orderer.hasCommittedBundleSentAfter(timeMs));
+  }
+
   void updateOrderers(List<NodeDefinition> definitions, String site, int indexAtSite) {
     List<Orderer> nearOrderers = new ArrayList<>();
     List<Orderer> farOrderers = new ArrayList<>();

@@ -157,7 +157,8 @@ final class PendingBundle {
     boolean isConnected = !orderer.hasDisconnectedSince(sendTimeMs);
     if (isConnected
         && nowMs - sendTimeMs < MAX_QUEUE_WAIT_MS
-        && orderer.isWorkingThroughQueue(sendTimeMs, recentMs)) {
+        && orderer.isWorkingThroughQueue(sendTimeMs, recentMs)
+        && !router.hasCommittedBundleSentAfter(sendTimeMs + timeoutMs / 2)) {
       scheduleCheck(timeoutMs / 2);
     } else if (isConnected && !areBlocksArriving(recentMs) && !submitter.tryStartStallProbe()) {
       heightAtLastCheck = topology.getHeight();
