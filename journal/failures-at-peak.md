@@ -119,11 +119,11 @@ each wait only for its predecessor, which had not restarted yet. The other six t
    after its timeout was discarded, so a slow link made no progress at all. Both have tests in the orderer's
    `RecoveryTest`; this sequence was not repeated on the machines. My first guess, a flood of payload
    requests, was wrong: the event loop of another recovering orderer used 19% of a core, and sent 302 envelopes.
-4. **Two flooding lanes are not limited at peak. Not fixed.** The ledger took about 500,000 replayed
+4. **Two flooding lanes are not limited at peak.** The ledger took about 500,000 replayed
    transactions in those 17 s, or 30,000 a second. Duplicates are cheap for peers, so most peers stayed
    within a second of the head, and the lane throttle, which acts on their lag, let the flood grow. The
-   orderers fell behind instead: two by up to 60 blocks, and the leader changed three times. The throttle
-   also needs to act on the orderers' own lag.
+   orderers fell behind instead: two by up to 60 blocks, and the leader changed three times. See
+   [flooding lanes](flooding-lanes.md) for the fix.
 
 ## What is still slow
 

@@ -47,5 +47,4 @@ that run says nothing about recovery times.
 ## What remains
 
 - A leader can add about 250 ms plus two round trips to every commit without being replaced.
-- A flooding lane still gets the peers' spare capacity, or twice a correct lane's rate, and its
-  bundles stay in the ledger. The limit counts transactions and bytes, not signatures.
+- The limit on lag proved too weak at peak; see [flooding lanes](flooding-lanes.md).

@@ -1,0 +1,65 @@
+# Limiting a flooding lane
+
+## Problem
+
+On the reference setup two orderers with `flood_lane` got 30,000 replays a second ordered, and p99 was
+4.9 s ([failures at peak](failures-at-peak.md), finding 4). The lane throttle acts only on the peers'
+lag, and never goes below twice the busiest correct lane.
+
+## Options
+
+Only the last was built.
+
+| Option | Objection |
+|---|---|
+| Also cut the busiest lanes on the orderer's own lag | It acts only at saturation, where p99 is already high. A correct lane at 30,000 tx/s looks the same. The two orderers that lagged are not needed for a quorum. |
+| Orderers sample bundles for replays and wrong signatures | A second stage 1 and duplicate index, evaded by whatever they do not check. |
+| Peers report only the total waste | The limit must stay above the busiest correct lane, so two floods get twice that. |
+| Peers report the waste of each payload | Chosen. The verdicts cover every kind of garbage, and without waste the report is empty. |
+
+## Measurement
+
+`bench/scripts/run-faulty` on an otherwise idle 32-core machine, on loopback: 7 orderers on 7 cores,
+7 peers on 18, and 12,000 tx/s. The leader and its successor were faulty for 21 s. One run for each cell,
+before and after in turn, without an audit. "After" also has [fewer envelopes](orderer-envelopes.md).
+
+| Faults | Build | Ordered tx/s | Refused | p99 of admitted, worst second | The same after 10 s |
+|---|---|---|---|---|---|
+| `flood_lane`, both | before | 111,124 | 2,460 | 1.9 s | 1.8 s |
+| | after | 20,029 | 0 | 3.2 s (worse) | 166 ms |
+| `flood_bytes`; `flood_garbage` | before | 78,273 | 0 | 3.1 s | 2.0 s |
+| | after | 15,734 | 609 (worse) | 1.8 s | 257 ms |
+| `forge_blocks`, `bad_bundles`; `withhold_blocks`, `flood_messages` | before | 18,054 | 0 | 2.4 s | 319 ms |
+| | after | 16,796 | 5,606 (worse) | 7.1 s (worse) | 210 ms |
+
+By itself, in `LaneFloodTest`, the limit cuts the ordered replays from 79,000 to about 6,800 a second.
+
+The 7.1 s resemble the 6.4 s of that pair on the reference setup. A flooding orderer's lane is slow
+but not stopped, and the SDK waited up to 5 s while earlier bundles were committing, which is right
+only if the whole network is slow. It now resubmits once a much later bundle has committed through
+another orderer.
+
+## What was wrong at first
+
+A client can fill a correct orderer's lane with waste, and must not make that lane useless to others.
+`LaneFloodTest` found three such defects.
+
+- With a limit of twice the useful cost, fair queueing gave the flood half, and the other clients stayed
+  at 6,400 of 12,000 tx/s. The factor is 3.
+- A client that declares 250 transactions in a few bytes put 256 batches in flight before the limit
+  began. They drained at the limit, and no useful bundle committed in seconds 5 to 7. The uncertified
+  part of the window is now small, and p99 in those seconds is 360 ms.
+- The owner charged itself for batches that were in flight when the limit began, and stopped for 1.8 s.
+  Two guesses before that trace, an earlier end of the limit and a faster rate estimate, did not fix it.
+
+## What remains
+
+- A limited lane still adds up to 4,400 transactions or 2.3 MB a second to the ledger, and 2.3 times
+  what its clients send. A lane that wastes less than it carries, or floods with transactions that
+  get a final verdict, meets only the limit on lag.
+- The cost does not count signatures, and a faulty orderer can still send 80 MiB/s that are never ordered.
+- A faulty leader can order copies before a correct lane's originals, and so get that lane limited to
+  about 2,500 tx/s. The five correct lanes then carry about 12,000. This was not run.
+- `flood_messages` also asks for old blocks, which each orderer serves at 32 MiB/s.
+- The limit on lag starts at 4,000 tx/s for a lane. In simulated time, a step from idle to 12,000 on one
+  lane had 78 of 1,200 bundles refused in the first 2 s, which the SDK would send elsewhere.
