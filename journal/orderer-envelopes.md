@@ -39,7 +39,7 @@ at 27,000 tx/s and 6 s at 12,000. `raft` was not measured.
 | Verifications at 27,000 | 1,774; 1,853; 1,715 | 1,017; 1,019; 1,016 |
 | Payload fsyncs at 27,000 | 229; 251; 182 | 133; 137; 130 |
 | End-to-end p99 of the median second at 12,000, ms | 125; 122; 128 | 134; 130; 131 (worse) |
-| The same at 27,000 | 173; 157; 211 | 217; 221; 215 (worse) |
+| The same at 27,000 | 173; 157; 232 | 217; 225; 215 (worse) |
 
 ## What the parts of the design gain
 
