@@ -2,13 +2,9 @@ package org.wuhollow.audit;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,25 +23,20 @@ import org.wuhollow.protocol.Organization;
  * creator's organization, so only an audit can show that those endorsed an unsigned proposal.
  */
 final class ClientSignatureChecker implements AuditObserver {
-  private static final int BATCH_SIZE = 256;
-  private static final int MAX_PENDING_BATCHES = 128;
 
   private record Check(
       ValidatedTransaction validated, Transaction transaction, List<ByteString> keys) {}
 
   private final SignatureVerifier verifier;
-  private final Executor executor;
+  private final CheckQueue checks;
   private final Findings findings;
 
   /** Includes replaced keys, since a transaction can be ordered after its admin key's rotation. */
   private final Map<Integer, List<ByteString>> adminKeysByOrganization = new HashMap<>();
 
-  private final Deque<CompletableFuture<Void>> pendingBatches = new ArrayDeque<>();
-  private List<Check> batch = new ArrayList<>();
-
   ClientSignatureChecker(SignatureVerifier verifier, Executor executor, Findings findings) {
     this.verifier = verifier;
-    this.executor = executor;
+    this.checks = CheckQueue.createParallel(executor);
     this.findings = findings;
   }
 
@@ -67,19 +58,15 @@ final class ClientSignatureChecker implements AuditObserver {
   public void onTransaction(ValidatedTransaction validated) {
     Transaction transaction = validated.transaction();
     if (transaction != null && validated.verdict().isValid()) {
-      batch.add(
-          new Check(
-              validated, transaction, findKeys(transaction.proposal(), validated.identity())));
-      if (batch.size() == BATCH_SIZE) {
-        submitBatch();
-      }
+      var check =
+          new Check(validated, transaction, findKeys(transaction.proposal(), validated.identity()));
+      checks.submitCheck(() -> verifySignature(check));
     }
   }
 
   @Override
   public void onFinish(long height) {
-    submitBatch();
-    pendingBatches.forEach(CompletableFuture::join);
+    checks.awaitChecks();
   }
 
   private List<ByteString> findKeys(Proposal proposal, @Nullable StateValue identity) {
@@ -92,16 +79,6 @@ final class ClientSignatureChecker implements AuditObserver {
     } catch (InvalidProtocolBufferException e) {
       return List.of();
     }
-  }
-
-  private void submitBatch() {
-    if (pendingBatches.size() == MAX_PENDING_BATCHES) {
-      pendingBatches.removeFirst().join();
-    }
-    List<Check> checks = batch;
-    batch = new ArrayList<>();
-    pendingBatches.addLast(
-        CompletableFuture.runAsync(() -> checks.forEach(this::verifySignature), executor));
   }
 
   private void verifySignature(Check check) {

@@ -3,6 +3,7 @@ package org.wuhollow.audit.grain;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -31,6 +32,12 @@ final class FinanceInvariant {
   FinanceInvariant(Effects effects, Function<String, @Nullable StateValue> stateReader) {
     this.effects = effects;
     this.stateReader = stateReader;
+  }
+
+  /** Returns whether checking a change of {@code key} reads the terms from the state. */
+  static boolean needsState(byte[] key) {
+    String text = new String(key, StandardCharsets.UTF_8);
+    return text.startsWith("loan/") || text.startsWith("credit/");
   }
 
   void check() {

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.AuditObserver;
+import org.wuhollow.audit.CheckQueue;
 import org.wuhollow.audit.Findings;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.state.ReplayState;
@@ -31,12 +32,14 @@ import org.wuhollow.protocol.ContractDefinition;
 public final class GrainInvariants implements AuditObserver {
   private static final String CONTRACT_NAME = "grain";
   private static final int WEIGHT_SCALE = 3;
+  private static final StateView NO_STATE = ReplayState.createEmpty();
 
   /** By {@code <warehouse>/<site>/<commodity>}: live receipts less stock, in thousandths. */
   private final Map<String, BigInteger> shortfalls = new ConcurrentHashMap<>();
 
   private final Map<Integer, String> organizationNames = new HashMap<>();
-  private StateView state = ReplayState.createEmpty();
+  private final CheckQueue checks = CheckQueue.createOrdered();
+  private StateView state = NO_STATE;
   private Findings findings = new Findings();
   private @Nullable ContractDefinition contract;
 
@@ -81,7 +84,17 @@ public final class GrainInvariants implements AuditObserver {
             transaction.proposal(),
             Objects.requireNonNull(transaction.result()),
             contract.getFunctions(functionId));
-    findViolation(() -> checkTransaction(validated, effects))
+    if (validated.changes().stream()
+        .anyMatch(change -> FinanceInvariant.needsState(change.key()))) {
+      reportViolation(validated, effects, state);
+    } else {
+      checks.submitCheck(() -> reportViolation(validated, effects, NO_STATE));
+    }
+  }
+
+  private void reportViolation(
+      ValidatedTransaction validated, Effects effects, StateView stateAfter) {
+    findViolation(() -> checkTransaction(validated, effects, stateAfter))
         .ifPresent(
             message ->
                 findings.addFailure(
@@ -91,6 +104,7 @@ public final class GrainInvariants implements AuditObserver {
 
   @Override
   public void onFinish(long height) {
+    checks.awaitChecks();
     new TreeMap<>(shortfalls)
         .forEach(
             (stockName, shortfall) -> {
@@ -107,7 +121,8 @@ public final class GrainInvariants implements AuditObserver {
             });
   }
 
-  private void checkTransaction(ValidatedTransaction validated, Effects effects) {
+  private void checkTransaction(
+      ValidatedTransaction validated, Effects effects, StateView stateAfter) {
     int contractId = effects.proposal.contractId();
     for (AppliedChange change : validated.changes()) {
       if (change.contractId() == contractId) {
@@ -128,7 +143,7 @@ public final class GrainInvariants implements AuditObserver {
     CashInvariant.check(effects);
     TitleInvariant.check(effects);
     StockInvariant.check(effects);
-    new FinanceInvariant(effects, key -> state.get(contractId, key.getBytes(UTF_8))).check();
+    new FinanceInvariant(effects, key -> stateAfter.get(contractId, key.getBytes(UTF_8))).check();
   }
 
   private void checkOpeningRecord(byte[] encodedKey, StateValue value) {

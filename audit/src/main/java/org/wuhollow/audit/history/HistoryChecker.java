@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.AuditObserver;
+import org.wuhollow.audit.CheckQueue;
 import org.wuhollow.audit.Findings;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.grain.QueryAnswers;
@@ -31,6 +32,7 @@ public final class HistoryChecker implements AuditObserver {
   private final Findings historyFindings = new Findings();
   private final OperationChecker operations = new OperationChecker(historyFindings);
   private final ReadChecker reads = new ReadChecker(historyFindings);
+  private final CheckQueue checks = CheckQueue.createOrdered();
   private @Nullable Findings auditFindings;
   private @Nullable StateView state;
   private @Nullable QueryAnswers answers;
@@ -96,7 +98,7 @@ public final class HistoryChecker implements AuditObserver {
 
   @Override
   public void onTransaction(ValidatedTransaction transaction) {
-    operations.checkTransaction(transaction);
+    checks.submitCheck(() -> operations.checkTransaction(transaction));
   }
 
   @Override
@@ -106,6 +108,7 @@ public final class HistoryChecker implements AuditObserver {
 
   @Override
   public void onFinish(long height) {
+    checks.awaitChecks();
     operations.checkReports(height);
     reads.checkRemainingReads(height);
     Findings findings = requireStarted(auditFindings);
