@@ -79,5 +79,20 @@ Recovery after a round took 0.2 to 14.4 s, JVM starts included. No run showed a 
 `StorageFaultTest` failed once under `raft`: a restarted peer answered at
 height 346 after 347 had been visible. The logs were not kept. By reading: statuses are answered at the
 height whose listeners have run, while readiness follows the published height, which is ahead for a
-moment. A status request now waits for the height published at its arrival. That gap has a test; that it
+moment. The first fix made a status request wait for the published height. That gap has a test; that it
 caused this failure is inferred, and an orderer with a damaged file restarted in the same round.
+
+A second reading went through every message that carries a height, and removed that wait.
+
+| Message | Finding |
+|---|---|
+| Status | The watcher kept its own height. It now reads the published one, after it has added the watches. |
+| Notification | It carried its block's height, but blocks are published in groups, so it could follow a higher answer. It carries the published height, and a peer that is not ready sends none without a verdict. |
+| Refusal by a peer that is not ready | It carried the height of the catch-up, and now carries 0. |
+| Read, endorsement, report, reference, attestation | Readiness is checked first, and the height is that of a snapshot taken afterwards, or the one that was asked for. |
+| Events | They start at the caller's cursor. |
+| `GetHead`, `/status` | Lower during a catch-up, and marked as not current. |
+
+`SessionServiceTest` stops a fake ledger between publication and announcement for the first two, and covers
+the third. The SDK keeps the maximum, so only the first was visible through it. The original run cannot be
+repeated, so its cause stays inferred.

@@ -38,3 +38,11 @@ authenticate a network whose first nodes had been replaced.
 The `disk_lost` marker is per epoch, so an orderer that has not yet entered a new epoch counts as
 having lost its disk. An update together with real disk losses can therefore need a vouch. A marker
 per orderer should help, but changes the rejoin rule, and has not been model-checked.
+
+## Updates that a client gets from other organizations
+
+A client without a reachable peer of its own accepted any approved update, also one that lost to another
+or was withdrawn. Asking more than a third of the organizations would fail when most known peers are gone,
+which is when the fallback is needed. The final header of the update's block proves its ordering from one
+source. Peers read it from the block log. Snapshots cannot carry it, because their manifests must be
+equal and copies of a header differ in their signatures.
