@@ -9,6 +9,8 @@ import com.google.common.collect.Multiset;
  */
 final class DelayEstimator {
   private static final double GAIN = 0.25;
+  // The predicted wait at which a peer refuses requests.
+  private static final double OVERLOAD_DELAY_MS = 500;
 
   // In ascending order, since time is monotonic.
   private final Multiset<Long> openSendTimesMs = LinkedHashMultiset.create();
@@ -29,6 +31,10 @@ final class DelayEstimator {
   /** A failure is no sample, because the connection itself makes some without any round trip. */
   void recordFailure(long sendTimeMs) {
     openSendTimesMs.remove(sendTimeMs);
+  }
+
+  void recordOverload() {
+    smoothedDelayMs = Math.max(smoothedDelayMs, OVERLOAD_DELAY_MS);
   }
 
   /** Returns 0 before the first answer. */

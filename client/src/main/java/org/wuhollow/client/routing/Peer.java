@@ -82,6 +82,10 @@ public final class Peer {
         });
   }
 
+  void recordOverload() {
+    delay.recordOverload();
+  }
+
   long getDelayMs() {
     return delay.getDelayMs(loop.getTimeMs());
   }

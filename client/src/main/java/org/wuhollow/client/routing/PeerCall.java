@@ -202,8 +202,15 @@ public final class PeerCall {
   }
 
   private void onPeerFailure(Peer peer, Failure failure) {
-    peer.suspend();
-    Peer nextPeer = selectNextPeer(askedPeers);
+    Peer nextPeer;
+    if (failure.getCode() == Failure.Code.OVERLOADED && !route.isPinned()) {
+      // A suspension would move all load to the other peers, and overload them in turn.
+      peer.recordOverload();
+      nextPeer = route.allowsFailover() ? route.group().findPromptPeer(askedPeers) : null;
+    } else {
+      peer.suspend();
+      nextPeer = selectNextPeer(askedPeers);
+    }
     if (nextPeer != null) {
       sendTo(nextPeer);
     } else if (awaitedPeers.isEmpty()) {

@@ -155,6 +155,10 @@ public final class PeerGroup {
         : replaceBusyPeer(peer);
   }
 
+  public boolean hasPromptPeer() {
+    return findPromptPeer(List.of()) != null;
+  }
+
   /** Returns a healthy peer at which requests hardly wait, or null. */
   @Nullable Peer findPromptPeer(Collection<Peer> excludedPeers) {
     Peer peer = findFastestPeer(excludedPeers);

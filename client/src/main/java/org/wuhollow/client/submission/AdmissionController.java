@@ -18,6 +18,7 @@ final class AdmissionController implements Peer.Listener {
   static final long MAX_QUEUE_WAIT_MS = 500;
   // Overload must be reported within a second.
   private static final long MAX_UNSUBMITTED_AGE_MS = 800;
+  private static final long SHEDDING_MEMORY_MS = 1_000;
 
   // About 0.3 s of the commit rate, so draining a backlog adds at most that much latency.
   private static final int BACKLOG_LIMIT_DIVISOR = 8;
@@ -34,7 +35,7 @@ final class AdmissionController implements Peer.Listener {
   private final SequencedSet<OpenOperation> backlog = new LinkedHashSet<>();
   private int inFlightCount;
   private int readmittedCount;
-  private long lastRefusalMs = -MAX_QUEUE_WAIT_MS;
+  private long lastRefusalMs = -SHEDDING_MEMORY_MS;
   private boolean isTimerSet;
 
   AdmissionController(
@@ -94,6 +95,11 @@ final class AdmissionController implements Peer.Listener {
     limit.recordVerdict(operation.attemptStartTimeMs, loop.getTimeMs());
   }
 
+  /** Records that an operation was refused because an endorser is overloaded. */
+  void recordRefusal() {
+    lastRefusalMs = loop.getTimeMs();
+  }
+
   void recordOverload() {
     limit.recordOverload(loop.getTimeMs());
   }
@@ -120,7 +126,7 @@ final class AdmissionController implements Peer.Listener {
   }
 
   private boolean isShedding(long nowMs) {
-    return nowMs - lastRefusalMs < MAX_QUEUE_WAIT_MS;
+    return nowMs - lastRefusalMs < SHEDDING_MEMORY_MS;
   }
 
   private void refuseStragglers(long nowMs) {

@@ -196,6 +196,10 @@ final class ExecutionRound implements PeerCall.Listener {
 
   private RetryCause interpretPeerFailure(Failure failure) {
     RetryCause cause = RetryCause.fromPeerFailure(failure, topology.getOrganizationId(), group);
-    return group.checkAvailability() ? cause.toReroute() : cause;
+    boolean hasAlternative =
+        cause.kind() == RetryCause.Kind.OVERLOADED
+            ? group.hasPromptPeer()
+            : group.checkAvailability();
+    return hasAlternative ? cause.toReroute() : cause;
   }
 }

@@ -21,9 +21,13 @@ final class InFlightLimit {
   private static final int MIN_CLIENT_LIMIT = 8;
   // At 2.5 times the capacity, latency peaks at about 2.5 times this value.
   private static final long CONGESTED_LATENCY_MS = 750;
-  private static final double MIN_TARGET_LATENCY_MS = 800;
-  private static final double MAX_TARGET_LATENCY_MS = 1_500;
-  private static final double TARGET_MS_PER_SHARE_PERCENT = 20;
+
+  // A longer queue would gather at the slowest peers, and keep them seconds behind.
+  private static final long MIN_BASE_TARGET_MS = 700;
+  private static final long MAX_BASE_TARGET_MS = 1_400;
+  private static final long MAX_TARGET_MS = 2_500;
+  private static final long TARGET_MS_PER_DEFICIT_PERCENT = 5;
+  private static final long TARGET_MS_PER_EQUAL_SHARE_DEFICIT_PERCENT = 40;
   // One saturated endorser delays only some operations, and the others must not hide that.
   private static final double CONGESTED_LATE_FRACTION = 0.1;
   // Lifting the limit while operations still exceed it would admit the whole queue at once.
@@ -36,6 +40,7 @@ final class InFlightLimit {
   private LoadReport report = LoadReport.getDefaultInstance();
   private double verdictsPerMs;
   private double lateVerdictsPerMs;
+  private long minLatencyMs = MAX_BASE_TARGET_MS;
   private long lastVerdictMs;
   private long lastSaturationMs = -CONGESTION_MEMORY_MS;
   private boolean isCongested;
@@ -75,6 +80,7 @@ final class InFlightLimit {
       lastVerdictMs = nowMs;
     }
     verdictsPerMs += 1 / timeConstantMs;
+    minLatencyMs = Math.min(minLatencyMs, nowMs - startTimeMs);
     if (nowMs - startTimeMs > CONGESTED_LATENCY_MS + cutMs) {
       lateVerdictsPerMs += 1 / timeConstantMs;
     }
@@ -102,11 +108,15 @@ final class InFlightLimit {
     }
   }
 
-  private double getTargetLatencyMs() {
+  private long getTargetLatencyMs() {
+    // A target below the latency of an idle network would lower the limit without end.
+    long baseMs = Math.clamp(2 * minLatencyMs, MIN_BASE_TARGET_MS, MAX_BASE_TARGET_MS);
     return Math.min(
-        MAX_TARGET_LATENCY_MS,
-        MIN_TARGET_LATENCY_MS
-            + TARGET_MS_PER_SHARE_PERCENT
-                * Integer.toUnsignedLong(report.getShareDeficitPercent()));
+        MAX_TARGET_MS,
+        baseMs
+            + TARGET_MS_PER_DEFICIT_PERCENT
+                * Integer.toUnsignedLong(report.getShareDeficitPercent())
+            + TARGET_MS_PER_EQUAL_SHARE_DEFICIT_PERCENT
+                * Integer.toUnsignedLong(report.getEqualShareDeficitPercent()));
   }
 }

@@ -76,6 +76,7 @@ final class RetryScheduler {
         }
         if (retryCount > 0
             || loop.getTimeMs() - operation.startTimeMs > MAX_OVERLOAD_RETRY_AGE_MS) {
+          admission.recordRefusal();
           return cause.toOutcome("not applied", attemptCount);
         }
         executeAfter(operation, OVERLOAD_BACKOFF, retryCount);

@@ -14,15 +14,24 @@ class InFlightLimitTest {
     recordVerdicts(10, 300);
     assertThat(limit.getLimit()).isGreaterThan(4_000);
     recordVerdicts(10, 2_000);
-    assertThat(limit.getLimit()).isBetween(760, 840);
+    assertThat(limit.getLimit()).isBetween(665, 735);
   }
 
   @Test
   void allowsMoreToOrganizationWithSmallerShare() {
+    recordVerdicts(1, 300);
     recordVerdicts(10, 2_000);
     int largestShareLimit = limit.getLimit();
     limit.setReport(LoadReport.newBuilder().setShareDeficitPercent(30).build());
-    assertThat(limit.getLimit()).isGreaterThan(largestShareLimit * 3 / 2);
+    assertThat(limit.getLimit()).isGreaterThan(largestShareLimit * 6 / 5);
+    limit.setReport(LoadReport.newBuilder().setEqualShareDeficitPercent(30).build());
+    assertThat(limit.getLimit()).isGreaterThan(largestShareLimit * 5 / 2);
+  }
+
+  @Test
+  void leavesRoomToGrowOnNetworkThatIsAlwaysSlow() {
+    recordVerdicts(10, 1_000);
+    assertThat(limit.getLimit()).isBetween(1_330, 1_470);
   }
 
   @Test

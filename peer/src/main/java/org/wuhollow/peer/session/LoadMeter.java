@@ -45,12 +45,16 @@ final class LoadMeter {
     }
     transactionCount += block.transactions().size();
     double maxCount = 1;
+    double totalCount = 0;
     for (DecayingCount count : countsByOrganization.values()) {
       maxCount = Math.max(maxCount, count.value);
+      totalCount += count.value;
     }
+    double equalCount = Math.max(1, totalCount) / block.configuration().getOrganizations().size();
     report =
         LoadReport.newBuilder()
-            .setShareDeficitPercent((int) (100 * (1 - getCount(organizationId).value / maxCount)))
+            .setShareDeficitPercent(computeDeficitPercent(maxCount))
+            .setEqualShareDeficitPercent(computeDeficitPercent(equalCount))
             .setSessionCount(sessionCount)
             .setBundlingWindowMs(
                 bundlingAdvisor.computeWindowMs(
@@ -58,6 +62,10 @@ final class LoadMeter {
                     RootWindows.computeMaxWindowMs(block.configuration())))
             .setIsWarmingUp(transactionCount < WARM_UP_TRANSACTION_COUNT)
             .build();
+  }
+
+  private int computeDeficitPercent(double referenceCount) {
+    return (int) Math.max(0, 100 * (1 - getCount(organizationId).value / referenceCount));
   }
 
   private DecayingCount getCount(int id) {

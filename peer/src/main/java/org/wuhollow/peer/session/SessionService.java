@@ -42,7 +42,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private static final long MAX_QUEUED_RESPONSE_BYTES = 32 << 20;
   private static final long MAX_QUEUED_COST_PER_WORKER = 250_000;
   private static final int MAX_WORKERS = 8;
-  private static final long MAX_QUEUE_WAIT_NANOS = Duration.ofMillis(700).toNanos();
+  private static final long MAX_QUEUE_WAIT_NANOS = Duration.ofMillis(500).toNanos();
   private static final int MAX_REPORTED_HOT_KEYS = 10;
 
   private final LedgerView ledger;

@@ -12,7 +12,8 @@ import java.util.function.LongSupplier;
 final class ValidationPriority {
   private static final long MAX_BACKLOG_AGE_NANOS = Duration.ofMillis(200).toNanos();
   private static final long MAX_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
-  private static final int PAUSE_PER_WORK = 2;
+  private static final long BACKLOG_NANOS_PER_FACTOR = Duration.ofMillis(100).toNanos();
+  private static final int MAX_PAUSE_FACTOR = 8;
 
   private final LongSupplier backlogAgeNanos;
 
@@ -21,9 +22,9 @@ final class ValidationPriority {
   }
 
   long computePauseNanos(long workNanos) {
-    return backlogAgeNanos.getAsLong() > MAX_BACKLOG_AGE_NANOS
-        ? Math.min(MAX_PAUSE_NANOS, PAUSE_PER_WORK * workNanos)
-        : 0;
+    long ageNanos = backlogAgeNanos.getAsLong();
+    long factor = Math.min(MAX_PAUSE_FACTOR, ageNanos / BACKLOG_NANOS_PER_FACTOR);
+    return ageNanos > MAX_BACKLOG_AGE_NANOS ? Math.min(MAX_PAUSE_NANOS, factor * workNanos) : 0;
   }
 
   void yieldToValidation(long workNanos) throws InterruptedException {
