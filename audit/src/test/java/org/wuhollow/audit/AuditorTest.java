@@ -55,9 +55,12 @@ class AuditorTest extends AuditTestBase {
   void passesLaggingEmptyArchivedAndLateStartingPeers() throws IOException {
     Path archived = storePeer("archived");
     try (SegmentedLog log =
-        SegmentedLog.open(LocalFileSystem.INSTANCE, archived, LogOptions.startingAt(1))) {
-      log.archivePrefix(7, archived.resolveSibling("archive"));
-      assertThat(log.getFirstIndex()).isGreaterThan(1);
+        SegmentedLog.openWithArchive(
+            LocalFileSystem.INSTANCE,
+            archived,
+            archived.resolveSibling("archive"),
+            LogOptions.startingAt(1))) {
+      assertThat(log.moveToArchive(1)).isTrue();
     }
     network.commit(SELLER, "redeem_receipt" + RECEIPT);
     network.storePeer(cluster, "lagging", 1, network.blocks.subList(0, 2));

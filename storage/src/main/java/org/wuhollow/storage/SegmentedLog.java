@@ -226,21 +226,19 @@ public final class SegmentedLog implements AutoCloseable {
 
   /** Deletes the sealed segments whose records are all below {@code retainedIndex}. */
   public void deletePrefix(long retainedIndex) {
-    removePrefix(retainedIndex, null);
-  }
-
-  /**
-   * Moves the sealed segments whose records are all below {@code retainedIndex} to {@code
-   * archiveDirectory}, which can be opened as a log. A failed copy leaves this log usable.
-   */
-  public void archivePrefix(long retainedIndex, Path archiveDirectory) {
-    if (archiveDirectory
-        .toAbsolutePath()
-        .normalize()
-        .equals(directory.toAbsolutePath().normalize())) {
-      throw new IllegalArgumentException("archiveDirectory is the log's directory: " + directory);
+    List<Long> segments = listSegmentFirstIndexes();
+    for (int i = 0; i + 1 < segments.size() && segments.get(i + 1) <= retainedIndex; i++) {
+      long segment = segments.get(i);
+      try {
+        // Deleting takes milliseconds, so it runs unlocked, after readers have lost the segment.
+        if (detachFirstSegment(segment)) {
+          sealedSegments.delete(segment);
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(
+            "Cannot remove segment " + segment + " from " + directory + ": " + e, e);
+      }
     }
-    removePrefix(retainedIndex, archiveDirectory);
   }
 
   /** Drops the segment that starts at {@code segmentFirstIndex} from the page cache. */
@@ -333,26 +331,6 @@ public final class SegmentedLog implements AutoCloseable {
     } finally {
       segmentsLock.writeLock().unlock();
       appendLock.unlock();
-    }
-  }
-
-  private void removePrefix(long retainedIndex, @Nullable Path archiveDirectory) {
-    List<Long> segments = listSegmentFirstIndexes();
-    for (int i = 0; i + 1 < segments.size() && segments.get(i + 1) <= retainedIndex; i++) {
-      long segment = segments.get(i);
-      try {
-        if (archiveDirectory != null) {
-          fileSystem.createDirectories(archiveDirectory);
-          sealedSegments.copy(segment, archiveDirectory);
-        }
-        // Deleting takes milliseconds, so it runs unlocked, after readers have lost the segment.
-        if (detachFirstSegment(segment)) {
-          sealedSegments.delete(segment);
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(
-            "Cannot remove segment " + segment + " from " + directory + ": " + e, e);
-      }
     }
   }
 

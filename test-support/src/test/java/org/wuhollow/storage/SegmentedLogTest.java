@@ -119,12 +119,12 @@ class SegmentedLogTest {
   }
 
   @Test
-  void archivedPrefixOpensAsALog() {
-    SegmentedLog log = createLog(20);
-    log.archivePrefix(15, Path.of("/archive"));
-    long firstIndex = log.getFirstIndex();
-    assertThat(firstIndex).isBetween(2L, 15L);
-    assertThatThrownBy(() -> log.read(1)).isInstanceOf(IndexOutOfBoundsException.class);
+  void archivedSegmentStaysReadableAndOpensAsALog() throws IOException {
+    createLog(20).close();
+    SegmentedLog log = SegmentedLog.openWithArchive(disk, DIRECTORY, Path.of("/archive"), OPTIONS);
+    assertThat(log.moveToArchive(1)).isTrue();
+    assertRecords(log, 1, 21);
+    long firstIndex = log.listSegmentFirstIndexes().get(1);
     disk.crash();
     assertRecords(openLog(), firstIndex, 21);
     assertRecords(SegmentedLog.open(disk, Path.of("/archive"), OPTIONS), 1, firstIndex);

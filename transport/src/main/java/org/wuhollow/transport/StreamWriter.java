@@ -96,10 +96,6 @@ public final class StreamWriter<T extends MessageLite> {
     return state != State.OPEN;
   }
 
-  public synchronized long getQueuedBytes() {
-    return queuedBytes;
-  }
-
   /** Ends the stream normally after the queued messages. */
   public synchronized void complete() {
     if (state == State.OPEN) {
