@@ -1,0 +1,65 @@
+# Command timings
+
+## Problem
+
+A query took 4 to 5 s of CPU time and an import of 100 rows 13 s, although a peer answers in
+milliseconds. `cli/benchmark/run` showed no command that grows faster than its input, so the fixed
+cost of a start was the gap. A log of class loading put it in three parts: picocli building all
+commands by reflection (0.9 of 2.9 s elapsed, with classes cached), loading 6,600 classes, and unpacking ACCP.
+
+All runs shared 20 cores with other work, at load averages of 30 to 140. Elapsed times varied by a
+factor of 2, so the figures are CPU seconds of the command's process. They too drift with the load:
+compare only within a row.
+
+## Options, each by itself
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| Build only the named subcommand (`--version`; not alternated) | 1.74; 1.76; 1.54 | 1.07; 0.78; 1.07, with the JVM options below | yes; nodes start this way too |
+| Remove the signatures of the BouncyCastle JARs (`query`) | 5.5; 6.4; 6.7 | 6.3; 5.4; 6.3 | no |
+| Dynamic class archive | 4.5; 4.7; 4.4 | 3.2; 3.4; 3.2 | as a static archive |
+| Ahead-of-time cache in place of that archive | 3.9; 4.5; 4.0 | 4.0; 3.8; 4.1 | no: 18 s to create |
+| `-XX:CompileThresholdScaling=10`, with the archive | 3.2; 3.4; 3.2 | 2.5; 2.5; 2.5 | yes |
+| No JFR events in Netty, with the archive | 3.2; 3.4; 3.2 | 2.9; 3.1; 3.2 | no |
+| `import --dry-run` with the options of short commands, no archive: 100 rows | 9.0 | 4.5 | yes |
+| The same, 100,000 rows | 47.3 | 34.7 | yes |
+| The parallel collector in place of the serial one, 100,000 rows | 34.7 | 40.7 | no |
+
+Two guesses were wrong: that verifying signed JARs was a large part, and that a large import needs
+the optimizing compiler. Its elapsed time was 29.5 s with that compiler and 28.1 s without.
+
+## The first archive broke a promise
+
+The first version let an `invoke` write the archive at its exit, with `-XX:ArchiveClassesAtExit`.
+Under a file size limit, a query printed its answer and the JVM then exited with 1. For `invoke`,
+1 means "not applied", so a full disk could have made a script pay twice. Now the command only lists
+its classes, and another JVM writes the archive in the background.
+
+## Result
+
+Old and new alternated on one cluster.
+
+| Command | Old, CPU | New, CPU | Old, elapsed | New, elapsed |
+|---|---|---|---|---|
+| `query` | 4.0; 3.7; 3.6 | 2.1; 2.0; 2.0 | 4.4; 5.1; 3.4 | 3.0; 1.9; 2.4 |
+| `import --dry-run`, 100 rows | 9.5; 9.5; 9.1 | 2.7; 2.6; 2.5 | 4.1; 4.6; 3.6 | 2.6; 2.3; 2.4 |
+| `cluster status` | 2.8; 3.2; 2.6 | 2.0; 2.0; 1.7 | 1.9; 2.1; 2.6 | 1.6; 1.7; 2.6 |
+
+In single runs, an import of 100 rows went from 13.2 to 4.1 s of CPU time, and one of 100,000 from 80 to 42.
+
+## What remains
+
+- ACCP unpacks and loads its library in every process, about a fifth of a query's elapsed time.
+- An import plans its rows on one thread, which had 55% of the Java samples of a dry run. The profile
+  is flat: the contract and number parsing lead.
+- `GET /v1/blocks` fetches and decodes 20 whole blocks in turn to count their transactions. It was
+  not timed on full blocks.
+- A gateway's first transaction takes about 1 s.
+
+## Input files
+
+About 230 variants of the workload, `node.yaml`, `network.yaml`, hosts, CSV, `opening.jsonl` and bundle
+files, as editors and spreadsheets save them, gave no wrong number. Trying YAML's own rules did:
+`duration_s: 060` was 48, settings after a `---` line were dropped, `state_store: 1` selected
+`rocksdb`, and `memory_budget_mib: ""` was 0. `YamlDocuments` now refuses all four. A network's name is
+not normalized, so founders who encode an accent differently get different network IDs, and `member join` refuses.
