@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import org.wuhollow.protocol.NodeDefinition;
 
@@ -30,8 +31,10 @@ final class ParallelDownload {
   /** For a ready peer, whose live blocks queue behind these parts on its link and event loop. */
   static final int BACKGROUND_WINDOW_PARTS = 2;
 
-  /** Keeps concurrent downloads below a source's limit of waiting requests. */
   private static final int WINDOW_PARTS_PER_SOURCE = 8;
+
+  /** Keeps two concurrent downloads below a source's limit of waiting requests. */
+  private static final int MAX_CALLS_PER_SOURCE = 12;
 
   private static final double INITIAL_LATENCY_NANOS = 50e6;
 
@@ -43,6 +46,7 @@ final class ParallelDownload {
 
   private static final class Source {
     private final NodeDefinition peer;
+    private final Semaphore callPermits = new Semaphore(MAX_CALLS_PER_SOURCE, true);
     private int requestCount;
     private double latencyNanos = INITIAL_LATENCY_NANOS;
 
@@ -89,7 +93,13 @@ final class ParallelDownload {
     while (true) {
       Source source = acquireSource();
       long startNanos = System.nanoTime();
-      Optional<T> part = connections.tryCall(source.peer, TIMEOUT, call);
+      Optional<T> part;
+      source.callPermits.acquire();
+      try {
+        part = connections.tryCall(source.peer, TIMEOUT, call);
+      } finally {
+        source.callPermits.release();
+      }
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }

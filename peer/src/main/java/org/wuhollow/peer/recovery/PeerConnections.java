@@ -96,7 +96,9 @@ final class PeerConnections implements AutoCloseable {
   }
 
   void recordLie(NodeDefinition peer, String reason) {
-    LOG.warn("Dropping source {}, which sent wrong data: {}", peer.getName(), reason);
+    if (!hasLied(peer)) {
+      LOG.warn("Dropping source {}, which sent wrong data: {}", peer.getName(), reason);
+    }
     lieNanosByNodeId.put(peer.getId(), System.nanoTime());
   }
 
