@@ -35,8 +35,8 @@ or three peers each, in rotation. Figures are means of 8 runs, one for each row 
 | `RunCache`; a reused block buffer; no key copy | 30.7 | 11.5 | 2.1 | 6.8 | 92 |
 | `InlineSmallCode=1000` | 29.8 | 11.6 | 2.2 | 7.1 | 92 |
 
-Stage 1 fell in all 8 runs at each of the first three changes. The total is noisier: either code change
-made it worse in 3 runs, and the last row beat the first in all 8. The last column depends on which peers
+Stage 1 fell in all 8 runs at each of the first three changes. The total is noisier: the two code changes
+made it worse in 2 and 3 runs, and the last row beat the first in all 8. The last column depends on which peers
 a variant gets, ranges from 76 to 121, and shows no gain beyond that noise.
 
 `RunCache` holds identities, which every transaction reads and which lie in the oldest run. An
