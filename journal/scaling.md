@@ -59,6 +59,12 @@ only, and the advisor's rates divided by 18. Two alternated runs of 12 s each; a
 At this rate the CPU figures are mostly per-block costs and thread wake-ups. At a ninth of the target,
 the generator took 1.3 ms per transaction. A third of the target collapsed for lack of CPU, with the advice too.
 
+So did the full target, with `many-clients.yaml` on 14 peers and 4 orderers that got about 8 cores
+together with the two generators. It fell behind during the first handshakes and never recovered: the
+peers endorsed 9,500 proposals a second, blocks held 157 transactions a second, and the rest timed out.
+The audit passed. The advice follows ordered bundles, so it was 0, and each client's own limit admits
+4,096 operations. **Overload from very many clients is therefore not controlled.**
+
 ## Model at 12,000 tx/s
 
 A throwaway simulation drew the default workload's callers and guards, and applied the bundling window,
