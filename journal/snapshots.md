@@ -48,6 +48,7 @@ so elapsed times are rough, and the effect on the others' p99 could not be measu
 
 Hashing dominates. On 2 cores it gets half a core, so about 70 s. The next gain is to download chunks
 while the signers still hash, and to hash the store's rows without making objects of them.
+[catch-up-time.md](catch-up-time.md) has both.
 
 ## What failed
 
