@@ -37,7 +37,13 @@ By itself, in `LaneFloodTest`, the limit cuts the ordered replays from 79,000 to
 The 7.1 s resemble the 6.4 s of that pair on the reference setup. A flooding orderer's lane is slow
 but not stopped, and the SDK waited up to 5 s while earlier bundles were committing, which is right
 only if the whole network is slow. It now resubmits once a much later bundle has committed through
-another orderer.
+another orderer. That change alone, in three alternating runs with this pair for 13 s:
+
+| | Before | After |
+|---|---|---|
+| p99 of admitted in the worst second, s | 6.7; 2.0; 6.8 | 2.2; 2.4; 3.7 |
+| Seconds with a p99 above 1 s | 7; 2; 7 | 2; 2; 2 |
+| Refused | 4,032; 0; 9,189 | 0; 0; 0 |
 
 ## What was wrong at first
 
