@@ -19,6 +19,7 @@ final class AdmissionController implements Peer.Listener {
   // Overload must be reported within a second.
   private static final long MAX_UNSUBMITTED_AGE_MS = 800;
   private static final long SHEDDING_MEMORY_MS = 1_000;
+  private static final long MAX_BRIEF_OUTAGE_MS = 1_500;
 
   // About 0.3 s of the commit rate, so draining a backlog adds at most that much latency.
   private static final int BACKLOG_LIMIT_DIVISOR = 8;
@@ -71,10 +72,17 @@ final class AdmissionController implements Peer.Listener {
     serveWaiters();
   }
 
-  /** Queues an operation after an outage. It is never refused, and new operations go first. */
+  /**
+   * Queues an operation after an outage. It is never refused, and new operations go first. After a
+   * brief outage it resumes at once, since overload would keep it queued indefinitely.
+   */
   void requestReadmission(OpenOperation operation) {
-    backlog.add(operation);
-    serveWaiters();
+    if (loop.getTimeMs() - operation.attemptStartTimeMs < MAX_BRIEF_OUTAGE_MS) {
+      admitOperation(operation);
+    } else {
+      backlog.add(operation);
+      serveWaiters();
+    }
   }
 
   void release(OpenOperation operation) {
