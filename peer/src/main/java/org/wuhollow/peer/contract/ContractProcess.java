@@ -113,12 +113,7 @@ public final class ContractProcess implements AutoCloseable {
           StateReader.Row row = state.get(reader.readBytes());
           writer.sendRows(row == null ? List.of() : List.of(row));
         }
-        case SCAN ->
-            writer.sendRows(
-                state.scan(
-                    reader.readBytes(),
-                    reader.readBytes(),
-                    Math.clamp(reader.readInt(), 1, maxRangeRows)));
+        case SCAN -> serveScan(state, maxRangeRows);
         case RESULT -> {
           return reader.readResult();
         }
@@ -126,6 +121,20 @@ public final class ContractProcess implements AutoCloseable {
         case FAILURE -> throw new ContractFailedException(reader.readText());
         default -> throw new StreamCorruptedException("message kind " + kind + " is unexpected");
       }
+    }
+  }
+
+  private void serveScan(StateReader state, int maxRangeRows) throws IOException {
+    try {
+      writer.sendRows(
+          state.scan(
+              reader.readBytes(),
+              reader.readBytes(),
+              Math.clamp(reader.readInt(), 1, maxRangeRows)));
+    } catch (ContractRejection e) {
+      // The child would read the next invocation as this scan's rows.
+      close();
+      throw e;
     }
   }
 
