@@ -43,6 +43,7 @@ class FairQueueTest {
   @Test
   void pausesWorkersOnlyWhileValidationIsBehind() {
     assertThat(new ValidationPriority(() -> 10_000_000).computePauseNanos(1_000)).isZero();
+    assertThat(new ValidationPriority(() -> 200_000_000).computePauseNanos(1_000)).isZero();
     assertThat(new ValidationPriority(() -> 250_000_000).computePauseNanos(1_000)).isEqualTo(2_000);
     assertThat(new ValidationPriority(() -> 900_000_000).computePauseNanos(1_000)).isEqualTo(8_000);
   }
