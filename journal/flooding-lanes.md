@@ -58,14 +58,30 @@ A client can fill a correct orderer's lane with waste, and must not make that la
 - The owner charged itself for batches that were in flight when the limit began, and stopped for 1.8 s.
   Two guesses before that trace, an earlier end of the limit and a faster rate estimate, did not fix it.
 
+## Copies that are ordered first
+
+A faulty leader can order copies before a correct lane's originals, which then count as that lane's
+waste. `LaneFloodTest` models the resulting reports, not the reordering itself. The remedy: while more
+than f lanes are limited, each counts at least an equal share of all lanes' useful cost. One seeded run
+each, in simulated time, with the load spread evenly over five lanes:
+
+| Offered | Without the share | With it |
+|---|---|---|
+| 20,000 tx/s of 300 bytes | 12,126 tx/s, p99 916 ms, 1,271 bundles refused in 3 s | 19,960 tx/s, p99 242 ms, none refused |
+| 40,000 tx/s of 10 bytes (the test) | 18,490 tx/s, p99 1,053 ms | over 36,000 tx/s, p99 under 300 ms, none refused |
+
+The first load exceeds the tests' heap, since the simulated disks keep every byte. The share has a cost:
+two flooding orderers that get a third lane limited may each waste about as much as the network carries,
+and then meet only the limit on lag.
+
 ## What remains
 
 - A limited lane still adds up to 4,400 transactions or 2.3 MB a second to the ledger, and 2.3 times
   what its clients send. A lane that wastes less than it carries, or floods with transactions that
   get a final verdict, meets only the limit on lag.
 - The cost does not count signatures, and a faulty orderer can still send 80 MiB/s that are never ordered.
-- A faulty leader can order copies before a correct lane's originals, and so get that lane limited to
-  about 2,500 tx/s. The five correct lanes then carry about 12,000. This was not run.
+- A faulty leader that orders copies first can still get up to f correct lanes limited to about
+  2,500 tx/s each, so that their clients must move to other orderers.
 - `flood_messages` also asks for old blocks, which each orderer serves at 32 MiB/s.
 - The limit on lag starts at 4,000 tx/s for a lane. In simulated time, a step from idle to 12,000 on one
   lane had 78 of 1,200 bundles refused in the first 2 s, which the SDK would send elsewhere.

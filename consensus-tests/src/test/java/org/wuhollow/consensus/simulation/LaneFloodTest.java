@@ -64,6 +64,8 @@ class LaneFloodTest {
     Measurement measurement = cluster.runFor(2);
 
     assertThat(measurement.refusedUsefulCount()).isZero();
+    // 100 Poisson arrivals have a standard deviation of 10%.
+    assertThat(measurement.usefulTransactions()).isGreaterThan(750);
     assertThat(measurement.p99Ms()).isLessThan(2 * MAX_P99_MS);
   }
 
@@ -86,6 +88,17 @@ class LaneFloodTest {
     cluster.runFor(3);
 
     assertUnaffected(cluster.runFor(2), 18_000, MAX_P99_MS);
+  }
+
+  @Test
+  void copiesThatAreOrderedFirstDoNotLimitTheCorrectLanes() {
+    var cluster = new WideAreaCluster(Set.of(3, 4));
+    addUsefulLoad(cluster, 8_000, 8_000, 0, 0, 8_000, 8_000, 8_000);
+    cluster.runFor(1);
+    cluster.creditUsefulBundlesTo(3);
+    cluster.runFor(5);
+
+    assertUnaffected(cluster.runFor(2), 40_000, MAX_P99_MS);
   }
 
   private static void addUsefulLoad(WideAreaCluster cluster, int... ratesByLane) {

@@ -44,6 +44,10 @@ final class WideAreaCluster {
   private static final NetworkConfiguration GENESIS =
       Topology.createGenesis(ORDERER_COUNT, _ -> {});
 
+  private static final int USEFUL_BUNDLE = 0;
+  private static final int WASTED_BUNDLE = 1;
+  private static final int COPIED_BUNDLE = 2;
+
   /** Bundles of one organization for one orderer, with Poisson arrivals. */
   record Load(
       int ordererId,
@@ -76,6 +80,7 @@ final class WideAreaCluster {
   private long wastedCount;
   private long wastedBytes;
   private int refusedCount;
+  private int copyingOrdererId;
 
   /** The orderers {@code faultyIds} ignore the peers' reports, and have twice the window. */
   WideAreaCluster(Set<Integer> faultyIds) {
@@ -101,6 +106,15 @@ final class WideAreaCluster {
         delayMs += random.nextExponential() * meanIntervalMs) {
       events.schedule((long) delayMs, () -> submitBundle(load));
     }
+  }
+
+  /**
+   * Models the reports that follow when a leader orders a copy of every useful bundle first: the
+   * copy in the lane of {@code ordererId} is useful, and the original is a duplicate. The original
+   * is still the one measured, since a copy needs its batch.
+   */
+  void creditUsefulBundlesTo(int ordererId) {
+    copyingOrdererId = ordererId;
   }
 
   Measurement runFor(int durationS) {
@@ -175,7 +189,7 @@ final class WideAreaCluster {
     ByteString bundle =
         new ByteWriter()
             .writeUvarint(load.transactionCount())
-            .writeByte(load.isWaste() ? 1 : 0)
+            .writeByte(load.isWaste() ? WASTED_BUNDLE : USEFUL_BUNDLE)
             .writeUvarint(events.getTimeMs())
             .writeRaw(new byte[load.sizeBytes()])
             .toByteString();
@@ -186,21 +200,38 @@ final class WideAreaCluster {
     }
   }
 
+  private void submitCopy(int transactionCount, int sizeBytes) {
+    ByteString copy =
+        new ByteWriter()
+            .writeUvarint(transactionCount)
+            .writeByte(COPIED_BUNDLE)
+            .writeRaw(new byte[sizeBytes])
+            .toByteString();
+    var _ = orderers.get(copyingOrdererId).submitBundle(1, copy);
+  }
+
   private void commitPayload(long height, int index, ByteString payload) {
     PayloadWaste.Builder waste = PayloadWaste.newBuilder().setHeight(height).setPayloadIndex(index);
     for (ByteString bundle : Batches.decode(payload)) {
       ByteReader reader = new ByteReader(bundle);
       int transactionCount = reader.readInt();
-      if (reader.readByte() == 1) {
+      int kind = reader.readByte();
+      boolean isCopied = kind == USEFUL_BUNDLE && copyingOrdererId != 0;
+      if (isCopied) {
+        events.schedule(0, () -> submitCopy(transactionCount, bundle.size()));
+      }
+      if (kind == WASTED_BUNDLE || isCopied) {
         waste.setTransactionCount(waste.getTransactionCount() + transactionCount);
         waste.setSizeBytes(waste.getSizeBytes() + bundle.size());
-      } else {
+      }
+      if (kind == WASTED_BUNDLE) {
+        wastedCount += transactionCount;
+        wastedBytes += bundle.size();
+      } else if (kind == USEFUL_BUNDLE) {
         usefulCount += transactionCount;
         latenciesMs.add(events.getTimeMs() - reader.readUvarint());
       }
     }
-    wastedCount += waste.getTransactionCount();
-    wastedBytes += waste.getSizeBytes();
     unreportedWaste.add(waste.build());
   }
 

@@ -53,7 +53,11 @@ final class WasteAccount {
 
   /** Returns the rate at the last reported batch, so that a report's age does not lower it. */
   double getUsefulCostPerSecond() {
-    return usefulCost.getPerSecond(updateTimeMs);
+    return getUsefulCostPerSecond(updateTimeMs);
+  }
+
+  double getUsefulCostPerSecond(long timeMs) {
+    return usefulCost.getPerSecond(timeMs);
   }
 
   private double getDebt(long nowMs) {

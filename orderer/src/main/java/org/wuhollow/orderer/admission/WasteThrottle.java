@@ -49,6 +49,13 @@ public final class WasteThrottle {
   private static final class Reporter {
     final Map<Integer, WasteAccount> accountsByLane = new HashMap<>();
     long accountedHeight;
+    long accountedTimeMs;
+
+    double sumUsefulRates() {
+      return accountsByLane.values().stream()
+          .mapToDouble(account -> account.getUsefulCostPerSecond(accountedTimeMs))
+          .sum();
+    }
   }
 
   private final int selfId;
@@ -93,6 +100,7 @@ public final class WasteThrottle {
         .forEach(
             (height, block) -> {
               reporter.accountedHeight = height;
+              reporter.accountedTimeMs = block.timeMs();
               for (int index = 0; index < block.batches().size(); index++) {
                 BatchDescriptor batch = block.batches().get(index);
                 reporter
@@ -111,15 +119,10 @@ public final class WasteThrottle {
   public boolean updateLimits(NetworkConfiguration configuration, long nowMs) {
     reportersByOrganization.keySet().removeIf(id -> configuration.findOrganization(id) == null);
     int majorityCount = PeerProgress.countOrganizationsWithPeers(configuration) / 2 + 1;
+    double minUsefulRate = computeMinUsefulRate(configuration, majorityCount, nowMs);
     boolean hasNewLimit = false;
     for (NodeDefinition orderer : configuration.getOrderers()) {
-      double[] usefulRates =
-          reportersByOrganization.values().stream()
-              .map(reporter -> reporter.accountsByLane.get(orderer.getId()))
-              .filter(account -> account != null && account.isFlooding(nowMs))
-              .mapToDouble(WasteAccount::getUsefulCostPerSecond)
-              .sorted()
-              .toArray();
+      double[] usefulRates = listFloodingUsefulRates(orderer.getId(), nowMs);
       if (configuration.isByzantine() && usefulRates.length >= majorityCount) {
         if (!limitsByLane.containsKey(orderer.getId())) {
           LOG.warn(
@@ -128,12 +131,46 @@ public final class WasteThrottle {
           hasNewLimit = true;
         }
         // A majority reports at most this rate, so a minority cannot lower it.
-        setLimit(orderer.getId(), usefulRates[majorityCount - 1], nowMs);
+        setLimit(orderer.getId(), Math.max(minUsefulRate, usefulRates[majorityCount - 1]), nowMs);
       } else if (limitsByLane.remove(orderer.getId()) != null) {
         LOG.info("The lane of {} is no longer limited", orderer.getName());
       }
     }
     return hasNewLimit;
+  }
+
+  /**
+   * Returns, ascending, the lane's useful rate by each organization that reports it as flooding.
+   */
+  private double[] listFloodingUsefulRates(int laneId, long nowMs) {
+    return reportersByOrganization.values().stream()
+        .map(reporter -> reporter.accountsByLane.get(laneId))
+        .filter(account -> account != null && account.isFlooding(nowMs))
+        .mapToDouble(WasteAccount::getUsefulCostPerSecond)
+        .sorted()
+        .toArray();
+  }
+
+  /**
+   * More than f flooding lanes include a correct one, whose transactions may be duplicates only
+   * because a faulty leader ordered copies first. Those lanes then share the useful rate of all.
+   */
+  private double computeMinUsefulRate(
+      NetworkConfiguration configuration, int majorityCount, long nowMs) {
+    long floodingCount =
+        configuration.getOrderers().stream()
+            .filter(
+                orderer -> listFloodingUsefulRates(orderer.getId(), nowMs).length >= majorityCount)
+            .count();
+    if (floodingCount <= configuration.getMaxFaultyOrderers()) {
+      return 0;
+    }
+    double[] totalRates =
+        reportersByOrganization.values().stream()
+            .mapToDouble(Reporter::sumUsefulRates)
+            .sorted()
+            .toArray();
+    return totalRates[majorityCount - 1] / (double) floodingCount;
   }
 
   private void setLimit(int laneId, double usefulRate, long nowMs) {
