@@ -7,33 +7,39 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramIterationValue;
-import org.HdrHistogram.PackedHistogram;
 import org.jspecify.annotations.Nullable;
 
 /** The outcomes and commit latencies of one class of operations. Not thread-safe. */
 @SuppressWarnings("EnumOrdinal") // Ordinals index arrays that never leave the process.
 public final class Tally {
-  private static final int SIGNIFICANT_DIGITS = 3;
+  private interface LatencyRecorder {
+    void recordValue(long micros, long count);
+  }
 
   private final long[] outcomeCounts = new long[Outcome.values().length];
-  private final Histogram latencyMicros;
+  private final LatencyRecorder recorder;
+  private final Supplier<Histogram> histogramSupplier;
   private long offeredCount;
   private long attemptCount;
 
   public Tally() {
-    this(new Histogram(SIGNIFICANT_DIGITS));
+    var histogram = new Histogram(SparseHistogram.SIGNIFICANT_DIGITS);
+    recorder = histogram::recordValueWithCount;
+    histogramSupplier = () -> histogram;
   }
 
-  private Tally(Histogram latencyMicros) {
-    this.latencyMicros = latencyMicros;
+  private Tally(SparseHistogram histogram) {
+    recorder = histogram::recordValue;
+    histogramSupplier = histogram::toHistogram;
   }
 
   /** Returns a tally that records more slowly and is far smaller, for a run's many windows. */
   static Tally createCompact() {
-    return new Tally(new PackedHistogram(SIGNIFICANT_DIGITS));
+    return new Tally(new SparseHistogram());
   }
 
   /** Records a time that has no outcome, as a commit. */
@@ -50,7 +56,7 @@ public final class Tally {
     outcomeCounts[outcome.ordinal()]++;
     attemptCount += orderedAttempts;
     if (outcome == Outcome.COMMITTED) {
-      latencyMicros.recordValue(Math.max(0, latencyNanos / 1000));
+      recorder.recordValue(Math.max(0, latencyNanos / 1000), 1);
     }
   }
 
@@ -81,6 +87,7 @@ public final class Tally {
   }
 
   private @Nullable Double findPercentileMs(double percentile, long infiniteCount) {
+    Histogram latencyMicros = histogramSupplier.get();
     long totalCount = latencyMicros.getTotalCount() + infiniteCount;
     if (totalCount == 0) {
       return 0.0;
@@ -100,6 +107,7 @@ public final class Tally {
     for (Outcome outcome : Outcome.values()) {
       json.put(getFieldName(outcome), outcomeCounts[outcome.ordinal()]);
     }
+    Histogram latencyMicros = histogramSupplier.get();
     ByteBuffer buffer = ByteBuffer.allocate(latencyMicros.getNeededByteBufferCapacity());
     int length = latencyMicros.encodeIntoCompressedByteBuffer(buffer);
     return json.put("latency_us", Arrays.copyOf(buffer.array(), length));
@@ -114,8 +122,7 @@ public final class Tally {
     try {
       ByteBuffer encoded = ByteBuffer.wrap(json.required("latency_us").binaryValue());
       for (var bucket : Histogram.decodeFromCompressedByteBuffer(encoded, 0).recordedValues()) {
-        latencyMicros.recordValueWithCount(
-            bucket.getValueIteratedTo(), bucket.getCountAtValueIteratedTo());
+        recorder.recordValue(bucket.getValueIteratedTo(), bucket.getCountAtValueIteratedTo());
       }
     } catch (DataFormatException e) {
       throw new IOException("latency_us is not a compressed HdrHistogram", e);
