@@ -29,6 +29,7 @@ import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
+import org.wuhollow.client.reader.BlockSummary;
 import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.EventFilter;
 import org.wuhollow.client.reader.EventStream;
@@ -218,6 +219,13 @@ class ReportEventProofTest {
         .waitUntilCaughtUp(cluster.getProcesses().listNodeNames(), TestCluster.TIMEOUT);
     assertThat(reader.findTransaction(committed.transactionId())).contains(transaction);
     assertThat(reader.findBlock(height + 1_000)).isEmpty();
+    BlockSummary summary = reader.findBlock(committed.height()).orElseThrow().summary();
+    assertThat(summary.invalidCount()).isLessThan(summary.transactionCount());
+    assertThat(reader.listBlocks(committed.height(), 2))
+        .containsExactly(summary, reader.findBlock(committed.height() - 1).orElseThrow().summary());
+    assertThat(reader.listBlocks(2, 50)).extracting(BlockSummary::height).containsExactly(2L, 1L);
+    assertThat(reader.listBlocks(0, 50)).isEmpty();
+    assertThatThrownBy(() -> reader.listBlocks(2, 51)).hasMessageContaining("limit is 51");
     assertThat(reader.fetchHeads())
         .hasSize(7)
         .anyMatch(head -> head.role().equals("peer") && head.height() >= committed.height());

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
@@ -46,6 +47,7 @@ import org.wuhollow.transport.Transport;
  */
 public final class LedgerReader implements AutoCloseable {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  public static final int MAX_BLOCK_LIMIT = 50;
 
   private final LedgerClient client;
   private final PeerCaller caller;
@@ -138,6 +140,23 @@ public final class LedgerReader implements AutoCloseable {
         : Optional.of(fetchBlock(height));
   }
 
+  /**
+   * Returns the summaries of the last {@code limit} committed blocks at or below {@code maxHeight},
+   * the highest first. {@code limit} is from 1 to {@link #MAX_BLOCK_LIMIT}.
+   */
+  public List<BlockSummary> listBlocks(long maxHeight, int limit) {
+    if (limit < 1 || limit > MAX_BLOCK_LIMIT) {
+      throw new LedgerException(
+          ErrorCode.INVALID_REQUEST,
+          "limit is %d, but must be from 1 to %d".formatted(limit, MAX_BLOCK_LIMIT));
+    }
+    long endHeight = Math.min(maxHeight, fetchHeight());
+    return endHeight < 1
+        ? List.of()
+        : fetchBlocks(Math.max(1, endHeight - limit + 1), endHeight, BlockSummary::decode)
+            .reversed();
+  }
+
   /** Returns the copy of the transaction that has its verdict, or empty if there is no verdict. */
   public Optional<TransactionView> findTransaction(Hash transactionId) {
     TransactionStatus status = PeerCaller.awaitResult(client.getStatus(transactionId, 0));
@@ -207,26 +226,32 @@ public final class LedgerReader implements AutoCloseable {
   }
 
   private BlockView fetchBlock(long height) {
-    DeliverRequest request =
-        DeliverRequest.newBuilder().setStartHeight(height).setEndHeight(height).build();
-    StoredBlock block =
-        caller.callOwnPeer(
-            DEFAULT_TIMEOUT,
-            (_, channel, timeout) -> {
-              List<StoredBlock> blocks = new ArrayList<>();
-              DeliveryServiceGrpc.newBlockingStub(channel)
-                  .withDeadlineAfter(timeout)
-                  .deliverCommitted(request)
-                  .forEachRemaining(blocks::add);
-              if (blocks.size() != 1) {
-                throw Status.UNAVAILABLE
-                    .withDescription("sent " + blocks.size() + " blocks, not 1")
-                    .asRuntimeException();
-              }
-              return blocks.getFirst();
-            });
+    StoredBlock block = fetchBlocks(height, height, Function.identity()).getFirst();
     BlockHeader header = BlockHeader.decode(block.getBlock().getSignedHeader().getHeader());
     return BlockView.decode(caller.getConfiguration(header.configurationNumber()), block);
+  }
+
+  /** Maps each block as it arrives, so that the range need not fit in memory. */
+  private <T> List<T> fetchBlocks(
+      long startHeight, long endHeight, Function<StoredBlock, T> mapper) {
+    DeliverRequest request =
+        DeliverRequest.newBuilder().setStartHeight(startHeight).setEndHeight(endHeight).build();
+    long expectedCount = endHeight - startHeight + 1;
+    return caller.callOwnPeer(
+        DEFAULT_TIMEOUT,
+        (_, channel, timeout) -> {
+          List<T> results = new ArrayList<>();
+          DeliveryServiceGrpc.newBlockingStub(channel)
+              .withDeadlineAfter(timeout)
+              .deliverCommitted(request)
+              .forEachRemaining(block -> results.add(mapper.apply(block)));
+          if (results.size() != expectedCount) {
+            throw Status.UNAVAILABLE
+                .withDescription("sent " + results.size() + " blocks, not " + expectedCount)
+                .asRuntimeException();
+          }
+          return results;
+        });
   }
 
   private NodeHead fetchHead(NetworkConfiguration configuration, NodeDefinition node) {

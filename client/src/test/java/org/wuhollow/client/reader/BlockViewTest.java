@@ -78,9 +78,11 @@ class BlockViewTest {
                     BlockHeader.Kind.BATCHES, 1, 0, 0, hash, List.of(hash), ByteString.EMPTY)
                 .encode());
 
-    List<TransactionView> transactions =
-        BlockView.decode(TestConfigurations.GENESIS, block.build()).transactions();
+    BlockView decoded = BlockView.decode(TestConfigurations.GENESIS, block.build());
 
+    assertThat(decoded.summary().transactionCount()).isEqualTo(5);
+    assertThat(decoded.summary().invalidCount()).isEqualTo(5);
+    List<TransactionView> transactions = decoded.transactions();
     assertThat(transactions)
         .extracting(view -> view.content().isPresent())
         .containsExactly(false, false, true, true, false);

@@ -2,12 +2,11 @@ package org.wuhollow.gateway.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
-import org.wuhollow.client.reader.BlockView;
+import org.wuhollow.client.reader.BlockSummary;
 import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.TransactionView;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.gateway.http.Json;
-import org.wuhollow.protocol.ValidityFlag;
 
 /** The JSON form of blocks, transactions and events. 64-bit values are strings. */
 final class LedgerDocuments {
@@ -20,7 +19,7 @@ final class LedgerDocuments {
         .put("index", index);
   }
 
-  static ObjectNode describeBlock(BlockView block) {
+  static ObjectNode describeBlock(BlockSummary block) {
     return Json.createObject()
         .put("height", Long.toString(block.height()))
         .put("time", Instant.ofEpochMilli(block.timeMs()).toString())
@@ -29,12 +28,8 @@ final class LedgerDocuments {
         .put("commit_hash", block.commitHash().toHex())
         .put("configuration", block.isConfiguration())
         .put("size_bytes", block.sizeBytes())
-        .put("transaction_count", block.transactions().size())
-        .put(
-            "invalid_count",
-            block.transactions().stream()
-                .filter(view -> view.flag() != ValidityFlag.VALID)
-                .count());
+        .put("transaction_count", block.transactionCount())
+        .put("invalid_count", block.invalidCount());
   }
 
   static ObjectNode describeTransaction(TransactionView transaction) {

@@ -5,10 +5,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.javalin.http.Context;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.reader.BlockSummary;
 import org.wuhollow.client.reader.BlockView;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ReferenceStatus;
@@ -26,7 +28,6 @@ import org.wuhollow.protocol.ValidityFlag;
 
 /** Blocks, transactions and their statuses. */
 final class LedgerRoutes {
-  private static final int MAX_BLOCK_ROWS = 50;
   private static final int MAX_TRANSACTION_ROWS = 1_000;
   private static final Pattern TRANSACTION_ID = Pattern.compile("[0-9a-fA-F]{64}");
 
@@ -47,16 +48,16 @@ final class LedgerRoutes {
 
   ObjectNode listBlocks(Context context, Caller caller) {
     Parameters parameters = Parameters.parse(context, "from_height", "limit");
-    long limit = parameters.findInteger("limit", 1, MAX_BLOCK_ROWS).orElse(20L);
+    int limit =
+        parameters.findInteger("limit", 1, LedgerReader.MAX_BLOCK_LIMIT).orElse(20L).intValue();
     long maxHeight =
         parameters.findInteger("from_height", 1, CallHeaders.MAX_HEIGHT).orElse(Long.MAX_VALUE);
-    long startHeight = Math.min(maxHeight, reader.fetchHeight());
-    long nextHeight = Math.max(0, startHeight - limit);
+    List<BlockSummary> summaries =
+        blockLimit.callWithPermit(() -> reader.listBlocks(maxHeight, limit));
+    long nextHeight = summaries.isEmpty() ? 0 : summaries.getLast().height() - 1;
     ObjectNode json = Json.createObject();
     ArrayNode blocks = json.putArray("blocks");
-    for (long height = startHeight; height > nextHeight; height--) {
-      blocks.add(LedgerDocuments.describeBlock(fetchBlock(height)));
-    }
+    summaries.forEach(summary -> blocks.add(LedgerDocuments.describeBlock(summary)));
     return nextHeight == 0 ? json : json.put("next_height", Long.toString(nextHeight));
   }
 
@@ -72,7 +73,7 @@ final class LedgerRoutes {
         fetchBlock(
             Parameters.parseInteger(
                 "height", context.pathParam("height"), 1, CallHeaders.MAX_HEIGHT));
-    ObjectNode json = LedgerDocuments.describeBlock(block);
+    ObjectNode json = LedgerDocuments.describeBlock(block.summary());
     ArrayNode transactions = json.putArray("transactions");
     for (TransactionView transaction : block.transactions()) {
       if (transaction.index() >= fromIndex
@@ -153,7 +154,7 @@ final class LedgerRoutes {
     return blockLimit.callWithPermit(
         () -> {
           BlockView block = lastBlock;
-          if (block == null || block.height() != height) {
+          if (block == null || block.summary().height() != height) {
             block = reader.findBlock(height).orElse(null);
             lastBlock = block;
           }
