@@ -52,9 +52,32 @@ In single runs, an import of 100 rows went from 13.2 to 4.1 s of CPU time, and o
 - ACCP unpacks and loads its library in every process, about a fifth of a query's elapsed time.
 - An import plans its rows on one thread, which had 55% of the Java samples of a dry run. The profile
   is flat: the contract and number parsing lead.
-- `GET /v1/blocks` fetches and decodes 20 whole blocks in turn to count their transactions. It was
-  not timed on full blocks.
 - A gateway's first transaction takes about 1 s.
+
+## The SDK and the remaining commands
+
+No call of the SDK, and none of `member`, `genesis` and `contract`, grew faster than its input;
+`docs/cli.md` has the figures. The worst gap was in `bench merge` and `bench plot`, where three stack samples of the latter
+were all in HdrHistogram's `PackedHistogram`, which walks a trie for each bucket, empty or not. The
+input was a real report with its 60 windows repeated to 1,260, copied for each organization. Old and new
+alternated on shared cores.
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| Sorted arrays of non-empty buckets: `merge` of 14 reports, s | 43.2; 38.1; 38.7 | 20.3; 15.4; 15.5 | yes; the output is byte-identical |
+| The same: `plot` of 14 reports, s | 37.1; 40.5; 40.0 | 13.7; 9.9; 10.3 | |
+| The same: `merge` of 140 reports, s, not alternated | 290 | 82 | |
+| `GET /v1/blocks` in one call, decoding no transaction: 20 blocks with 34,000 transactions, ms | 197; 194; 196 | 202; 201; 198 | yes, for the next row |
+| The same: the gateway's CPU per request, ms | 197; 169; 208 | 83; 70; 63 | |
+| `bench` decodes 16 earlier blocks at once: a run of 1 s after 786,000 transactions, s | 10.0; 9.7; 10.1 | 9.6; 9.5; 9.3 | no: 5% less time for 8% more CPU |
+
+The guess behind the last two changes was wrong. Decoding had two thirds of the replay's CPU samples,
+but a peer's `HistoryReader` serves old blocks at 40 MiB/s on purpose, to protect live work. That is 188 ms
+for those 20 blocks, and at most 180,000 tx/s for the replay. A faster list needs a call that omits the
+payloads. What remains of `merge` is the library's decoding of each window into a dense histogram.
+
+A peer's `/metrics` answers in 7.5 ms. The 12 MB that a scrape allocates (see `peer-cpu.md`) remain:
+they arise inside the Prometheus library's writer, and cost 1% of a core at one scrape a second.
 
 ## Input files
 

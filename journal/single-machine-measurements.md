@@ -74,3 +74,35 @@ The windows of lanes and endorser roots were not varied.
 
 A block timeout of 10 ms lowered the median by 20 ms against that disturbed run, for 2.3 times the
 blocks. Single runs on loopback do not justify another default.
+
+## All figures again, at `4602e75`
+
+The manual now has these runs. The comparison with the baseline, validation, the idle network and
+`hot-chains.yaml` had a machine to themselves; the other workloads and the gateway shared one.
+
+| | Before | At `4602e75` | What else differs |
+|---|---|---|---|
+| Commits a second at 30,000 offered | 22,990; 22,186; 22,532 | 12,185; 21,460; 23,153 | Tuned collectors |
+| The baseline's, alternating | 14,073; 15,979; 18,545 | 12,888; 15,634; 16,411 | |
+| Validation on 2 cores, tx/s | 142,400; 137,800; 132,900 | 135,700; 127,500; 121,800 | Blocks of 300, not 550; 0.085 verifications per transaction, not 0.044; G1, not ZGC |
+| On 16 cores | 403,300; 376,300; 369,900 | 636,400; 568,700; 562,500 | The same |
+| p99 at 10 tx/s, `bft`, ms | 36.9; 35.0; 33.9 | 34.9; 31.1; 35.0 | Three clusters at once |
+| Large memos: p99, ms | 183 | 312; 194 | 15 s, not 24 |
+| Gateway, tx/s | 12,491; 13,685; 11,979 | 8,501; 10,800; 11,620 | |
+
+- The virtual cores waited 195 s for the host's in the period that held the first current run, and 262 s
+  in that of the second baseline run, against 2 to 19 s in the other four. Those periods held further
+  experiments, so the wait is the probable cause of the 12,185, not a proven one. The run of
+  `hot-chains.yaml` beside it was also the slowest of its three. Again no gain in p99 is established.
+- The additional verifications cost 1.9 µs at 47 µs each, which covers the rise from 13.9 to 15.4 µs on
+  2 cores. The collector makes no difference there: ZGC gave 136,900; 127,400; 126,500 at the same time.
+  The gain on 16 cores is in stage 2, and was not separated into code and JVM options.
+- The run that wrote those blocks, with 14 peers on the one machine, committed all of 12,000 tx/s and
+  passed the audit. Its p99 was 4.5 s, and the generator's own dispatch p99 4.4 s. That was not examined.
+- The gateway's figures are worse, and still rose from period to period. They were not alternated with
+  the earlier build, so a regression is neither shown nor excluded. Its script runs no audit.
+- The first runs of `busy-day.yaml` and `few-accounts.yaml` ended at a load average of 39 on 32 cores,
+  with dispatch p99s of 3.5 s and 354 ms; the second ones at 19, with 12 and 10 ms.
+- `many-signers.yaml` overloads the peers in both runs, with a dispatch p99 under 10 ms. It costs 76 µs
+  more per transaction than `few-signers.yaml`. It was not profiled; the suspect is that nearly every
+  client signature has a public key that the endorser has not cached.
