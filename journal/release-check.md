@@ -43,7 +43,10 @@ p99 is that of one second's admitted arrivals. *Settled* means no refusal and a 
 
 Under `bft`, from second 105 to 191 the two liars and the rejoining or cut-off orderers together exceeded
 f, so progress was not promised. That explains the stall at 180. The cause of the first row is not
-isolated: the withholding leader, which nothing replaced, is the suspect.
+isolated: the withholding leader, which nothing replaced, is the suspect. The logs agree with that. Its two victims asked
+for a new view after 2 s, which is one request too few, and relays left exactly those two as slow sources,
+three times in 12 s, once for the other victim. But three of the four generators had a p99 above 1 s in the
+second before the fault, 9 s after the ramp from a cold start.
 
 | After the restart at second 448.7, under load | `bft` | `raft` |
 |---|---|---|

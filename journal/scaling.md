@@ -5,7 +5,7 @@
 On the reference setup, 1,008 SDK instances [committed 8,040 of 12,000 tx/s](tuning-the-reference-setup.md#many-sdk-instances),
 and no network above 63 nodes had run. Both cases have one cause: few operations per bundle and endorser.
 
-All measurements here come from 20 cores shared with unrelated work, at a load average of 60 to 200.
+Up to the last section, all measurements come from 20 cores shared with unrelated work, at a load average of 60 to 200.
 Counts are reliable, CPU times are inflated, and latencies mean little. No run reached 12,000 tx/s.
 
 ## Connections
@@ -113,4 +113,25 @@ So the load hardly grows with the network, but one core has no margin for a slow
 
 - An orderer has a connection from every peer. Its head checks stay at about 130 a second above 256 peers.
 - An endorser has a connection from every client that needs it, and a client up to four per organization.
-- The children of a saturated relay all move to its parent, which can saturate that one in turn. Not tested.
+- The children of a saturated relay all move to its parent, which can saturate that one in turn.
+
+## 247 machines
+
+One run at `1832f38`; [the manual](../docs/performance.md#larger-networks) has the setup and the cost per
+node. `audit --history` passed on 1,757,816 transactions and all 240 peers. The machine budget did not
+allow a second run, or one on 1,000 machines.
+
+| Offered tx/s | For | Committed a second | Refused | p50 | Admitted p99 |
+|---|---|---|---|---|---|
+| 4,000 to 6,000 | 20 s | 4,955 | 0 | 451 ms | 657 ms |
+| 6,000 | 20 s | 5,946 | 387 | 477 ms | 1.5 s |
+| 9,000 | 20 s | 8,941 | 1,648 | 561 ms | 2.2 s |
+| 12,000 | 60 s | 11,590 | 27,074 | 563 ms | 2.3 s |
+
+The model was right about roots and endorsement, and too pessimistic about CPU: the median machine of a
+first peer was 68% busy, and the busiest 88% with 11% stolen. **The delivery tree failed.** The median
+orderer served 13 streams instead of 2, and one sent 100 MB/s. A peer's sources are its ancestors and then
+all orderers, and it avoids a lagging one for 60 s, which doubles. So each slow moment of a relay moves its
+children towards an orderer, where they stay. That this, and not the busy peers, set the p99 is not shown.
+
+Not tried: other relays of the site before any orderer, and a limit on an orderer's streams.
