@@ -128,7 +128,6 @@ public final class Peer {
           isProbeOpen = false;
           if (!response.hasFailure()) {
             health.recordSuccess();
-            slowStart.recordAnswer(loop.getTimeMs());
           }
         });
   }
