@@ -182,7 +182,7 @@ public final class PeerNode implements AutoCloseable {
             ledger,
             context.getSigningKey(),
             self.getOrganizationId(),
-            () -> sumFileBytes(getStateDirectory(context)));
+            () -> sumFileBytes(StateStores.getStateDirectory(context.getDirectory())));
     resources.push(recoveryService);
     List<BindableService> services =
         List.of(synchronizer.getDeliveryService(), sessions, inspection, recoveryService);
@@ -225,7 +225,9 @@ public final class PeerNode implements AutoCloseable {
                     + sumFileBytes(environment.getStatusIndexDirectory()))
         .description("Size of the block log and the status index")
         .register(context.getMeterRegistry());
-    Gauge.builder("wuhollow.state.bytes", () -> sumFileBytes(getStateDirectory(context)))
+    Gauge.builder(
+            "wuhollow.state.bytes",
+            () -> sumFileBytes(StateStores.getStateDirectory(context.getDirectory())))
         .register(context.getMeterRegistry());
   }
 
@@ -233,10 +235,6 @@ public final class PeerNode implements AutoCloseable {
     // java.io reports 0 for a file that was deleted meanwhile, where java.nio throws.
     File[] files = directory.toFile().listFiles();
     return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
-  }
-
-  private static Path getStateDirectory(NodeContext context) {
-    return context.getDataDirectory().resolve("state");
   }
 
   private static LedgerEnvironment createEnvironment(NodeContext context) throws IOException {
@@ -250,8 +248,7 @@ public final class PeerNode implements AutoCloseable {
         StateStores.createFactory(
             context.getSettings().stateStore(),
             context.getFileSystem(),
-            getStateDirectory(context),
-            context.getDirectory().path().resolve("native"),
+            context.getDirectory(),
             context.getSettings().getOffHeapBudgetBytes()),
         LedgerSettings.forMachine(
             runtime.availableProcessors(),

@@ -216,8 +216,7 @@ final class GeneratedLedger implements AutoCloseable {
         StateStores.createFactory(
             settings.stateStore(),
             LocalFileSystem.INSTANCE,
-            peer.getDataDirectory().resolve("state"),
-            peer.path().resolve("native"),
+            peer,
             settings.getOffHeapBudgetBytes()),
         LedgerSettings.forMachine(
             runtime.availableProcessors(), runtime.maxMemory(), settings.getLogSegmentBytes()),

@@ -114,11 +114,7 @@ record Fixture(Path path) {
         peer.getInitialStateFile(),
         peer.loadGenesisConfiguration(),
         StateStores.createFactory(
-            peer.loadSettings().stateStore(),
-            LocalFileSystem.INSTANCE,
-            peer.getDataDirectory().resolve("state"),
-            peer.path().resolve("native"),
-            64 << 20),
+            peer.loadSettings().stateStore(), LocalFileSystem.INSTANCE, peer, 64 << 20),
         LedgerSettings.forMachine(2, 256 << 20, peer.loadSettings().getLogSegmentBytes()),
         new SimpleMeterRegistry(),
         // The failing call throws the same error.
