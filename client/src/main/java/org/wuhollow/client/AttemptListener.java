@@ -16,4 +16,9 @@ public interface AttemptListener {
 
   /** Called with each status that a peer reports for such a transaction, up to a final one. */
   default void onStatus(TransactionStatus status) {}
+
+  /**
+   * Called once, before the outcome is reported, if the operation got as far as admission control.
+   */
+  default void onFinish(OperationTrace trace) {}
 }

@@ -1,14 +1,31 @@
 package org.wuhollow.bench.load;
 
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.bench.report.Outcome;
+import org.wuhollow.client.OperationTrace;
 
 /**
  * How a call ended.
  *
  * @param completedNanos {@link System#nanoTime} when the SDK reported it
+ * @param trace null for a read, and for a write that the SDK did not trace
  */
 record CallResult(
-    Outcome outcome, long height, int orderedAttempts, String message, long completedNanos) {
+    Outcome outcome,
+    long height,
+    int orderedAttempts,
+    String message,
+    long completedNanos,
+    @Nullable OperationTrace trace) {
+  CallResult(
+      Outcome outcome, long height, int orderedAttempts, String message, long completedNanos) {
+    this(outcome, height, orderedAttempts, message, completedNanos, null);
+  }
+
+  CallResult withTrace(@Nullable OperationTrace newTrace) {
+    return new CallResult(outcome, height, orderedAttempts, message, completedNanos, newTrace);
+  }
+
   /** Counts this result as a lost race if it is a rejection and the rival committed. */
   CallResult compareWithRival(CallResult rival) {
     return outcome == Outcome.REJECTED && rival.outcome == Outcome.COMMITTED

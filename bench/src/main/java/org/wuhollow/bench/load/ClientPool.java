@@ -19,11 +19,13 @@ import org.wuhollow.bench.history.HistoryWriter;
 import org.wuhollow.bench.monitor.HeadTimeline;
 import org.wuhollow.bench.preload.BenchIdentities;
 import org.wuhollow.bench.report.Outcome;
+import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Operation;
+import org.wuhollow.client.OperationTrace;
 import org.wuhollow.client.Outcome.AlreadyCommitted;
 import org.wuhollow.client.Outcome.Committed;
 import org.wuhollow.client.Outcome.Failed;
@@ -32,8 +34,10 @@ import org.wuhollow.client.Outcome.Rejected;
 import org.wuhollow.client.Outcome.Unresolved;
 import org.wuhollow.client.Query;
 import org.wuhollow.client.QueryResult;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.grain.GrainContract;
 import org.wuhollow.protocol.HistoryEvent;
+import org.wuhollow.protocol.TransactionStatus;
 
 /** The SDK instances and identities of the local organizations. One thread sends through it. */
 final class ClientPool implements CallSender, AutoCloseable {
@@ -41,6 +45,31 @@ final class ClientPool implements CallSender, AutoCloseable {
   private record Instance(int number, LedgerClient client) {}
 
   private record Member(List<Instance> instances, List<ClientIdentity> identities) {}
+
+  /** The completion of the operation's future publishes {@code trace}. */
+  private static final class TraceCapture implements AttemptListener {
+    private final AttemptListener delegate;
+    private @Nullable OperationTrace trace;
+
+    TraceCapture(AttemptListener delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public void onSubmit(Hash transactionId, long expiryHeight) {
+      delegate.onSubmit(transactionId, expiryHeight);
+    }
+
+    @Override
+    public void onStatus(TransactionStatus status) {
+      delegate.onStatus(status);
+    }
+
+    @Override
+    public void onFinish(OperationTrace finishedTrace) {
+      trace = finishedTrace;
+    }
+  }
 
   private final SortedMap<Integer, Member> members = new TreeMap<>();
   private final SplittableRandom random;
@@ -91,6 +120,7 @@ final class ClientPool implements CallSender, AutoCloseable {
     Instance instance = drawElement(member.instances);
     ClientIdentity identity = drawElement(member.identities);
     CallHistory callHistory = recordCall(call, instance, identity);
+    var listener = new TraceCapture(callHistory == null ? CallHistory.NONE : callHistory);
     var operation =
         new Operation(
             identity,
@@ -100,7 +130,7 @@ final class ClientPool implements CallSender, AutoCloseable {
             "",
             timeout,
             call.minHeight(),
-            callHistory == null ? CallHistory.NONE : callHistory,
+            listener,
             isDuplicated);
     var _ =
         instance
@@ -108,7 +138,8 @@ final class ClientPool implements CallSender, AutoCloseable {
             .submit(operation)
             .thenAccept(
                 outcome -> {
-                  CallResult result = convertOutcome(outcome, System.nanoTime());
+                  CallResult result =
+                      convertOutcome(outcome, System.nanoTime()).withTrace(listener.trace);
                   timeline.recordHeight(result.height(), result.completedNanos());
                   if (callHistory != null) {
                     callHistory.recordOutcome(outcome);

@@ -11,6 +11,7 @@ import org.wuhollow.bench.report.RunStatistics;
 import org.wuhollow.bench.report.RunStatistics.Series;
 import org.wuhollow.bench.report.Tally;
 import org.wuhollow.bench.workload.Workload;
+import org.wuhollow.client.OperationTrace;
 
 /** Assigns each call to the tallies that count it. Times are since the start of the run. */
 final class RunRecorder {
@@ -52,8 +53,7 @@ final class RunRecorder {
     boolean isWrite = series == Series.WRITES;
     List<Tally> tallies = new ArrayList<>(7);
     if (isWrite) {
-      int second = (int) Math.min(arrivalNanos / SECOND_NANOS, windowCount - 1);
-      tallies.add(statistics.getWindow(second).arrivals);
+      tallies.add(findWindow(arrivalNanos).arrivals);
       PhaseStatistics phase = findPhase(arrivalNanos);
       tallies.add(phase.arrivals);
       addBalanceTally(call, phase.hot, phase.exact, tallies);
@@ -68,6 +68,10 @@ final class RunRecorder {
     }
     tallies.forEach(Tally::recordOffer);
     return new Entry(arrivalNanos, isMeasured, isWrite, tallies);
+  }
+
+  private RunStatistics.Window findWindow(long arrivalNanos) {
+    return statistics.getWindow((int) Math.min(arrivalNanos / SECOND_NANOS, windowCount - 1));
   }
 
   private PhaseStatistics findPhase(long timeNanos) {
@@ -105,6 +109,9 @@ final class RunRecorder {
     if (!entry.isWrite) {
       return;
     }
+    if (result.trace() != null) {
+      recordTrace(entry, outcome, result.trace(), latencyNanos);
+    }
     if (outcome == Outcome.COMMITTED && completedNanos < endNanos) {
       findPhase(completedNanos).notifiedCommitCount++;
     } else if (outcome == Outcome.REFUSED) {
@@ -120,6 +127,16 @@ final class RunRecorder {
       statistics.addCount(RunStatistics.Counter.LATE_COMMITS, 1);
     } else if (outcome == Outcome.REFUSED && entry.isMeasured) {
       statistics.recordDelay(Series.REFUSAL_DELAY, latencyNanos);
+    }
+  }
+
+  private void recordTrace(Entry entry, Outcome outcome, OperationTrace trace, long latencyNanos) {
+    findPhase(entry.arrivalNanos).stages.recordTrace(outcome, trace, latencyNanos);
+    if (entry.isMeasured) {
+      statistics.getStages().recordTrace(outcome, trace, latencyNanos);
+    }
+    if (outcome == Outcome.COMMITTED) {
+      findWindow(entry.arrivalNanos).committedStages.recordTrace(trace, latencyNanos);
     }
   }
 

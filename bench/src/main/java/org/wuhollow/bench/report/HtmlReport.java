@@ -52,6 +52,7 @@ public final class HtmlReport {
           .append(plotGoodput(summary))
           .append(plotLatency(summary));
       appendFields(html, "Summary", summary);
+      appendFields(html, "Stages", ReportSummary.flattenStages(summary.path("stages")));
       appendTable(html, "Organizations", summary.path("organizations"));
       appendTable(html, "Functions", summary.path("functions"));
       appendFields(html, "Failure reasons", summary.path("failure_reasons"));
@@ -130,7 +131,8 @@ public final class HtmlReport {
     html.append("<h3>").append(heading).append("</h3>\n<table>\n");
     for (var field : fields.properties()) {
       String name = field.getKey();
-      if (!List.of("organizations", "functions", "failure_reasons", "run", "windows")
+      if (!List.of(
+              "organizations", "functions", "failure_reasons", "run", "windows", "phases", "stages")
           .contains(name)) {
         appendRow(html, "td", name, List.of(ReportSummary.format(field.getValue())));
       }

@@ -11,6 +11,7 @@ public final class PhaseStatistics {
   public final Tally arrivals = new Tally();
   public final Tally hot = Tally.createCompact();
   public final Tally exact = Tally.createCompact();
+  public final StageStatistics stages = new StageStatistics();
   public long notifiedCommitCount;
   public double durationS;
 
@@ -28,6 +29,7 @@ public final class PhaseStatistics {
   ObjectNode toJson() {
     ObjectNode json =
         arrivals.toJson().put("notified", notifiedCommitCount).put("duration_s", durationS);
+    json.set("stages", stages.toJson());
     json.set("hot", hot.toJson());
     json.set("exact", exact.toJson());
     json.set("refusal_delay", refusalDelays.toJson());
@@ -40,6 +42,7 @@ public final class PhaseStatistics {
     arrivals.addJson(json);
     notifiedCommitCount += json.required("notified").asLong();
     durationS = json.required("duration_s").asDouble();
+    stages.addJson(json.required("stages"));
     hot.addJson(json.required("hot"));
     exact.addJson(json.required("exact"));
     refusalDelays.addJson(json.required("refusal_delay"));

@@ -38,6 +38,7 @@ public final class ReportSummary {
     }
     putClasses(json.putObject("organizations"), statistics.getOrganizations());
     putClasses(json.putObject("functions"), statistics.getFunctions());
+    json.set("stages", statistics.getStages().summarize());
     json.set("failure_reasons", Report.MAPPER.valueToTree(statistics.getReasons()));
     json.set("run", Report.MAPPER.valueToTree(report.run()));
     ArrayNode phases = json.putArray("phases");
@@ -53,15 +54,34 @@ public final class ReportSummary {
     for (var field : json.properties()) {
       switch (field.getKey()) {
         case "organizations", "functions", "run", "phases", "windows" -> {}
+        case "stages" ->
+            flattenStages(field.getValue()).properties().forEach(row -> appendField(text, row));
         case "failure_reasons" -> {
           for (var reason : field.getValue().properties()) {
             text.append("%10s  %s%n".formatted(reason.getValue(), reason.getKey()));
           }
         }
-        default -> text.append("%-29s %s%n".formatted(field.getKey(), format(field.getValue())));
+        default -> appendField(text, field);
       }
     }
     return text.toString();
+  }
+
+  private static void appendField(StringBuilder text, Map.Entry<String, JsonNode> field) {
+    text.append("%-29s %s%n".formatted(field.getKey(), format(field.getValue())));
+  }
+
+  /** Returns one field per figure of each class of {@code stages} that has operations. */
+  static ObjectNode flattenStages(JsonNode stages) {
+    ObjectNode rows = Report.MAPPER.createObjectNode();
+    for (var tally : stages.properties()) {
+      if (tally.getValue().path("count").asLong() > 0) {
+        tally
+            .getValue()
+            .forEachEntry((name, value) -> rows.set(tally.getKey() + "." + name, value));
+      }
+    }
+    return rows;
   }
 
   static String format(JsonNode value) {
@@ -122,6 +142,7 @@ public final class ReportSummary {
         .put("p99_ms", phase.arrivals.getPercentileMs(99))
         .put("admitted_p99_ms", phase.arrivals.getAdmittedPercentileMs(99))
         .put("refusal_p99_ms", phase.refusalDelays.getPercentileMs(99));
+    json.set("stages", phase.stages.summarize());
     putClass(json.putObject("hot"), phase.hot);
     putClass(json.putObject("exact"), phase.exact);
     putClasses(json.putObject("organizations"), phase.organizations);
@@ -133,7 +154,8 @@ public final class ReportSummary {
       putCounts(json.addObject().put("start_s", second), window.arrivals)
           .put("p99_ms", window.arrivals.getPercentileMs(99))
           .put("admitted_p99_ms", window.arrivals.getAdmittedPercentileMs(99))
-          .put("notified_commits", window.notifiedCommitCount);
+          .put("notified_commits", window.notifiedCommitCount)
+          .set("stage_mean_ms", window.committedStages.summarizeMeans());
     }
   }
 

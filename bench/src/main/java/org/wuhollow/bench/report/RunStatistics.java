@@ -43,6 +43,7 @@ public final class RunStatistics {
   /** One second: the writes that arrived in it, and the number of commits notified in it. */
   public static final class Window {
     public final Tally arrivals = Tally.createCompact();
+    public final StageTally committedStages = new StageTally();
     public long notifiedCommitCount;
   }
 
@@ -54,6 +55,7 @@ public final class RunStatistics {
   private final Map<String, PeerUsage> peers = new TreeMap<>();
   private final List<Window> windows = new ArrayList<>();
   private final List<PhaseStatistics> phases = new ArrayList<>();
+  private final StageStatistics stages = new StageStatistics();
   private String lastMessage = "";
   private String lastTemplate = "";
 
@@ -67,6 +69,11 @@ public final class RunStatistics {
 
   public Tally getFunctionTally(String name) {
     return functions.computeIfAbsent(name, _ -> new Tally());
+  }
+
+  /** Returns the stages of the measured phases. */
+  public StageStatistics getStages() {
+    return stages;
   }
 
   public Window getWindow(int second) {
@@ -156,12 +163,18 @@ public final class RunStatistics {
     organizations.forEach((name, tally) -> organizationsJson.set(name, tally.toJson()));
     ObjectNode functionsJson = json.putObject("functions");
     functions.forEach((name, tally) -> functionsJson.set(name, tally.toJson()));
+    json.set("stages", stages.toJson());
     json.set("reasons", Report.MAPPER.valueToTree(reasons));
     json.set("peers", Report.MAPPER.valueToTree(peers));
     json.putArray("phases").addAll(phases.stream().map(PhaseStatistics::toJson).toList());
     ArrayNode windowsJson = json.putArray("windows");
     for (Window window : windows) {
-      windowsJson.add(window.arrivals.toJson().put("notified", window.notifiedCommitCount));
+      windowsJson.add(
+          window
+              .arrivals
+              .toJson()
+              .put("notified", window.notifiedCommitCount)
+              .<ObjectNode>set("stages", window.committedStages.toJson()));
     }
     return json;
   }
@@ -185,6 +198,7 @@ public final class RunStatistics {
     for (var entry : json.required("peers").properties()) {
       recordPeerUsage(entry.getKey(), Report.MAPPER.treeToValue(entry.getValue(), PeerUsage.class));
     }
+    stages.addJson(json.required("stages"));
     JsonNode phasesJson = json.required("phases");
     for (int index = 0; index < phasesJson.size(); index++) {
       getPhase(index).addJson(phasesJson.get(index));
@@ -193,6 +207,7 @@ public final class RunStatistics {
     for (int second = 0; second < windowsJson.size(); second++) {
       Window window = getWindow(second);
       window.arrivals.addJson(windowsJson.get(second));
+      window.committedStages.addJson(windowsJson.get(second).required("stages"));
       window.notifiedCommitCount += windowsJson.get(second).required("notified").asLong();
     }
   }

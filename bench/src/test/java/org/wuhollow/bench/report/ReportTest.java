@@ -13,6 +13,7 @@ import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.bench.report.RunStatistics.Series;
+import org.wuhollow.client.OperationTrace;
 
 class ReportTest {
   @TempDir Path directory;
@@ -106,6 +107,47 @@ class ReportTest {
     assertThat(json.at("/phases/1/goodput_tps").asDouble()).isEqualTo(30);
     assertThat(json.at("/phases/1/refusal_p99_ms").asDouble()).isCloseTo(500, within(1.0));
     assertThat(json.at("/phases/1/organizations/b/offered").asLong()).isEqualTo(1);
+  }
+
+  private record EndorsementTrace(int durationMs) implements OperationTrace {
+    @Override
+    public int getDurationMs(Stage stage) {
+      return stage == Stage.ENDORSEMENT ? durationMs : 0;
+    }
+
+    @Override
+    public int getCount(Event event) {
+      return event == Event.HEDGE ? 1 : 0;
+    }
+
+    @Override
+    public Stage getLongestWaitStage() {
+      return Stage.ENDORSEMENT;
+    }
+
+    @Override
+    public List<String> getLongestWaitNodes() {
+      return List.of("c-0");
+    }
+  }
+
+  @Test
+  void mergesStagesOfAllAndOfSlowOperations() throws IOException {
+    List<Report> parts = List.of(createReport("a", 0), createReport("b", 0));
+    for (Report part : parts) {
+      StageStatistics stages = part.statistics().getStages();
+      stages.recordTrace(Outcome.COMMITTED, new EndorsementTrace(100), 110_000_000);
+      stages.recordTrace(Outcome.COMMITTED, new EndorsementTrace(1_500), 1_530_000_000);
+    }
+    Report merged = Report.mergeReports(parts);
+    JsonNode json = merged.toJson().required("stages");
+    assertThat(json.at("/committed/mean_ms/endorsement").asDouble()).isEqualTo(800);
+    assertThat(json.at("/committed/mean_ms/generator").asDouble()).isEqualTo(20);
+    assertThat(json.at("/committed/events/hedge").asLong()).isEqualTo(4);
+    assertThat(json.at("/slow/mean_ms/endorsement").asDouble()).isEqualTo(1_500);
+    assertThat(json.at("/slow/longest_waits/endorsement@c-0").asLong()).isEqualTo(2);
+    assertThat(ReportSummary.formatText(merged)).contains("endorsement@c-0 2");
+    assertThat(new HtmlReport(List.of(merged)).renderHtml()).contains("endorsement@c-0 2");
   }
 
   @Test

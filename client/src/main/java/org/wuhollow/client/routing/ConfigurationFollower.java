@@ -54,7 +54,7 @@ public final class ConfigurationFollower implements Peer.Listener {
   }
 
   @Override
-  public void onMessage(SessionResponse response) {
+  public void onMessage(Peer peer, SessionResponse response) {
     if (response.getConfigurationNumber() > getNumber()) {
       refreshInBackground();
     }

@@ -37,7 +37,7 @@ public final class HeightWaiter implements Peer.Listener {
   }
 
   @Override
-  public void onMessage(SessionResponse response) {
+  public void onMessage(Peer peer, SessionResponse response) {
     while (!waitersByHeight.isEmpty() && waitersByHeight.firstKey() <= topology.getHeight()) {
       for (Waiter waiter : waitersByHeight.pollFirstEntry().getValue()) {
         if (waiter.isNeeded().getAsBoolean()) {

@@ -13,7 +13,7 @@ import org.wuhollow.protocol.SessionResponse;
 public final class Peer {
   /** Observes everything that a peer sends, and the loss of its session. */
   public interface Listener {
-    void onMessage(SessionResponse response);
+    void onMessage(Peer peer, SessionResponse response);
 
     default void onDisconnect(Peer peer) {}
   }
@@ -38,7 +38,7 @@ public final class Peer {
             definition,
             response -> {
               lastMessageTimeMs = loop.getTimeMs();
-              listener.onMessage(response);
+              listener.onMessage(this, response);
             },
             () -> {
               suspend();

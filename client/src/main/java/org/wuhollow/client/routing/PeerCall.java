@@ -79,6 +79,8 @@ public final class PeerCall {
   private final Set<Peer> askedPeers = new HashSet<>();
   private final List<Peer> awaitedPeers = new ArrayList<>(2);
   private EventLoop.Timer hedgeTimer = EventLoop.Timer.NONE;
+  private String firstPeerName = "";
+  private int sendCount;
   private long lastSendTimeMs;
   private boolean isDone;
 
@@ -107,7 +109,19 @@ public final class PeerCall {
     hedgeTimer.cancel();
   }
 
+  /** Returns "" if the organization has no peer. */
+  public String getFirstPeerName() {
+    return firstPeerName;
+  }
+
+  public int getHedgeCount() {
+    return Math.max(0, sendCount - 1);
+  }
+
   private void sendTo(Peer peer) {
+    if (sendCount++ == 0) {
+      firstPeerName = peer.getDefinition().getName();
+    }
     askedPeers.add(peer);
     awaitedPeers.add(peer);
     long sendTimeMs = loop.getTimeMs();

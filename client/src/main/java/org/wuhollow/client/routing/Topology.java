@@ -138,17 +138,17 @@ public final class Topology {
 
   private Peer createPeer(NodeDefinition definition) {
     boolean isOwn = definition.getOrganizationId() == organizationId;
-    return new Peer(loop, connector, definition, isOwn ? new OwnPeerListener() : _ -> {});
+    return new Peer(loop, connector, definition, isOwn ? new OwnPeerListener() : (_, _) -> {});
   }
 
   private final class OwnPeerListener implements Peer.Listener {
     @Override
-    public void onMessage(SessionResponse response) {
+    public void onMessage(Peer peer, SessionResponse response) {
       if (response.getHeight() > height) {
         height = response.getHeight();
         heightAdvanceTimeMs = loop.getTimeMs();
       }
-      ownPeerListeners.forEach(listener -> listener.onMessage(response));
+      ownPeerListeners.forEach(listener -> listener.onMessage(peer, response));
     }
 
     @Override

@@ -55,7 +55,7 @@ final class AdmissionController implements Peer.Listener {
   }
 
   @Override
-  public void onMessage(SessionResponse response) {
+  public void onMessage(Peer peer, SessionResponse response) {
     if (response.hasLoad()) {
       limit.setReport(response.getLoad());
     }

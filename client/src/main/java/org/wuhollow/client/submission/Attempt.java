@@ -1,12 +1,8 @@
 package org.wuhollow.client.submission;
 
 import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.wuhollow.client.AttemptListener;
 import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -16,8 +12,6 @@ import org.wuhollow.core.transaction.Versions;
 
 /** One transaction of an operation, with the result that the client's own organization endorsed. */
 final class Attempt {
-  private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
-
   final OpenOperation operation;
   final SaltedProposal proposal;
   final ByteString resultBytes;
@@ -66,13 +60,5 @@ final class Attempt {
 
   boolean isPending() {
     return bundle != null;
-  }
-
-  void notifyListener(Consumer<AttemptListener> notification) {
-    try {
-      notification.accept(operation.request.listener());
-    } catch (RuntimeException e) {
-      LOG.error("The AttemptListener of transaction {} failed", proposal.transactionId(), e);
-    }
   }
 }

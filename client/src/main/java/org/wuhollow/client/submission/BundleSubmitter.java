@@ -41,7 +41,7 @@ final class BundleSubmitter {
   void submitTransactions(ByteString bytes, List<Attempt> attempts, long configurationNumber) {
     for (Attempt attempt : attempts) {
       SaltedProposal proposal = attempt.proposal;
-      attempt.notifyListener(
+      attempt.operation.notifyListener(
           listener -> listener.onSubmit(proposal.transactionId(), proposal.expiryHeight()));
     }
     PendingBundle bundle = new PendingBundle(this, bytes, attempts, configurationNumber);

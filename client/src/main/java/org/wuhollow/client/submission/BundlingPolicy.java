@@ -20,7 +20,7 @@ final class BundlingPolicy implements Peer.Listener {
   private long extensionMs;
 
   @Override
-  public void onMessage(SessionResponse response) {
+  public void onMessage(Peer peer, SessionResponse response) {
     if (response.hasLoad()) {
       advisedWindowMs = response.getLoad().getBundlingWindowMs();
     }

@@ -5,6 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.OperationTrace.Event;
+import org.wuhollow.client.OperationTrace.Stage;
 import org.wuhollow.client.routing.Failures;
 import org.wuhollow.client.routing.Peer;
 import org.wuhollow.client.routing.PeerCall;
@@ -88,14 +90,22 @@ final class EndorsementCollector {
           missingEndorsementCounts[index]++;
         }
       }
-      (missingEndorsementCounts[index] == 0 ? complete : incomplete).set(index);
+      boolean isComplete = missingEndorsementCounts[index] == 0;
+      (isComplete ? complete : incomplete).set(index);
+      getTrace(index).enterStage(isComplete ? Stage.STRAGGLERS : Stage.ENDORSEMENT, startTimeMs);
     }
     openRequests.values().forEach(OrganizationRequest::send);
     advance();
   }
 
+  private TraceRecorder getTrace(int index) {
+    return endorsedSet.getAttempt(index).operation.trace;
+  }
+
   private void advance() {
     openRequests.values().removeIf(OrganizationRequest::cancelIfUnneeded);
+    // An operation that is refused now must name a peer that has not answered.
+    openRequests.values().forEach(OrganizationRequest::traceCall);
     if (complete.isEmpty()) {
       return;
     }
@@ -191,6 +201,24 @@ final class EndorsementCollector {
                       endorsedSet.getAttempt(0).operation.call.isInstalled(configuration)),
               SessionRequest.newBuilder().setMinHeight(minHeight).setEndorse(request).build(),
               this);
+      traceCall();
+    }
+
+    private void traceCall() {
+      for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+        if (call != null && incomplete.get(index)) {
+          getTrace(index).setPeer(call.getFirstPeerName());
+        }
+      }
+    }
+
+    private void closeRequest() {
+      openRequests.remove(organizationId);
+      traceCall();
+      int hedgeCount = call == null ? 0 : call.getHedgeCount();
+      if (hedgeCount > 0) {
+        indexes.stream().forEach(index -> getTrace(index).countEvents(Event.HEDGE, hedgeCount));
+      }
     }
 
     boolean cancelIfUnneeded() {
@@ -230,7 +258,8 @@ final class EndorsementCollector {
 
     @Override
     public void onSuccess(Peer peer, SessionResponse response) {
-      openRequests.remove(organizationId);
+      closeRequest();
+      long nowMs = loop.getTimeMs();
       if (endorsement != null) {
         endorsedSet.addEndorsement(endorsement);
       }
@@ -242,6 +271,7 @@ final class EndorsementCollector {
         } else if (--missingEndorsementCounts[index] == 0 && incomplete.get(index)) {
           incomplete.clear(index);
           complete.set(index);
+          getTrace(index).enterStage(Stage.STRAGGLERS, nowMs);
         }
       }
       advance();
@@ -249,7 +279,7 @@ final class EndorsementCollector {
 
     @Override
     public void onFailure(Failure failure) {
-      openRequests.remove(organizationId);
+      closeRequest();
       RetryCause cause = RetryCause.fromPeerFailure(failure, organizationId, group);
       replaceAsWitness(cause);
       indexes.stream().forEach(index -> dropAttempt(index, cause));

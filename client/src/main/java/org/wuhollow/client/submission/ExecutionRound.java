@@ -3,6 +3,7 @@ package org.wuhollow.client.submission;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.OperationTrace.Stage;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.routing.ConfigurationFollower;
 import org.wuhollow.client.routing.Failures;
@@ -60,6 +61,7 @@ final class ExecutionRound implements PeerCall.Listener {
     Hash networkId = configuration.getNetworkId();
     int organizationId = topology.getOrganizationId();
     long timestampMs = topology.getLoop().getWallClockMs();
+    enterStage(Stage.SIGNING, "");
     ParallelMapper.map(
         topology.getLoop(),
         operations,
@@ -81,6 +83,15 @@ final class ExecutionRound implements PeerCall.Listener {
                 .withInstalledContract(operations.getFirst().call.isInstalled(configuration)),
             topology.createRequest().setEndorse(request).build(),
             this);
+    enterStage(Stage.EXECUTION, call.getFirstPeerName());
+  }
+
+  private void enterStage(Stage stage, String peerName) {
+    long nowMs = topology.getLoop().getTimeMs();
+    for (OpenOperation operation : operations) {
+      operation.trace.enterStage(stage, nowMs);
+      operation.trace.setPeer(peerName);
+    }
   }
 
   @Override

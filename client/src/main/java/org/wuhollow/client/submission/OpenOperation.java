@@ -2,6 +2,9 @@ package org.wuhollow.client.submission;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.runtime.EventLoop;
@@ -11,9 +14,13 @@ import org.wuhollow.client.runtime.EventLoop;
  * gets a new proposal only if the last one never left in a bundle or has failed finally.
  */
 final class OpenOperation {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenOperation.class);
+
   final Operation request;
   final ContractCall call;
   final Consumer<Outcome> outcomeConsumer;
+  final long startTimeMs;
+  final TraceRecorder trace;
 
   /** The transaction that has left in a bundle and has no final status. */
   @Nullable Attempt pendingAttempt;
@@ -25,7 +32,6 @@ final class OpenOperation {
   int orderedAttemptCount;
   int retryCount;
   int keyBusyCount;
-  long startTimeMs;
 
   /** Earlier attempts waited for a key or a failed node, which is no sign of congestion. */
   long attemptStartTimeMs;
@@ -36,9 +42,20 @@ final class OpenOperation {
   boolean isTimedOut;
   boolean isDone;
 
-  OpenOperation(Operation request, ContractCall call, Consumer<Outcome> outcomeConsumer) {
+  OpenOperation(
+      Operation request, ContractCall call, long startTimeMs, Consumer<Outcome> outcomeConsumer) {
     this.request = request;
     this.call = call;
     this.outcomeConsumer = outcomeConsumer;
+    this.startTimeMs = startTimeMs;
+    this.trace = new TraceRecorder(startTimeMs);
+  }
+
+  void notifyListener(Consumer<AttemptListener> notification) {
+    try {
+      notification.accept(request.listener());
+    } catch (RuntimeException e) {
+      LOG.error("The AttemptListener of a call of {} failed", request.function(), e);
+    }
   }
 }

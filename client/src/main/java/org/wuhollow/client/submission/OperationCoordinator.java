@@ -11,6 +11,8 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.Operation;
+import org.wuhollow.client.OperationTrace.Event;
+import org.wuhollow.client.OperationTrace.Stage;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.routing.ConfigurationFollower;
 import org.wuhollow.client.routing.Topology;
@@ -68,8 +70,7 @@ public final class OperationCoordinator {
   /** Calls {@code outcomeConsumer} exactly once. The timeout counts from {@code startTimeMs}. */
   public void startOperation(
       Operation request, ContractCall call, long startTimeMs, Consumer<Outcome> outcomeConsumer) {
-    OpenOperation operation = new OpenOperation(request, call, outcomeConsumer);
-    operation.startTimeMs = startTimeMs;
+    OpenOperation operation = new OpenOperation(request, call, startTimeMs, outcomeConsumer);
     openOperations.add(operation);
     if (tracker.getPendingCount() >= MAX_PENDING_TRANSACTION_COUNT) {
       String message = MAX_PENDING_TRANSACTION_COUNT + " transactions have no final status yet";
@@ -99,6 +100,7 @@ public final class OperationCoordinator {
             topology.getOwnGroup().getEndorsementLatency().getSmoothedMs());
     executionWindow.setInterval(Duration.ofMillis(windowMs));
     operation.attemptStartTimeMs = loop.getTimeMs();
+    operation.trace.enterStage(Stage.BUNDLING, operation.attemptStartTimeMs);
     executionWindow.add(operation);
   }
 
@@ -234,6 +236,8 @@ public final class OperationCoordinator {
       operation.timeoutTimer.cancel();
       openOperations.remove(operation);
       admission.release(operation);
+      operation.trace.finish(loop.getTimeMs());
+      operation.notifyListener(listener -> listener.onFinish(operation.trace));
       operation.outcomeConsumer.accept(outcome);
     }
   }
@@ -257,6 +261,7 @@ public final class OperationCoordinator {
 
     @Override
     public void regroup(List<OpenOperation> operations) {
+      operations.forEach(operation -> operation.trace.countEvents(Event.RETRY, 1));
       startRounds(operations);
     }
 

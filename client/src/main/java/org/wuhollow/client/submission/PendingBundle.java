@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.wuhollow.client.OperationTrace.Event;
+import org.wuhollow.client.OperationTrace.Stage;
 import org.wuhollow.client.routing.Orderer;
 import org.wuhollow.client.routing.OrdererRouter;
 import org.wuhollow.client.routing.Topology;
@@ -72,6 +74,7 @@ final class PendingBundle {
     sendTimeMs = loop.getTimeMs();
     heightAtLastCheck = -1;
     lastResponse = "has not answered";
+    enterStage(Stage.SUBMISSION);
     orderer.submitBundle(bytes, response -> handleResponse(sendNumber, response));
     scheduleCheck(submitter.getCommitTimeoutMs());
   }
@@ -104,12 +107,22 @@ final class PendingBundle {
     return "orderer " + orderer.getDefinition().getName() + " " + lastResponse;
   }
 
+  private void enterStage(Stage stage) {
+    long nowMs = loop.getTimeMs();
+    String ordererName = orderer.getDefinition().getName();
+    for (Attempt attempt : attempts) {
+      attempt.operation.trace.enterStage(stage, nowMs);
+      attempt.operation.trace.setOrderer(ordererName);
+    }
+  }
+
   private void handleResponse(int sendNumber, SubmitResponse response) {
     if (sendNumber != sendCount || attempts.isEmpty()) {
       return;
     }
     if (response.getStatus() == SubmitResponse.Status.ACCEPTED) {
       lastResponse = "accepted the bundle, but no block holds it";
+      enterStage(Stage.COMMIT);
       return;
     }
     lastResponse = "answered " + response.getStatus() + ": " + response.getMessage();
@@ -181,6 +194,7 @@ final class PendingBundle {
       // The update can have voided the endorsements, and then no copy would ever get a verdict.
       submitter.cancelTransactions(List.copyOf(attempts));
     }
+    attempts.forEach(attempt -> attempt.operation.trace.countEvents(Event.RESUBMISSION, 1));
     orderer = router.selectAlternative(orderer);
     submit();
   }

@@ -3,6 +3,8 @@ package org.wuhollow.client.submission;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.OperationTrace.Event;
+import org.wuhollow.client.OperationTrace.Stage;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.routing.Topology;
 import org.wuhollow.client.runtime.Backoff;
@@ -43,8 +45,11 @@ final class RetryScheduler {
   /** Schedules a retry and returns null, or returns the outcome with which the operation ends. */
   @Nullable Outcome scheduleRetry(OpenOperation operation, RetryCause cause) {
     operation.lastCause = cause;
-    operation.hasConflicted |=
+    boolean isConflict =
         cause.kind() == RetryCause.Kind.KEY_BUSY || cause.kind() == RetryCause.Kind.CONFLICT;
+    operation.hasConflicted |= isConflict;
+    operation.trace.enterStage(Stage.BACKOFF, loop.getTimeMs());
+    operation.trace.countEvents(isConflict ? Event.CONFLICT : Event.RETRY, 1);
     // Waiting for a key takes no budget: only the timeout bounds it.
     int retryCount =
         cause.kind() == RetryCause.Kind.KEY_BUSY

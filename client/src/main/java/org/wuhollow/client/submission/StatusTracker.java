@@ -83,12 +83,12 @@ final class StatusTracker implements Peer.Listener {
   }
 
   @Override
-  public void onMessage(SessionResponse response) {
+  public void onMessage(Peer peer, SessionResponse response) {
     for (TransactionStatus status : response.getStatus().getStatusesList()) {
       if (status.getTransactionId().size() == Hash.BYTES) {
         Attempt attempt = pendingAttempts.get(Hash.fromBytes(status.getTransactionId()));
         if (attempt != null) {
-          handleStatus(attempt, status);
+          handleStatus(attempt, status, peer);
         }
       }
     }
@@ -105,8 +105,8 @@ final class StatusTracker implements Peer.Listener {
     }
   }
 
-  private void handleStatus(Attempt attempt, TransactionStatus status) {
-    attempt.notifyListener(listener -> listener.onStatus(status));
+  private void handleStatus(Attempt attempt, TransactionStatus status, Peer peer) {
+    attempt.operation.notifyListener(listener -> listener.onStatus(status));
     boolean isDecided =
         status.getState() == TransactionStatus.State.DECIDED
             && ValidityFlags.isFinal(status.getFlag());
@@ -114,6 +114,7 @@ final class StatusTracker implements Peer.Listener {
       attempt.bundle.recordCommit();
     }
     if (isDecided || status.getState() == TransactionStatus.State.EXPIRED) {
+      attempt.operation.trace.setPeer(peer.getDefinition().getName());
       forget(attempt);
       finalStatusConsumer.accept(attempt, status);
     }

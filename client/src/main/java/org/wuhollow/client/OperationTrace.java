@@ -1,0 +1,51 @@
+package org.wuhollow.client;
+
+import java.util.List;
+
+/** Where an operation spent its time, summed over all its transactions. */
+public interface OperationTrace {
+  /** An operation is in exactly one stage from its submission to its outcome. */
+  enum Stage {
+    /** Waits for the in-flight limit, or for its minimum height. */
+    ADMISSION,
+    /** Waits for the bundling window to close. */
+    BUNDLING,
+    SIGNING,
+    /** Waits for the result and endorsement of a peer of the client's organization. */
+    EXECUTION,
+    /** Waits for the last endorsement of another organization. */
+    ENDORSEMENT,
+    /** Is fully endorsed, and waits for the rest of its bundle. */
+    STRAGGLERS,
+    /** Waits for an orderer to accept the bundle. */
+    SUBMISSION,
+    /** Waits for ordering, delivery, validation and the notification. */
+    COMMIT,
+    /** Waits for a retry. */
+    BACKOFF
+  }
+
+  enum Event {
+    /** An endorsement request went to a further peer, because one was slow or had failed. */
+    HEDGE,
+    /** The bundle went to a further orderer. */
+    RESUBMISSION,
+    /** The operation ran again after a conflict or a busy key. */
+    CONFLICT,
+    /** The operation ran again for any other reason. */
+    RETRY
+  }
+
+  int getDurationMs(Stage stage);
+
+  int getCount(Event event);
+
+  /** Returns the stage of the longest uninterrupted wait. */
+  Stage getLongestWaitStage();
+
+  /**
+   * Returns the names of the nodes behind that wait: the peer that was asked first, the orderer, or
+   * for {@link Stage#COMMIT} the orderer and the peer that sent the verdict.
+   */
+  List<String> getLongestWaitNodes();
+}
