@@ -1,6 +1,6 @@
 package org.wuhollow.orderer.admission;
 
-import org.wuhollow.orderer.runtime.DecayingRate;
+import org.wuhollow.core.rate.DecayingRate;
 import org.wuhollow.protocol.PayloadWaste;
 import org.wuhollow.protocol.replication.BatchDescriptor;
 
@@ -16,7 +16,7 @@ final class WasteAccount {
 
   private static final double FORGIVEN_COST_PER_SECOND = 500;
 
-  private final DecayingRate usefulCost = new DecayingRate();
+  private final DecayingRate usefulCost = new DecayingRate(/* timeConstantMs= */ 500);
 
   /** Wasted minus useful cost. A flood starts at {@link #FLOODING_DEBT}, and ends at half of it. */
   private double debt;

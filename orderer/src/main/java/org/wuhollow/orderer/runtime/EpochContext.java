@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.rate.DecayingRate;
 import org.wuhollow.orderer.consensus.MessageSigner;
 import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.protocol.Limits;
@@ -26,7 +27,7 @@ public final class EpochContext {
   private final NetworkConfiguration configuration;
   private final List<Integer> ordererIds;
   private final ScopedScheduler scheduler;
-  private final DecayingRate orderedTransactions = new DecayingRate();
+  private final DecayingRate orderedTransactions = new DecayingRate(/* timeConstantMs= */ 500);
   private final Map<Integer, DeferredMessages> deferredByRecipient = new TreeMap<>();
   private final CoalescingTimer deferralTimer;
 

@@ -1,6 +1,8 @@
 package org.wuhollow.peer.session;
 
+import java.util.concurrent.TimeUnit;
 import org.wuhollow.core.block.Batches;
+import org.wuhollow.core.rate.DecayingRate;
 import org.wuhollow.peer.ledger.CommittedBlock;
 
 /**
@@ -21,13 +23,13 @@ final class BundlingAdvisor {
    */
   private static final double WINDOW_MS_PER_EXCESS_BUNDLE = 0.25;
 
-  private static final double TIME_CONSTANT_SECONDS = 3;
+  private static final double TIME_CONSTANT_MS = 3_000;
 
   /** For the client's window and the root windows of both endorsement rounds together. */
   private static final long DELAY_BUDGET_MS = 360;
 
-  private double bundlesPerSecond;
-  private long lastBlockNanos;
+  private final DecayingRate bundleRate = new DecayingRate(TIME_CONSTANT_MS);
+  private long lastBlockMs;
 
   static int countBundles(CommittedBlock block) {
     // The payload of a configuration block, which has no transactions, is not a batch.
@@ -40,11 +42,8 @@ final class BundlingAdvisor {
   }
 
   void recordBundles(int bundleCount, long nowNanos) {
-    long elapsedNanos = Math.max(0, nowNanos - lastBlockNanos);
-    lastBlockNanos = nowNanos;
-    bundlesPerSecond =
-        bundlesPerSecond * Math.exp(-elapsedNanos / 1e9 / TIME_CONSTANT_SECONDS)
-            + bundleCount / TIME_CONSTANT_SECONDS;
+    lastBlockMs = TimeUnit.NANOSECONDS.toMillis(nowNanos);
+    bundleRate.add(bundleCount, lastBlockMs);
   }
 
   int computeWindowMs(int organizationCount, long rootWindowMs) {
@@ -52,7 +51,8 @@ final class BundlingAdvisor {
         FREE_BUNDLES_PER_SECOND
             * FULL_RATE_ORGANIZATION_COUNT
             / Math.max(organizationCount, FULL_RATE_ORGANIZATION_COUNT);
-    double windowMs = (bundlesPerSecond - freeRate) * WINDOW_MS_PER_EXCESS_BUNDLE;
+    double windowMs =
+        (bundleRate.getPerSecond(lastBlockMs) - freeRate) * WINDOW_MS_PER_EXCESS_BUNDLE;
     return (int) Math.max(0, Math.min(windowMs, (double) (DELAY_BUDGET_MS - 2 * rootWindowMs)));
   }
 }

@@ -1,0 +1,2 @@
+/** Rate estimates. The caller supplies the time. */
+package org.wuhollow.core.rate;
