@@ -6,6 +6,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.peer.commit.Ledger;
@@ -43,6 +44,10 @@ final class BlockPublisher<T extends MessageLite> {
 
   int getSubscriberCount() {
     return subscriptions.size();
+  }
+
+  @Nullable T findLastBlock() {
+    return recentBlocks.getBlock(recentBlocks.getHeight());
   }
 
   void publishBlock(long height, T block) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.OptionalInt;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -53,7 +54,12 @@ final class BlockReceiver {
   private record Received(Block block) implements Event {}
 
   /** A null failure asks for a new selection without penalizing the source. */
-  private record Ended(@Nullable Failure failure, String reason) implements Event {}
+  private record Ended(@Nullable Failure failure, String reason, OptionalInt nextSourceId)
+      implements Event {
+    Ended(@Nullable Failure failure, String reason) {
+      this(failure, reason, OptionalInt.empty());
+    }
+  }
 
   private record HeadAdvanced() implements Event {}
 
@@ -65,9 +71,11 @@ final class BlockReceiver {
   private final Consumer<VerifiedBlock> onVerified;
   private final MeterRegistry meters;
   private final AtomicLong knownHeight = new AtomicLong();
+  private final WaitClock waitClock = new WaitClock();
 
   private volatile Inbox inbox = new Inbox();
   private volatile int sourceId;
+  private volatile boolean isOnStandby;
   private volatile long lastBlockNanos = System.nanoTime();
   private HistorySource history = HistorySource.NONE;
   private long nextHistoryNanos = System.nanoTime();
@@ -107,6 +115,21 @@ final class BlockReceiver {
     return sourceId;
   }
 
+  /** Returns whether the source was chosen by {@link #switchToStandby}. */
+  boolean isOnStandby() {
+    return isOnStandby;
+  }
+
+  /** Returns the total time spent waiting for sources, which excludes the ledger's backpressure. */
+  long getWaitedNanos() {
+    return waitClock.getTotalNanos();
+  }
+
+  /** Returns whether the next blocks are recent enough to be served without a rate limit. */
+  boolean isNearHead() {
+    return knownHeight.get() - verifier.getHeight() <= MAX_LIVE_GAP_BLOCKS;
+  }
+
   /** Returns the highest height that has been proven final. */
   long getKnownHeight() {
     return Math.max(knownHeight.get(), verifier.getHeight());
@@ -128,18 +151,28 @@ final class BlockReceiver {
     inbox.end(new Ended(failure, reason));
   }
 
+  /** Ends the current stream and continues at a standby that is ahead of it. */
+  void switchToStandby(int standbyId) {
+    String reason = "standby " + standbyId + " is ahead of it";
+    inbox.end(new Ended(Failure.BEHIND_STANDBY, reason, OptionalInt.of(standbyId)));
+  }
+
   /** Runs until the thread is interrupted. */
   void receiveBlocks() throws InterruptedException {
+    OptionalInt standbyId = OptionalInt.empty();
     while (true) {
       replayHistory();
       Inbox streamInbox = new Inbox();
       inbox = streamInbox;
-      sourceId = selector.selectSource();
+      // A configuration block can have removed the standby since it answered.
+      isOnStandby = standbyId.isPresent() && selector.isUsableStandby(standbyId.getAsInt());
+      sourceId = isOnStandby ? standbyId.getAsInt() : selector.selectSource();
       Ended ended;
       try (var stream = client.openStream(sourceId, verifier.getHeight() + 1, streamInbox)) {
         ended = receiveStream(stream, streamInbox);
       }
       recordEnd(ended);
+      standbyId = ended.nextSourceId();
     }
   }
 
@@ -170,9 +203,9 @@ final class BlockReceiver {
     stream.requestBlocks(REQUESTED_BLOCK_COUNT);
     while (true) {
       long timeoutNanos = lagDetector.getTimeoutNanos(verifier.getHeight(), knownHeight.get());
-      long startNanos = System.nanoTime();
+      waitClock.startWait();
       Event event = streamInbox.poll(timeoutNanos);
-      lagDetector.recordWait(System.nanoTime() - startNanos);
+      lagDetector.recordWait(waitClock.endWait());
       switch (event) {
         case null -> {
           return describeLag();
@@ -217,9 +250,8 @@ final class BlockReceiver {
   }
 
   private Ended describeLag() {
-    long gapBlocks = knownHeight.get() - verifier.getHeight();
     return new Ended(
-        gapBlocks <= MAX_LIVE_GAP_BLOCKS ? Failure.LAGGING : Failure.UNAVAILABLE,
+        isNearHead() ? Failure.LAGGING : Failure.UNAVAILABLE,
         "it is slow, and height " + knownHeight.get() + " is final");
   }
 

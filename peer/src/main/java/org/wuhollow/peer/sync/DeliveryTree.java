@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.wuhollow.protocol.NodeDefinition;
@@ -20,17 +21,26 @@ import org.wuhollow.protocol.NodeDefinition;
  * their work to the lowest-numbered. Relays form a heap under the site's orderers, and an
  * organization's other peers form a heap under its relay. Only a site without orderers is fed
  * across sites, through one link.
+ *
+ * <p>Organizations at the same depth of different branches are paired, and their peers are each
+ * other's standbys. A peer and its standby thus share no ancestor below the roots of their site,
+ * and a stalled branch adds one stream to each peer of the other.
  */
 final class DeliveryTree {
   /** Local children per orderer. Sending blocks competes with ordering for an orderer's CPU. */
   static final int ORDERER_FAN_OUT = 2;
 
-  /** Children per peer in each of the heaps: relays, own organization, and other sites. */
-  static final int PEER_FAN_OUT = 4;
+  /** Children per peer within its site. A peer with one core cannot send many more streams. */
+  static final int PEER_FAN_OUT = 3;
+
+  /** The part of {@link #PEER_FAN_OUT} that a relay gives to other organizations. */
+  private static final int RELAY_FAN_OUT = 2;
 
   private final List<NodeDefinition> orderers;
   private final List<NodeDefinition> peers;
   private final Map<Integer, NodeDefinition> parentByPeerId = new HashMap<>();
+  private final Map<Integer, NodeDefinition> standbyByPeerId = new HashMap<>();
+  private final Map<Integer, Integer> childCountByNodeId = new HashMap<>();
 
   DeliveryTree(List<NodeDefinition> orderers, List<NodeDefinition> peers) {
     this.orderers = orderers.stream().sorted(comparingInt(NodeDefinition::getId)).toList();
@@ -45,22 +55,25 @@ final class DeliveryTree {
     List<NodeDefinition> remoteSiteRoots = new ArrayList<>();
     peersBySiteAndOrganization.forEach(
         (site, peersByOrganization) -> {
-          List<NodeDefinition> relays = new ArrayList<>();
-          for (List<NodeDefinition> members : peersByOrganization.values()) {
-            relays.add(members.getLast());
-            attachHeap(
-                List.of(members.getLast()), PEER_FAN_OUT, members.subList(0, members.size() - 1));
-          }
+          List<List<NodeDefinition>> organizations =
+              peersByOrganization.values().stream().map(List::reversed).toList();
           List<NodeDefinition> localOrderers =
               this.orderers.stream().filter(orderer -> orderer.getSite().equals(site)).toList();
           if (localOrderers.isEmpty()) {
-            remoteSiteRoots.add(relays.getFirst());
-            attachHeap(relays.subList(0, 1), PEER_FAN_OUT, relays.subList(1, relays.size()));
+            NodeDefinition root = organizations.getFirst().getFirst();
+            remoteSiteRoots.add(root);
+            attachRelays(List.of(root), RELAY_FAN_OUT, skipFirst(organizations));
           } else {
-            attachHeap(localOrderers, ORDERER_FAN_OUT, relays);
+            attachRelays(localOrderers, ORDERER_FAN_OUT, organizations);
           }
+          organizations.forEach(this::attachMembers);
         });
-    attachHeap(this.orderers, 1, remoteSiteRoots);
+    attachHeap(this.orderers, 1, remoteSiteRoots, RELAY_FAN_OUT);
+  }
+
+  /** Returns nothing if no other branch exists in the peer's site. */
+  Optional<NodeDefinition> findStandby(int peerId) {
+    return Optional.ofNullable(standbyByPeerId.get(peerId));
   }
 
   /** Returns the parent first and an orderer last, or nothing for a peer outside the tree. */
@@ -106,15 +119,43 @@ final class DeliveryTree {
     return sorted;
   }
 
-  /** Fills the roots' slots evenly, and then each attached node's in breadth-first order. */
-  private void attachHeap(List<NodeDefinition> roots, int rootFanOut, List<NodeDefinition> nodes) {
-    int rootSlotCount = roots.size() * rootFanOut;
-    for (int i = 0; i < nodes.size(); i++) {
-      NodeDefinition parent =
-          i < rootSlotCount
-              ? roots.get(i % roots.size())
-              : nodes.get((i - rootSlotCount) / PEER_FAN_OUT);
-      parentByPeerId.put(nodes.get(i).getId(), parent);
+  /** Each organization is a list of its peers that begins with its relay. */
+  private void attachRelays(
+      List<NodeDefinition> roots, int rootFanOut, List<List<NodeDefinition>> organizations) {
+    List<NodeDefinition> relays = organizations.stream().map(List::getFirst).toList();
+    attachHeap(roots, rootFanOut, relays, RELAY_FAN_OUT);
+    for (int i = 0; organizations.size() > 1 && i < organizations.size(); i++) {
+      int partnerIndex = i % 2 == 0 && i + 1 < organizations.size() ? i + 1 : i - 1;
+      List<NodeDefinition> members = organizations.get(i);
+      List<NodeDefinition> standbys = organizations.get(partnerIndex);
+      for (int j = 0; j < members.size(); j++) {
+        standbyByPeerId.put(members.get(j).getId(), standbys.get(j % standbys.size()));
+      }
     }
+  }
+
+  private void attachMembers(List<NodeDefinition> members) {
+    NodeDefinition relay = members.getFirst();
+    int freeSlotCount = PEER_FAN_OUT - childCountByNodeId.getOrDefault(relay.getId(), 0);
+    attachHeap(List.of(relay), freeSlotCount, skipFirst(members), PEER_FAN_OUT);
+  }
+
+  /** Fills one level at a time, and gives consecutive nodes to consecutive parents. */
+  private void attachHeap(
+      List<NodeDefinition> roots, int rootFanOut, List<NodeDefinition> nodes, int fanOut) {
+    List<NodeDefinition> level =
+        nodes.subList(0, Math.min(nodes.size(), roots.size() * rootFanOut));
+    for (int i = 0; i < level.size(); i++) {
+      NodeDefinition parent = roots.get(i % roots.size());
+      parentByPeerId.put(level.get(i).getId(), parent);
+      childCountByNodeId.merge(parent.getId(), 1, Integer::sum);
+    }
+    if (!level.isEmpty()) {
+      attachHeap(level, fanOut, nodes.subList(level.size(), nodes.size()), fanOut);
+    }
+  }
+
+  private static <T> List<T> skipFirst(List<T> items) {
+    return items.subList(1, items.size());
   }
 }

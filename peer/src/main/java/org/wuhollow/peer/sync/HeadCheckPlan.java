@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import org.wuhollow.protocol.NodeDefinition;
@@ -24,6 +25,8 @@ final class HeadCheckPlan {
 
   private final List<Integer> ordererIds;
   private final List<Integer> witnessIds = new ArrayList<>();
+  private final Optional<Integer> parentId;
+  private final Optional<Integer> standbyId;
   private final Duration ordererInterval;
   private long ordererTurn;
   private long witnessTurn;
@@ -39,15 +42,33 @@ final class HeadCheckPlan {
             ORGANIZATION_REPORT_INTERVAL_MS * ownPeerCount / orderers.size(),
             MIN_ORDERER_INTERVAL_MS,
             ORGANIZATION_REPORT_INTERVAL_MS);
+    var tree = new DeliveryTree(orderers, peers);
+    parentId = tree.getAncestors(peerId).stream().findFirst().map(NodeDefinition::getId);
+    standbyId = tree.findStandby(peerId).map(NodeDefinition::getId);
+    boolean isFullRate = isFedByOrderer() || peers.size() <= FULL_RATE_PEER_COUNT;
     ordererInterval =
         Duration.ofMillis(
-            intervalMs * Math.max(peers.size(), FULL_RATE_PEER_COUNT) / FULL_RATE_PEER_COUNT);
+            isFullRate ? intervalMs : intervalMs * peers.size() / FULL_RATE_PEER_COUNT);
     selectWitnesses(self, peers);
   }
 
   /** Returns the interval between two requests to orderers while blocks arrive. */
   Duration getOrdererInterval() {
     return ordererInterval;
+  }
+
+  /** Returns whether the parent is an orderer, which makes every other orderer a standby too. */
+  boolean isFedByOrderer() {
+    return parentId.filter(ordererIds::contains).isPresent();
+  }
+
+  boolean isParent(int nodeId) {
+    return parentId.equals(Optional.of(nodeId));
+  }
+
+  /** Returns the node to compare {@code sourceId} with: the standby, or the parent in its stead. */
+  Optional<Integer> findStandbyId(int sourceId) {
+    return standbyId.equals(Optional.of(sourceId)) ? parentId : standbyId;
   }
 
   int takeNextOrdererId() {

@@ -33,12 +33,28 @@ final class HeadMonitor {
   private static final Duration IDLE_WITNESS_INTERVAL = Duration.ofSeconds(10);
   private static final Duration IDLE_THRESHOLD = Duration.ofSeconds(5);
   private static final Duration PEER_CHECK_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration STANDBY_INTERVAL = Duration.ofMillis(100);
 
-  /** A preferred source's committed head may trail this peer's by the blocks in its pipeline. */
-  private static final int MAX_PREFERRED_SOURCE_GAP_BLOCKS = 8;
+  /** Under one interval, so that two consecutive answers of a standby suffice for a switch. */
+  private static final Duration STANDBY_GRACE = Duration.ofMillis(70);
+
+  /** Longer, so that an orderer gains a stream only if the standby is behind too. */
+  private static final Duration ORDERER_STANDBY_GRACE = Duration.ofMillis(200);
+
+  /** Less than a standby's lead at a switch, so that a peer does not return to a slow source. */
+  private static final int MAX_PREFERRED_SOURCE_GAP_BLOCKS = 2;
 
   /** A response whose nonce matches, and whose head is final or is not ahead of this peer. */
   private record Head(long height, HeadResponse response) {}
+
+  private enum Purpose {
+    /** Reports progress to an orderer, or fetches a peer's committed head with its commit hash. */
+    ROUTINE,
+    STANDBY,
+    PREFERRED_SOURCE
+  }
+
+  private record Check(int nodeId, Purpose purpose) {}
 
   private final int peerId;
   private final Ledger ledger;
@@ -52,7 +68,8 @@ final class HeadMonitor {
   private final ReadinessTracker readiness;
   private final RecentWaste recentWaste = new RecentWaste();
   private final SecureRandom random = new SecureRandom();
-  private final Set<Integer> pendingNodeIds = new HashSet<>();
+  private final StandbyComparator standbyComparator = new StandbyComparator();
+  private final Set<Check> pendingChecks = new HashSet<>();
 
   private NetworkConfiguration configuration;
   private HeadCheckPlan plan;
@@ -89,6 +106,7 @@ final class HeadMonitor {
   void start() {
     ledger.addCommitListener(block -> recentWaste.recordBlock(block.height(), block.storedBlock()));
     schedule(this::checkHeads, Duration.ZERO);
+    schedule(this::checkStandby, Duration.ZERO);
   }
 
   /** Returns the orderers that could complete the quorum for readiness. Thread-safe. */
@@ -112,9 +130,44 @@ final class HeadMonitor {
         lastWitnessCheckNanos = lastPeerCheckNanos;
         plan.takeNextWitnessId().ifPresent(this::checkWitness);
       }
-      selector.findPreferredSource(receiver.getSourceId()).ifPresent(this::checkPreferredSource);
+      // Only the parent is better than a standby: any other ancestor would exceed its fan-out.
+      selector
+          .findPreferredSource(receiver.getSourceId())
+          .filter(nodeId -> plan.isParent(nodeId) || !receiver.isOnStandby())
+          .ifPresent(this::checkPreferredSource);
     }
     schedule(this::checkHeads, getCheckInterval());
+  }
+
+  private void checkStandby() {
+    if (!isIdle()) {
+      plan.findStandbyId(receiver.getSourceId())
+          .ifPresent(
+              nodeId ->
+                  requestHead(
+                      new Check(nodeId, Purpose.STANDBY),
+                      answer ->
+                          answer.ifPresent(head -> compareSource(nodeId, head, STANDBY_GRACE))));
+    }
+    schedule(this::checkStandby, isIdle() ? IDLE_INTERVAL : STANDBY_INTERVAL);
+  }
+
+  private void compareSource(int standbyId, Head head, Duration grace) {
+    var sample =
+        new StandbyComparator.Sample(
+            head.height(), verifier.getHeight(), receiver.getWaitedNanos());
+    if (standbyId != receiver.getSourceId()
+        && receiver.isNearHead()
+        && canServe(head)
+        && selector.isUsableStandby(standbyId)
+        && standbyComparator.recordSample(sample, grace)) {
+      receiver.switchToStandby(standbyId);
+    }
+  }
+
+  private boolean canServe(Head head) {
+    return head.response().getIsCurrent()
+        && head.response().getFirstHeight() <= verifier.getHeight() + 1;
   }
 
   private boolean isIdle() {
@@ -149,7 +202,7 @@ final class HeadMonitor {
     long round = readiness.getRound();
     boolean isAwaited = readiness.isWaitingFor(ordererId);
     requestHead(
-        ordererId,
+        new Check(ordererId, Purpose.ROUTINE),
         answer -> {
           if (answer.isPresent() && answer.get().response().getIsCurrent()) {
             HeadResponse response = answer.get().response();
@@ -162,13 +215,16 @@ final class HeadMonitor {
               readiness.recordAnswer(round, ordererId, answer.get().height());
             }
             updateReadiness();
+            if (plan.isFedByOrderer()) {
+              compareSource(ordererId, answer.get(), ORDERER_STANDBY_GRACE);
+            }
           }
         });
   }
 
   private void checkWitness(int witnessId) {
     requestHead(
-        witnessId,
+        new Check(witnessId, Purpose.ROUTINE),
         answer ->
             answer.ifPresent(
                 head ->
@@ -177,14 +233,11 @@ final class HeadMonitor {
   }
 
   private void checkPreferredSource(int nodeId) {
-    long minHeight = ledger.getHeight() - MAX_PREFERRED_SOURCE_GAP_BLOCKS;
+    long minHeight = verifier.getHeight() - MAX_PREFERRED_SOURCE_GAP_BLOCKS;
     requestHead(
-        nodeId,
+        new Check(nodeId, Purpose.PREFERRED_SOURCE),
         answer -> {
-          if (answer.isPresent()
-              && answer.get().response().getIsCurrent()
-              && answer.get().height() >= minHeight
-              && answer.get().response().getFirstHeight() <= verifier.getHeight() + 1) {
+          if (answer.isPresent() && canServe(answer.get()) && answer.get().height() >= minHeight) {
             receiver.reselectSource(null, "node " + nodeId + " is preferred and current");
           } else {
             selector.penalize(nodeId, Failure.UNAVAILABLE);
@@ -192,32 +245,37 @@ final class HeadMonitor {
         });
   }
 
-  /** Does nothing while an earlier request to the node is pending. */
-  private void requestHead(int nodeId, Consumer<Optional<Head>> onAnswer) {
-    if (!pendingNodeIds.add(nodeId)) {
+  /** Does nothing while an equal check is pending. */
+  private void requestHead(Check check, Consumer<Optional<Head>> onAnswer) {
+    if (!pendingChecks.add(check)) {
       return;
     }
-    byte[] nonce = new byte[NONCE_BYTES];
-    random.nextBytes(nonce);
-    HeadRequest request =
-        HeadRequest.newBuilder()
-            .setNonce(ByteString.copyFrom(nonce))
-            .setCommittedHeight(ledger.getHeight())
-            .addAllWaste(
-                configuration.findOrderer(nodeId) == null ? List.of() : recentWaste.listPayloads())
-            .setNeedsSequences(readiness.isWaitingFor(nodeId))
-            .build();
+    HeadRequest request = createRequest(check);
     var _ =
         client
-            .getHead(nodeId, request)
+            .getHead(check.nodeId(), request)
             .whenComplete(
                 (response, _) ->
                     schedule(
                         () -> {
-                          pendingNodeIds.remove(nodeId);
+                          pendingChecks.remove(check);
                           onAnswer.accept(verifyResponse(request, response));
                         },
                         Duration.ZERO));
+  }
+
+  private HeadRequest createRequest(Check check) {
+    byte[] nonce = new byte[NONCE_BYTES];
+    random.nextBytes(nonce);
+    boolean isOrderer = configuration.findOrderer(check.nodeId()) != null;
+    boolean isRoutine = check.purpose() == Purpose.ROUTINE;
+    return HeadRequest.newBuilder()
+        .setNonce(ByteString.copyFrom(nonce))
+        .setCommittedHeight(ledger.getHeight())
+        .addAllWaste(isOrderer ? recentWaste.listPayloads() : List.of())
+        .setNeedsSequences(isRoutine && readiness.isWaitingFor(check.nodeId()))
+        .setNeedsReceivedHead(!isRoutine)
+        .build();
   }
 
   private Optional<Head> verifyResponse(HeadRequest request, @Nullable HeadResponse response) {

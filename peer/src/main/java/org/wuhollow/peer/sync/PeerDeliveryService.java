@@ -64,12 +64,16 @@ final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplB
     // Readiness is read first, so that the head is at least as high as it was when that began.
     HeadResponse.Builder response =
         HeadResponse.newBuilder().setNonce(nonce).setIsCurrent(ledger.isReady());
+    response.setFirstHeight(ledger.getFirstHeight());
     var head = ledger.getHead();
-    response
-        .setFirstHeight(ledger.getFirstHeight())
-        .setCommitHash(head.commitHash().toByteString());
-    if (head.height() > 0) {
-      response.setHead(head.signedHeader());
+    Block received = request.getNeedsReceivedHead() ? verifiedBlocks.findLastBlock() : null;
+    if (received != null) {
+      response.setHead(received.getSignedHeader());
+    } else {
+      response.setCommitHash(head.commitHash().toByteString());
+      if (head.height() > 0) {
+        response.setHead(head.signedHeader());
+      }
     }
     responses.onNext(response.build());
     responses.onCompleted();

@@ -10,14 +10,16 @@ import java.util.function.LongSupplier;
 /** Chooses the most preferred source of blocks that is not penalized for a failure. Thread-safe. */
 final class SourceSelector {
   /** A source that has not failed for this long after its penalty starts again at the minimum. */
-  private static final Duration PENALTY_RESET_INTERVAL = Duration.ofMinutes(10);
+  private static final Duration PENALTY_RESET_INTERVAL = Duration.ofSeconds(30);
 
   /** Why a source was abandoned. A penalty doubles with each repetition, between its bounds. */
   enum Failure {
     /** It is down, refused the request, or served history slowly. Probing it costs nothing. */
     UNAVAILABLE(Duration.ofSeconds(2), Duration.ofSeconds(30)),
-    /** It delayed live blocks. No probe reveals this, so each return risks another stall. */
-    LAGGING(Duration.ofSeconds(60), Duration.ofMinutes(30)),
+    /** A standby had its blocks earlier. A return risks only the time until the next comparison. */
+    BEHIND_STANDBY(Duration.ofSeconds(2), Duration.ofSeconds(60)),
+    /** It delayed live blocks, and no standby had them. Each return risks another long stall. */
+    LAGGING(Duration.ofSeconds(15), Duration.ofMinutes(30)),
     INVALID_BLOCK(Duration.ofMinutes(30), Duration.ofMinutes(30));
 
     private final long minPenaltyNanos;
@@ -29,7 +31,11 @@ final class SourceSelector {
     }
   }
 
-  private record Penalty(long startNanos, long durationNanos) {}
+  private record Penalty(Failure failure, long startNanos, long durationNanos) {
+    boolean isInForce(long nowNanos) {
+      return nowNanos - startNanos < durationNanos;
+    }
+  }
 
   private final LongSupplier nanoClock;
   private final Map<Integer, Penalty> penaltyByNodeId = new HashMap<>();
@@ -52,7 +58,7 @@ final class SourceSelector {
     long oldestAgeNanos = -1;
     for (int sourceId : sourceIds) {
       Penalty penalty = penaltyByNodeId.get(sourceId);
-      if (penalty == null || nowNanos - penalty.startNanos() >= penalty.durationNanos()) {
+      if (penalty == null || !penalty.isInForce(nowNanos)) {
         return sourceId;
       }
       if (nowNanos - penalty.startNanos() > oldestAgeNanos) {
@@ -71,9 +77,18 @@ final class SourceSelector {
         .filter(
             sourceId -> {
               Penalty penalty = penaltyByNodeId.get(sourceId);
-              return penalty == null || nowNanos - penalty.startNanos() >= penalty.durationNanos();
+              return penalty == null || !penalty.isInForce(nowNanos);
             })
         .findFirst();
+  }
+
+  /** A candidate that is proven to be ahead is used despite any penalty but an invalid block's. */
+  synchronized boolean isUsableStandby(int nodeId) {
+    Penalty penalty = penaltyByNodeId.get(nodeId);
+    return sourceIds.contains(nodeId)
+        && (penalty == null
+            || penalty.failure() != Failure.INVALID_BLOCK
+            || !penalty.isInForce(nanoClock.getAsLong()));
   }
 
   synchronized void penalize(int sourceId, Failure failure) {
@@ -86,6 +101,6 @@ final class SourceSelector {
       doubledNanos = 2 * previous.durationNanos();
     }
     long durationNanos = Math.clamp(doubledNanos, failure.minPenaltyNanos, failure.maxPenaltyNanos);
-    penaltyByNodeId.put(sourceId, new Penalty(nowNanos, durationNanos));
+    penaltyByNodeId.put(sourceId, new Penalty(failure, nowNanos, durationNanos));
   }
 }

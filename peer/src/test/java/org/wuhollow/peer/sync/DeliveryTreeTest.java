@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.protocol.NodeDefinition;
@@ -25,10 +26,10 @@ class DeliveryTreeTest {
     "1, 1, 1, 1, 1, 0",
     "14, 4, 7, 1, 2, 0",
     "14, 4, 7, 4, 3, 0",
-    "14, 4, 1, 4, 4, 2",
-    "250, 4, 7, 4, 5, 0",
-    "250, 4, 7, 8, 5, 1",
-    "1, 1000, 3, 1, 6, 0"
+    "14, 4, 1, 4, 5, 2",
+    "250, 4, 7, 4, 7, 0",
+    "250, 4, 7, 8, 7, 1",
+    "1, 1000, 3, 1, 7, 0"
   })
   void treeIsShallowAndItsFanOutIsFixed(
       int organizationCount,
@@ -65,7 +66,34 @@ class DeliveryTreeTest {
     }
     childCountByNode.forEach(
         (node, childCount) ->
-            assertThat(childCount).isLessThanOrEqualTo(orderers.contains(node) ? 3 : 12));
+            assertThat(childCount)
+                .isLessThanOrEqualTo(orderers.contains(node) ? 3 : maxCrossSiteHops > 1 ? 5 : 3));
     assertThat(tree.listSources(peers.getLast().getId())).hasSize(ordererCount + peers.size() - 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1", "3, 1", "3, 2", "5, 2", "15, 2", "60, 1", "61, 2"})
+  void standbySharesNoRelayAndServesAtMostTwoPeers(int organizationCount, int ordererCount) {
+    List<NodeDefinition> orderers =
+        IntStream.range(0, ordererCount).mapToObj(i -> createNode(i + 1, i + 1, 0)).toList();
+    List<NodeDefinition> peers =
+        IntStream.range(0, organizationCount * 4)
+            .mapToObj(i -> createNode(100 + i, i / 4 + 1, 0))
+            .toList();
+    var tree = new DeliveryTree(orderers, peers);
+
+    Map<NodeDefinition, Integer> peerCountByStandby = new HashMap<>();
+    for (NodeDefinition peer : peers) {
+      NodeDefinition standby = tree.findStandby(peer.getId()).orElseThrow();
+      peerCountByStandby.merge(standby, 1, Integer::sum);
+      List<NodeDefinition> bothPaths = new ArrayList<>(List.of(peer, standby));
+      bothPaths.addAll(tree.getAncestors(peer.getId()));
+      bothPaths.addAll(tree.getAncestors(standby.getId()));
+      if (ordererCount == 1) {
+        bothPaths.removeAll(orderers);
+      }
+      assertThat(bothPaths).doesNotHaveDuplicates();
+    }
+    assertThat(peerCountByStandby.values()).allMatch(peerCount -> peerCount <= 2);
   }
 }

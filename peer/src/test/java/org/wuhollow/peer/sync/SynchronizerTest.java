@@ -25,9 +25,11 @@ import org.wuhollow.protocol.HeadResponse;
 /** Runs peer 6, whose parent is orderer 11, against scripted nodes. */
 class SynchronizerTest {
   private static final int PARENT_ID = 11;
+  private static final int STANDBY_ID = 2;
 
   private final TestChain chain = new TestChain();
   private final ScriptedNetwork network = new ScriptedNetwork(chain);
+  private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private TestLedger ledger;
   private Synchronizer synchronizer;
 
@@ -36,13 +38,7 @@ class SynchronizerTest {
     ledger = TestLedger.openInMemory(chain);
     synchronizer =
         new Synchronizer(
-            6,
-            ledger.get(),
-            network,
-            1 << 20,
-            new SimpleMeterRegistry(),
-            _ -> {},
-            ledger.getFatalErrors()::add);
+            6, ledger.get(), network, 1 << 20, meters, _ -> {}, ledger.getFatalErrors()::add);
   }
 
   @AfterEach
@@ -120,6 +116,41 @@ class SynchronizerTest {
     appendBlocks(3);
 
     waitUntilCurrent();
+  }
+
+  @Test
+  void standbyReplacesAStalledParentUntilThatIsLevelAgain() throws Exception {
+    network.getNode(PARENT_ID).maxDeliveredHeight = 3;
+    appendBlocks(3);
+    synchronizer.start();
+    waitUntilCurrent();
+    List.of(12, 13, 14).forEach(ordererId -> network.getNode(ordererId).isDown = true);
+
+    appendBlocks(3);
+
+    waitUntilCurrent();
+    assertThat(getSourceChangeCount("behind_standby")).isPositive();
+    network.getNode(PARENT_ID).maxDeliveredHeight = Long.MAX_VALUE;
+    waitUntil("the parent is the source", () -> synchronizer.getStatus().sourceId() == PARENT_ID);
+  }
+
+  @Test
+  void standbyWithAnUnsignedHeadIsNotUsed() throws Exception {
+    var fork = new TestChain();
+    fork.appendEmptyBlocks(50);
+    var standby = network.getNode(STANDBY_ID);
+    standby.headFilter =
+        head -> head.setHead(fork.getBlock(50).getSignedHeader().toBuilder().removeSignatures(1));
+    appendBlocks(2);
+
+    synchronizer.start();
+
+    waitUntil("the standby is asked repeatedly", () -> standby.headRequestCount.get() > 8);
+    assertThat(getSourceChangeCount("behind_standby")).isZero();
+  }
+
+  private double getSourceChangeCount(String reason) {
+    return meters.counter("wuhollow.delivery.source.changes", "reason", reason).count();
   }
 
   @Test
