@@ -25,6 +25,7 @@
     <module>orderer</module>
     <module>consensus-raft</module>
     <module>consensus-bft</module>
+    <module>orderer-simulation</module>
     <module>consensus-tests</module>
     <module>contract-api</module>
     <module>contract-grain</module>
@@ -93,6 +94,12 @@
         <groupId>org.wuhollow</groupId>
         <artifactId>wuhollow-storage</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.wuhollow</groupId>
+        <artifactId>wuhollow-orderer-simulation</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>org.wuhollow</groupId>

@@ -27,5 +27,9 @@
       <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-test-support</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-orderer-simulation</artifactId>
+    </dependency>
   </dependencies>
 </project>

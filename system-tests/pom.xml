@@ -33,6 +33,10 @@
       <artifactId>xz</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-orderer-simulation</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -9,6 +9,7 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.Block;
+import org.wuhollow.simulation.SimulatedSigner;
 
 /**
  * Every final block passes a peer's checks: it links to its predecessor, is signed under the

@@ -7,8 +7,9 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.wuhollow.consensus.simulation.WideAreaCluster.Load;
-import org.wuhollow.consensus.simulation.WideAreaCluster.Measurement;
+import org.wuhollow.simulation.WideAreaCluster;
+import org.wuhollow.simulation.WideAreaCluster.Load;
+import org.wuhollow.simulation.WideAreaCluster.Measurement;
 
 class LaneFloodTest {
   private static final long DURATION_MS = 8_000;

@@ -8,6 +8,7 @@ import org.wuhollow.consensus.bft.message.Message.ViewChange;
 import org.wuhollow.consensus.bft.message.SignaturePayloads;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.simulation.SimulatedSigner;
 
 /** Rewrites a Byzantine orderer's messages so that it claims never to have locked anything. */
 final class LockConcealer {

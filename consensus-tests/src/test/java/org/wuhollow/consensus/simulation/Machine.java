@@ -18,6 +18,8 @@ import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.runtime.OrdererMetrics;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.replication.OrdererMessage;
+import org.wuhollow.simulation.SimulatedScheduler;
+import org.wuhollow.simulation.SimulatedSigner;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 /**

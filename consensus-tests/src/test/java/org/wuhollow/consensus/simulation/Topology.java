@@ -5,19 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.config.Policies;
 import org.wuhollow.core.config.UpdateRules;
-import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.protocol.Configuration;
-import org.wuhollow.protocol.Genesis;
-import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.simulation.SimulatedMembers;
 
 /**
  * A genesis and the updates that a run applies to it. Orderer i belongs to organization i.
@@ -78,7 +71,7 @@ record Topology(
         if (key.change() == Change.REPLACE_ORDERER) {
           next.removeOrderers(count - 1);
         }
-        addMember(next, count + 1);
+        SimulatedMembers.addMember(next, count + 1);
         topology.addUpdate(next.build());
       }
     }
@@ -87,21 +80,8 @@ record Topology(
 
   private static NetworkConfiguration createGenesis(int ordererCount) {
     // Small blocks make one decision span several of them.
-    return createGenesis(
+    return SimulatedMembers.createGenesis(
         ordererCount, limits -> limits.setMaxBlockTransactions(8).setMaxBundleTransactions(4));
-  }
-
-  static NetworkConfiguration createGenesis(
-      int ordererCount, Consumer<Limits.Builder> limitsEditor) {
-    Configuration.Builder builder =
-        ConfigurationDefaults.createBuilder(NetworkConfiguration.BFT)
-            .setGovernancePolicy(Policies.requireAny(1));
-    limitsEditor.accept(builder.getLimitsBuilder());
-    for (int id = 1; id <= ordererCount; id++) {
-      addMember(builder, id);
-    }
-    return NetworkConfiguration.fromGenesis(
-        Genesis.newBuilder().setFormatVersion(1).setConfiguration(builder).build().toByteString());
   }
 
   private void addUpdate(Configuration next) {
@@ -112,30 +92,10 @@ record Topology(
     for (int id :
         UpdateRules.getAffectedOrganizations(current.getMessage(), next).with(1).toList()) {
       update.addApprovals(
-          UpdateRules.createApproval(current.getNetworkId(), bytes, id, createKey(-id)));
+          UpdateRules.createApproval(
+              current.getNetworkId(), bytes, id, SimulatedMembers.createKey(-id)));
     }
     updates.add(update.build());
     configurations.add(current.applyUpdate(update.build()));
-  }
-
-  private static void addMember(Configuration.Builder builder, int id) {
-    builder
-        .addOrganizations(
-            Organization.newBuilder()
-                .setId(id)
-                .setName("member" + id)
-                .addAdminKeys(createKey(-id).getVerifyingKey().getBytes()))
-        .addOrderers(
-            NodeDefinition.newBuilder()
-                .setId(id)
-                .setName("orderer" + id)
-                .setOrganizationId(id)
-                .setSigningKey(createKey(id).getVerifyingKey().getBytes()))
-        .setNextOrganizationId(id + 1)
-        .setNextNodeId(id + 1);
-  }
-
-  private static SigningKey createKey(int number) {
-    return SigningKey.fromSeed(new Hash(number, 0, 0, 0).toByteArray());
   }
 }

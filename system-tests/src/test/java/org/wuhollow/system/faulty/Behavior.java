@@ -16,6 +16,12 @@ enum Behavior {
   CENSOR_ORGANIZATION,
   /** Sends its batches and proposals to a bare quorum, and serves no fetch or header signature. */
   WITHHOLD_BATCHES,
+  /** Sends the victims no vote, certificate, new view or receipt. */
+  WITHHOLD_VOTES,
+  /** Sends its COMMIT votes and commit certificates to only one correct orderer. */
+  WITHHOLD_COMMITS,
+  /** Delays all messages to the victims, and fetched payloads by just under the fetch timeout. */
+  DELAY_MESSAGES,
   /** Reports its true head to peers, and delivers no block. */
   WITHHOLD_BLOCKS,
   /** Serves a different forgery for each request, and wrong header signatures. */

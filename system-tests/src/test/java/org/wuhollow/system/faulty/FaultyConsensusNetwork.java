@@ -53,6 +53,9 @@ final class FaultyConsensusNetwork implements ConsensusNetwork {
     if (faults.isActive(Behavior.STALL)) {
       return !(message instanceof Heartbeat);
     }
+    if (isVoteWithheld(ordererId, message)) {
+      return true;
+    }
     return switch (message) {
       // No faulty orderer helps to replace a faulty leader.
       case Vote vote ->
@@ -60,6 +63,20 @@ final class FaultyConsensusNetwork implements ConsensusNetwork {
               && faults.colludesWith(membership.getLeaderId(vote.statement().view() - 1));
       case PrePrepare _ -> faults.isActive(Behavior.WITHHOLD_BATCHES) && faults.isVictim(ordererId);
       case Message.FetchResponse _ -> faults.isActive(Behavior.WITHHOLD_BATCHES);
+      default -> false;
+    };
+  }
+
+  private boolean isVoteWithheld(int ordererId, Message message) {
+    boolean withholdsVotes = faults.isActive(Behavior.WITHHOLD_VOTES) && faults.isVictim(ordererId);
+    boolean withholdsCommits =
+        faults.isActive(Behavior.WITHHOLD_COMMITS)
+            && ordererId != faults.listCorrectIds().getLast();
+    return switch (message) {
+      case Vote vote ->
+          withholdsVotes || (withholdsCommits && vote.statement().phase() == Phase.COMMIT);
+      case Message.Certified _, Message.FetchResponse _ -> withholdsVotes || withholdsCommits;
+      case Message.NewView _ -> withholdsVotes;
       default -> false;
     };
   }

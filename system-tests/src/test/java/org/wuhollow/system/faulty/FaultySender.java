@@ -13,6 +13,8 @@ import org.wuhollow.protocol.replication.OrdererMessage;
 
 /** Drops, rewrites and adds the messages outside consensus that go to correct orderers. */
 final class FaultySender implements MessageSender {
+  private static final long MESSAGE_DELAY_MS = 700;
+  private static final long PAYLOAD_DELAY_MS = 90;
   private static final long FLOOD_INTERVAL_MS = 50;
   private static final int FLOOD_MESSAGE_COUNT = 5_000;
   private static final ByteString FLOOD_PADDING = ByteString.copyFrom(new byte[1 << 20]);
@@ -41,16 +43,32 @@ final class FaultySender implements MessageSender {
     if (faults.isFaulty(ordererId)) {
       environment.sender().send(ordererId, message);
     } else if (!isSuppressed(ordererId, message)) {
-      environment.sender().send(ordererId, rewriteMessage(message));
+      sendToCorrectOrderer(ordererId, rewriteMessage(message));
+    }
+  }
+
+  private void sendToCorrectOrderer(int ordererId, OrdererMessage message) {
+    if (faults.isActive(Behavior.DELAY_MESSAGES) && faults.isVictim(ordererId)) {
+      var _ =
+          environment
+              .scheduler()
+              .schedule(
+                  message.hasPayloadResponse() ? PAYLOAD_DELAY_MS : MESSAGE_DELAY_MS,
+                  () -> environment.sender().send(ordererId, message));
+    } else {
+      environment.sender().send(ordererId, message);
     }
   }
 
   private boolean isSuppressed(int ordererId, OrdererMessage message) {
     boolean isWithholding = faults.isActive(Behavior.WITHHOLD_BATCHES);
+    boolean withholdsVotes = faults.isActive(Behavior.WITHHOLD_VOTES) && faults.isVictim(ordererId);
     return switch (message.getBodyCase()) {
       case BATCH -> isWithholding && faults.isVictim(ordererId);
+      case CERTIFICATE -> withholdsVotes;
       case ACKNOWLEDGEMENT ->
-          faults.isActive(Behavior.STALL)
+          withholdsVotes
+              || faults.isActive(Behavior.STALL)
               || (faults.isActive(Behavior.CENSOR_LANE) && faults.isVictim(ordererId));
       case PAYLOAD_RESPONSE, BLOCK_RESPONSE, HEADER_SIGNATURE -> isWithholding;
       default -> false;

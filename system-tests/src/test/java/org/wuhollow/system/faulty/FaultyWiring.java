@@ -33,7 +33,7 @@ final class FaultyWiring {
         waste -> faults.isFaulty(environment.selfId()) ? List.of() : waste);
   }
 
-  private OrdererEnvironment decorateEnvironment(OrdererEnvironment original) {
+  OrdererEnvironment decorateEnvironment(OrdererEnvironment original) {
     environment = original;
     return new OrdererEnvironment(
         original.selfId(),

@@ -1,4 +1,4 @@
-package org.wuhollow.consensus.simulation;
+package org.wuhollow.simulation;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -12,7 +12,7 @@ import org.wuhollow.protocol.NodeSignature;
 import org.wuhollow.protocol.SignedHeader;
 
 /** A signature is a 64-bit checksum of signer, domain and payload. No simulated node forges one. */
-record SimulatedSigner(int selfId) implements OrdererSigner {
+public record SimulatedSigner(int selfId) implements OrdererSigner {
   private static final long FNV_PRIME = 0x100000001b3L;
 
   @Override

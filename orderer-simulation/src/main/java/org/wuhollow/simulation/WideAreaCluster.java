@@ -1,6 +1,4 @@
-package org.wuhollow.consensus.simulation;
-
-import static org.assertj.core.api.Assertions.assertThat;
+package org.wuhollow.simulation;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -9,9 +7,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.wuhollow.consensus.bft.BftConsensusFactory;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.codec.ByteReader;
@@ -34,22 +34,23 @@ import org.wuhollow.testsupport.InMemoryFileSystem;
  * ms apart by round trip, 1 Gbit/s and 3 ms fsyncs. Computing takes no time, and the peers commit
  * at once.
  */
-final class WideAreaCluster {
+public final class WideAreaCluster {
   private static final int ORDERER_COUNT = 7;
   private static final int[][] SITE_DELAYS_MS = {
     {0, 10, 20, 30}, {10, 0, 15, 25}, {20, 15, 0, 20}, {30, 25, 20, 0}
   };
   private static final double LINK_BYTES_PER_MS = 125_000;
+  private static final long START_TIMEOUT_MS = 10_000;
   private static final long REPORT_INTERVAL_MS = 500;
   private static final NetworkConfiguration GENESIS =
-      Topology.createGenesis(ORDERER_COUNT, _ -> {});
+      SimulatedMembers.createGenesis(ORDERER_COUNT, _ -> {});
 
   private static final int USEFUL_BUNDLE = 0;
   private static final int WASTED_BUNDLE = 1;
   private static final int COPIED_BUNDLE = 2;
 
   /** Bundles of one organization for one orderer, with Poisson arrivals. */
-  record Load(
+  public record Load(
       int ordererId,
       int organizationId,
       int bundlesPerSecond,
@@ -61,7 +62,7 @@ final class WideAreaCluster {
    * Rates per second. The latencies are those of useful bundles, until they are final at the last
    * orderer.
    */
-  record Measurement(
+  public record Measurement(
       long usefulTransactions,
       long wastedTransactions,
       long wastedBytes,
@@ -70,7 +71,11 @@ final class WideAreaCluster {
       long p99Ms) {}
 
   private final EventQueue events = new EventQueue();
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final SplittableRandom random;
+  private final int siteRotation;
+  private final UnaryOperator<OrdererEnvironment> decorator;
+  private final List<SimulatedScheduler> schedulers = new ArrayList<>();
+  private final FinalityLatencies finalityLatencies = new FinalityLatencies();
   private final Map<Integer, Orderer> orderers = new TreeMap<>();
   private final double[] linkIdleTimesMs = new double[ORDERER_COUNT + 1];
   private final Set<Integer> faultyIds;
@@ -83,23 +88,35 @@ final class WideAreaCluster {
   private int copyingOrdererId;
 
   /** The orderers {@code faultyIds} ignore the peers' reports, and have twice the window. */
-  WideAreaCluster(Set<Integer> faultyIds) {
+  public WideAreaCluster(Set<Integer> faultyIds) {
+    this(faultyIds, 1, UnaryOperator.identity());
+  }
+
+  /**
+   * {@code seed} also rotates the orderers through the sites. {@code decorator} is applied to each
+   * orderer's environment.
+   */
+  public WideAreaCluster(
+      Set<Integer> faultyIds, int seed, UnaryOperator<OrdererEnvironment> decorator) {
     this.faultyIds = faultyIds;
+    this.decorator = decorator;
+    random = new SplittableRandom(seed);
+    siteRotation = seed - 1;
     for (int id = 1; id <= ORDERER_COUNT; id++) {
       orderers.put(id, createOrderer(id));
     }
     orderers.values().forEach(Orderer::start);
-    assertThat(
-            events.runUntil(
-                () ->
-                    orderers.values().stream().allMatch(orderer -> orderer.getStatus().isCurrent()),
-                10_000))
-        .isTrue();
+    if (!events.runUntil(
+        () -> orderers.values().stream().allMatch(orderer -> orderer.getStatus().isCurrent()),
+        START_TIMEOUT_MS)) {
+      throw new IllegalStateException(
+          "the orderers are not current after " + START_TIMEOUT_MS + " ms");
+    }
     sendReports();
   }
 
   /** Offers {@code load} for {@code durationMs} from now. */
-  void addLoad(Load load, long durationMs) {
+  public void addLoad(Load load, long durationMs) {
     double meanIntervalMs = 1000.0 / load.bundlesPerSecond();
     for (double delayMs = 0;
         delayMs < durationMs;
@@ -113,18 +130,42 @@ final class WideAreaCluster {
    * copy in the lane of {@code ordererId} is useful, and the original is a duplicate. The original
    * is still the one measured, since a copy needs its batch.
    */
-  void creditUsefulBundlesTo(int ordererId) {
+  public void creditUsefulBundlesTo(int ordererId) {
     copyingOrdererId = ordererId;
   }
 
-  Measurement runFor(int durationS) {
+  /** From now on, pauses each orderer about once a second for up to {@code maxPauseMs}. */
+  public void startPauses(int maxPauseMs) {
+    schedulers.forEach(scheduler -> schedulePause(scheduler, maxPauseMs));
+  }
+
+  private void schedulePause(SimulatedScheduler scheduler, int maxPauseMs) {
+    events.schedule(
+        random.nextInt(2_000),
+        () -> {
+          scheduler.pause(random.nextInt(maxPauseMs + 1));
+          schedulePause(scheduler, maxPauseMs);
+        });
+  }
+
+  public long getTimeMs() {
+    return events.getTimeMs();
+  }
+
+  public FinalityLatencies getFinalityLatencies() {
+    return finalityLatencies;
+  }
+
+  public Measurement runFor(int durationS) {
     latenciesMs.clear();
     usefulCount = 0;
     wastedCount = 0;
     wastedBytes = 0;
     refusedCount = 0;
     events.runFor(1000L * durationS);
-    assertThat(latenciesMs).as("latencies of useful bundles").isNotEmpty();
+    if (latenciesMs.isEmpty()) {
+      throw new IllegalStateException("no useful bundle became final in " + durationS + " s");
+    }
     Collections.sort(latenciesMs);
     return new Measurement(
         usefulCount / durationS,
@@ -135,8 +176,16 @@ final class WideAreaCluster {
         latenciesMs.get(latenciesMs.size() * 99 / 100));
   }
 
-  int getLeaderId() {
-    return orderers.get(ORDERER_COUNT).getStatus().consensus().leaderId();
+  public int getLeaderId() {
+    return Objects.requireNonNull(getOrderer(ORDERER_COUNT).getStatus().consensus()).leaderId();
+  }
+
+  private Orderer getOrderer(int id) {
+    return Objects.requireNonNull(orderers.get(id));
+  }
+
+  private int getSiteIndex(int ordererId) {
+    return Math.floorMod(ordererId - 1 + siteRotation, ORDERER_COUNT) / 2;
   }
 
   private Orderer createOrderer(int id) {
@@ -146,28 +195,33 @@ final class WideAreaCluster {
             1 << 20,
             1 << 20,
             0);
+    SimulatedScheduler scheduler =
+        new SimulatedScheduler(
+            events,
+            1_800_000_000_000L,
+            () -> 2,
+            failure -> {
+              throw failure;
+            });
+    schedulers.add(scheduler);
     return new Orderer(
-        new OrdererEnvironment(
-            id,
-            GENESIS,
-            settings,
-            List.of(new BftConsensusFactory()),
-            new SimulatedSigner(id),
-            new SimulatedScheduler(
-                events,
-                1_800_000_000_000L,
-                () -> 2,
-                failure -> {
-                  throw failure;
-                }),
-            (recipientId, message) -> sendMessage(id, recipientId, message),
-            new InMemoryFileSystem(),
-            Path.of("/data"),
-            random.split(),
-            new OrdererMetrics(new CompositeMeterRegistry())),
+        decorator.apply(
+            new OrdererEnvironment(
+                id,
+                GENESIS,
+                settings,
+                List.of(new BftConsensusFactory()),
+                new SimulatedSigner(id),
+                scheduler,
+                (recipientId, message) -> sendMessage(id, recipientId, message),
+                new InMemoryFileSystem(),
+                Path.of("/data"),
+                random.split(),
+                new OrdererMetrics(new CompositeMeterRegistry()))),
         new OrdererListener() {
           @Override
           public void onFinalBlock(long height, Block block) {
+            recordFinalBundles(id, block);
             for (int index = 0; id == ORDERER_COUNT && index < block.getPayloadsCount(); index++) {
               commitPayload(height, index, block.getPayloads(index));
             }
@@ -181,8 +235,11 @@ final class WideAreaCluster {
             + message.getSerializedSize() / LINK_BYTES_PER_MS;
     linkIdleTimesMs[senderId] = events.getTimeMs() + queueDelayMs;
     events.schedule(
-        (long) queueDelayMs + SITE_DELAYS_MS[(senderId - 1) / 2][(recipientId - 1) / 2],
-        () -> orderers.get(recipientId).handleMessage(senderId, message));
+        (long) queueDelayMs + SITE_DELAYS_MS[getSiteIndex(senderId)][getSiteIndex(recipientId)],
+        () ->
+            schedulers
+                .get(recipientId - 1)
+                .runTask(() -> getOrderer(recipientId).handleMessage(senderId, message)));
   }
 
   private void submitBundle(Load load) {
@@ -191,10 +248,14 @@ final class WideAreaCluster {
             .writeUvarint(load.transactionCount())
             .writeByte(load.isWaste() ? WASTED_BUNDLE : USEFUL_BUNDLE)
             .writeUvarint(events.getTimeMs())
+            .writeUvarint(
+                load.isWaste()
+                    ? 0
+                    : finalityLatencies.recordSubmission(load.ordererId(), events.getTimeMs()))
             .writeRaw(new byte[load.sizeBytes()])
             .toByteString();
     SubmitResponse response =
-        orderers.get(load.ordererId()).submitBundle(load.organizationId(), bundle);
+        getOrderer(load.ordererId()).submitBundle(load.organizationId(), bundle);
     if (!load.isWaste() && response.getStatus() != SubmitResponse.Status.ACCEPTED) {
       refusedCount++;
     }
@@ -207,7 +268,20 @@ final class WideAreaCluster {
             .writeByte(COPIED_BUNDLE)
             .writeRaw(new byte[sizeBytes])
             .toByteString();
-    var _ = orderers.get(copyingOrdererId).submitBundle(1, copy);
+    var _ = getOrderer(copyingOrdererId).submitBundle(1, copy);
+  }
+
+  private void recordFinalBundles(int ordererId, Block block) {
+    for (ByteString payload : block.getPayloadsList()) {
+      for (ByteString bundle : Batches.decode(payload)) {
+        ByteReader reader = new ByteReader(bundle);
+        var _ = reader.readInt();
+        if (reader.readByte() == USEFUL_BUNDLE) {
+          var _ = reader.readUvarint();
+          finalityLatencies.recordFinality(reader.readInt(), ordererId, events.getTimeMs());
+        }
+      }
+    }
   }
 
   private void commitPayload(long height, int index, ByteString payload) {
@@ -236,7 +310,7 @@ final class WideAreaCluster {
   }
 
   private void sendReports() {
-    long height = orderers.get(ORDERER_COUNT).getBlockSource().getHeight();
+    long height = getOrderer(ORDERER_COUNT).getBlockSource().getHeight();
     orderers.forEach(
         (id, orderer) -> {
           for (int organizationId = 1;

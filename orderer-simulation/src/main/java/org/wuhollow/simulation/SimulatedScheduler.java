@@ -1,4 +1,4 @@
-package org.wuhollow.consensus.simulation;
+package org.wuhollow.simulation;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,7 +8,7 @@ import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.testsupport.EventQueue;
 
 /** The event loop and clocks of one process. It can be paused, and it ends with the process. */
-final class SimulatedScheduler implements Scheduler {
+public final class SimulatedScheduler implements Scheduler {
   private final EventQueue events;
   private final long wallClockOffsetMs;
   private final LongSupplier diskDelayMs;
@@ -16,7 +16,7 @@ final class SimulatedScheduler implements Scheduler {
   private long resumeTimeMs;
   private boolean isStopped;
 
-  SimulatedScheduler(
+  public SimulatedScheduler(
       EventQueue events,
       long wallClockOffsetMs,
       LongSupplier diskDelayMs,
@@ -27,20 +27,20 @@ final class SimulatedScheduler implements Scheduler {
     this.failureHandler = failureHandler;
   }
 
-  void stop() {
+  public void stop() {
     isStopped = true;
   }
 
-  boolean isStopped() {
+  public boolean isStopped() {
     return isStopped;
   }
 
-  void pause(long durationMs) {
+  public void pause(long durationMs) {
     resumeTimeMs = Math.max(resumeTimeMs, events.getTimeMs() + durationMs);
   }
 
   /** Runs the task now, or when the pause ends. */
-  void runTask(Runnable task) {
+  public void runTask(Runnable task) {
     if (isStopped) {
       return;
     }

@@ -1,0 +1,2 @@
+/** Runs real orderers in simulated time, for the tests of several modules. Never shipped. */
+package org.wuhollow.simulation;
