@@ -119,24 +119,39 @@ public final class WasteThrottle {
   public boolean updateLimits(NetworkConfiguration configuration, long nowMs) {
     reportersByOrganization.keySet().removeIf(id -> configuration.findOrganization(id) == null);
     int majorityCount = PeerProgress.countOrganizationsWithPeers(configuration) / 2 + 1;
-    double minUsefulRate = computeMinUsefulRate(configuration, majorityCount, nowMs);
+    Map<Integer, Double> usefulRatesByLane = findFloodingLanes(configuration, majorityCount, nowMs);
+    double minUsefulRate =
+        computeMinUsefulRate(configuration, majorityCount, usefulRatesByLane.size());
     boolean hasNewLimit = false;
     for (NodeDefinition orderer : configuration.getOrderers()) {
-      double[] usefulRates = listFloodingUsefulRates(orderer.getId(), nowMs);
-      if (configuration.isByzantine() && usefulRates.length >= majorityCount) {
+      Double usefulRate = usefulRatesByLane.get(orderer.getId());
+      if (configuration.isByzantine() && usefulRate != null) {
         if (!limitsByLane.containsKey(orderer.getId())) {
           LOG.warn(
               "Limiting the lane of {}: most of its transactions are duplicates or invalid",
               orderer.getName());
           hasNewLimit = true;
         }
-        // A majority reports at most this rate, so a minority cannot lower it.
-        setLimit(orderer.getId(), Math.max(minUsefulRate, usefulRates[majorityCount - 1]), nowMs);
+        setLimit(orderer.getId(), Math.max(minUsefulRate, usefulRate), nowMs);
       } else if (limitsByLane.remove(orderer.getId()) != null) {
         LOG.info("The lane of {} is no longer limited", orderer.getName());
       }
     }
     return hasNewLimit;
+  }
+
+  /** Returns the useful rate of each lane that a majority reports as flooding. */
+  private Map<Integer, Double> findFloodingLanes(
+      NetworkConfiguration configuration, int majorityCount, long nowMs) {
+    Map<Integer, Double> usefulRatesByLane = new HashMap<>();
+    for (NodeDefinition orderer : configuration.getOrderers()) {
+      double[] usefulRates = listFloodingUsefulRates(orderer.getId(), nowMs);
+      if (usefulRates.length >= majorityCount) {
+        // A majority reports at most this rate, so a minority cannot lower it.
+        usefulRatesByLane.put(orderer.getId(), usefulRates[majorityCount - 1]);
+      }
+    }
+    return usefulRatesByLane;
   }
 
   /**
@@ -156,12 +171,7 @@ public final class WasteThrottle {
    * because a faulty leader ordered copies first. Those lanes then share the useful rate of all.
    */
   private double computeMinUsefulRate(
-      NetworkConfiguration configuration, int majorityCount, long nowMs) {
-    long floodingCount =
-        configuration.getOrderers().stream()
-            .filter(
-                orderer -> listFloodingUsefulRates(orderer.getId(), nowMs).length >= majorityCount)
-            .count();
+      NetworkConfiguration configuration, int majorityCount, int floodingCount) {
     if (floodingCount <= configuration.getMaxFaultyOrderers()) {
       return 0;
     }
