@@ -158,7 +158,7 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
       case ACKNOWLEDGEMENT -> ownLane.acceptAcknowledgement(senderId, message.getAcknowledgement());
       case CERTIFICATE -> pendingWork.acceptCertificate(message.getCertificate());
       case CONFIGURATION_UPDATE -> pendingWork.acceptUpdate(message.getConfigurationUpdate());
-      case PAYLOAD_RESPONSE -> finalizer.acceptPayload(message.getPayloadResponse());
+      case PAYLOAD_RESPONSE -> finalizer.acceptPayload(senderId, message.getPayloadResponse());
       default -> false;
     };
   }

@@ -76,7 +76,14 @@ final class Chain {
   boolean isNewCommit(Certificate commit) {
     return commit.getRank().isAbove(highestCommit.getRank())
         || (commit.getSequence() > getDecidedSequence()
-            && (pendingCommits.isEmpty() || commit.getSequence() < pendingCommits.firstKey()));
+            && !pendingCommits.containsKey(commit.getSequence())
+            && (pendingCommits.size() < MAX_PENDING_COMMITS
+                || commit.getSequence() < pendingCommits.firstKey()));
+  }
+
+  /** Returns the entry of the verified, undecided commit at {@code sequence}, or the origin. */
+  EntryId getPendingCommitId(long sequence) {
+    return pendingCommits.getOrDefault(sequence, Certificate.ORIGIN).getEntryId();
   }
 
   void addCommit(Certificate commit) {

@@ -37,6 +37,15 @@ final class FetchResponder {
     return new FetchResponse(isPruned, commit, listAncestors(firstId, requesterSequence));
   }
 
+  /** Returns null if the last decision is not in the log, because it came in a final block. */
+  @Nullable FetchResponse createLatestDecisions(long afterSequence) {
+    EntryId decidedId = environment.chain().getDecidedId();
+    Decision decision = decisionLog.findDecision(decidedId.sequence());
+    return decision == null
+        ? null
+        : new FetchResponse(false, decision.commit(), listAncestors(decidedId, afterSequence));
+  }
+
   private Certificate findIntermediateCommit(FetchRequest request, long decidedSequence) {
     long missingSequence = request.missingId().sequence();
     long endSequence = Math.min(decidedSequence, request.decidedSequence() + Fetcher.MAX_DISTANCE);

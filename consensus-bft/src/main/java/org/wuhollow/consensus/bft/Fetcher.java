@@ -66,15 +66,20 @@ final class Fetcher {
             new FetchRequest(environment.chain().getDecidedSequence(), missingId));
   }
 
-  /** Stores the entries that a target's hash chain authenticates, and ignores the others. */
-  void onResponse(int senderId, FetchResponse response, List<EntryId> targetIds) {
+  /**
+   * Stores the entries that a target's hash chain authenticates, and returns whether there were
+   * any.
+   */
+  boolean onResponse(int senderId, FetchResponse response, List<EntryId> targetIds) {
     List<EntryId> missingIds = listMissingIds(targetIds);
+    boolean isUseful = false;
     for (Entry entry : response.entries()) {
       if (missingIds.contains(entry.id()) && isNear(entry.id())) {
         environment.store().addEntry(entry);
         missingIds.remove(entry.id());
         missingIds.addAll(listMissingIds(List.of(entry.parentId())));
         remainingWaitMs = 0;
+        isUseful = true;
       }
     }
     if (isAwaitingResponse && senderId == sourceIds.get(sourceIndex)) {
@@ -83,6 +88,7 @@ final class Fetcher {
         environment.application().requestCatchUp();
       }
     }
+    return isUseful;
   }
 
   private List<EntryId> listMissingIds(List<EntryId> targetIds) {

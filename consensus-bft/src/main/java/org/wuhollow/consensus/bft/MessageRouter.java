@@ -17,6 +17,7 @@ import org.wuhollow.consensus.bft.message.Message.NewView;
 import org.wuhollow.consensus.bft.message.Message.PrePrepare;
 import org.wuhollow.consensus.bft.message.Message.RejoinRequest;
 import org.wuhollow.consensus.bft.message.Message.RejoinResponse;
+import org.wuhollow.consensus.bft.message.Message.Subscribe;
 import org.wuhollow.consensus.bft.message.Message.ViewChange;
 import org.wuhollow.consensus.bft.message.Message.Vote;
 import org.wuhollow.consensus.bft.message.MessageCodec;
@@ -101,6 +102,7 @@ final class MessageRouter {
         routeCertificate(response.commit());
         replica.addFetchedEntries(senderId, response);
       }
+      case Subscribe request -> replica.getPublisher().addSubscriber(senderId, request);
       case RejoinRequest request -> replica.getRejoinResponder().addRequest(senderId, request);
       case RejoinResponse response -> routeRejoinResponse(senderId, response);
       case Equivocation proof -> {

@@ -1,6 +1,7 @@
 package org.wuhollow.consensus.bft;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,8 @@ final class Replica {
   private final Heartbeats heartbeats;
   private final LeaderMonitor monitor;
   private final Fetcher fetcher;
+  private final DecisionPublisher publisher;
+  private final DecisionSubscriber subscriber;
   private final Rejoiner rejoiner;
   private final RejoinResponder rejoinResponder;
   private ViewState viewState;
@@ -50,6 +53,8 @@ final class Replica {
     this.heartbeats = new Heartbeats(environment, context.scheduler());
     this.monitor = new LeaderMonitor(environment, heartbeats);
     this.fetcher = new Fetcher(environment, heartbeats);
+    this.publisher = new DecisionPublisher(environment);
+    this.subscriber = new DecisionSubscriber(environment);
     this.rejoinResponder = new RejoinResponder(environment);
     this.rejoiner =
         new Rejoiner(
@@ -72,6 +77,10 @@ final class Replica {
 
   RejoinResponder getRejoinResponder() {
     return rejoinResponder;
+  }
+
+  DecisionPublisher getPublisher() {
+    return publisher;
   }
 
   Heartbeats getHeartbeats() {
@@ -146,7 +155,11 @@ final class Replica {
   }
 
   void addFetchedEntries(int senderId, FetchResponse response) {
-    fetcher.onResponse(senderId, response, listFetchTargets());
+    List<EntryId> targetIds = new ArrayList<>(listFetchTargets());
+    targetIds.add(chain.getPendingCommitId(response.commit().getSequence()));
+    if (fetcher.onResponse(senderId, response, targetIds) && rejoiner.isComplete()) {
+      subscriber.renewSubscription();
+    }
   }
 
   void onWorkPending() {
@@ -165,6 +178,11 @@ final class Replica {
   void onTick() {
     heartbeats.onTick();
     fetcher.onTick();
+    publisher.onTick();
+    subscriber.onTick();
+    if (viewState.checkOverdueCommit()) {
+      subscriber.renewSubscription();
+    }
     rejoinResponder.onTick();
     if (runningMs % Timeouts.HEARTBEAT_INTERVAL_MS == 0) {
       heartbeats.sendHeartbeats(rejoiner.isComplete());
@@ -181,6 +199,7 @@ final class Replica {
 
   void advance() {
     chain.applyCommits();
+    publisher.sendNewDecisions();
     rejoiner.advance();
     rejoinResponder.sendResponses(rejoiner.getStanding());
     if (rejoiner.needsNextView() || rejoinResponder.needsNextView()) {

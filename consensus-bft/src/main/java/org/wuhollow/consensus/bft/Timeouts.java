@@ -21,5 +21,8 @@ final class Timeouts {
   /** A view that gives no cause for suspicion for this long resets the backoff. */
   static final long STABLE_VIEW_MS = 10_000;
 
+  /** Decisions are sent to a subscriber for this long after its last request. */
+  static final long SUBSCRIPTION_MS = 10_000;
+
   private Timeouts() {}
 }

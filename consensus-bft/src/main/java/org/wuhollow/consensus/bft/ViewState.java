@@ -30,6 +30,12 @@ final class ViewState {
   private Message.@Nullable Vote sentWish;
   private boolean hasWished;
 
+  /** The highest sequence number that had over f COMMIT votes at the last tick. */
+  private long expectedCommitSequence = -1;
+
+  /** Each sequence number is reported once, so that a subscription ends in an idle network. */
+  private long checkedCommitSequence = -1;
+
   ViewState(Environment environment, long view, Consumer<SignedVote> ownVoteConsumer) {
     this.environment = environment;
     this.view = view;
@@ -139,6 +145,20 @@ final class ViewState {
     if (leader != null) {
       leader.proposeValues();
     }
+  }
+
+  /**
+   * Returns whether over f COMMIT votes have not grown to a quorum since the last tick. Whenever
+   * any replica decides, over f correct ones have sent their COMMIT votes to all.
+   */
+  boolean checkOverdueCommit() {
+    boolean isOverdue =
+        Math.max(commits.getHighestCertifiedSequence(), checkedCommitSequence)
+            < expectedCommitSequence;
+    checkedCommitSequence = expectedCommitSequence;
+    expectedCommitSequence =
+        commits.findHighestSequenceExceeding(environment.membership().getMaxFaultyCount());
+    return isOverdue;
   }
 
   /** Repeats what may have been lost. Votes are repeated only while nothing commits. */

@@ -20,6 +20,7 @@ final class VoteCollector {
 
   private final int quorumSize;
   private final NavigableMap<Long, Slot> slots = new TreeMap<>();
+  private long highestCertifiedSequence = -1;
 
   VoteCollector(int quorumSize) {
     this.quorumSize = quorumSize;
@@ -60,12 +61,26 @@ final class VoteCollector {
       return null;
     }
     slot.certifiedStatement = statement;
+    highestCertifiedSequence = Math.max(highestCertifiedSequence, statement.getSequence());
     return Certificate.create(statement, matchingVotes);
   }
 
   int countVotes(long sequence) {
     Slot slot = slots.get(sequence);
     return slot == null ? 0 : slot.votes.size();
+  }
+
+  /** Returns the highest sequence number with over {@code voteCount} votes, or -1. */
+  long findHighestSequenceExceeding(int voteCount) {
+    return slots.descendingKeySet().stream()
+        .filter(sequence -> countVotes(sequence) > voteCount)
+        .findFirst()
+        .orElse(-1L);
+  }
+
+  /** Returns -1 until these votes have formed a certificate. */
+  long getHighestCertifiedSequence() {
+    return highestCertifiedSequence;
   }
 
   void removeBelow(long sequence) {

@@ -23,6 +23,7 @@ import org.wuhollow.consensus.bft.message.Message.NewView;
 import org.wuhollow.consensus.bft.message.Message.PrePrepare;
 import org.wuhollow.consensus.bft.message.Message.RejoinRequest;
 import org.wuhollow.consensus.bft.message.Message.RejoinResponse;
+import org.wuhollow.consensus.bft.message.Message.Subscribe;
 import org.wuhollow.consensus.bft.message.Message.ViewChange;
 import org.wuhollow.consensus.bft.message.Message.Vote;
 import org.wuhollow.consensus.bft.message.MessageCodec;
@@ -86,6 +87,48 @@ class ScriptedPeerTest {
     deliver(1, new FetchRequest(0, ENTRY_A.id()));
     assertThat(listSent(RejoinResponse.class).getLast().lock().statement()).isEqualTo(PREPARE_A);
     assertThat(listSent(FetchResponse.class).getLast().entries()).containsExactly(ENTRY_A);
+  }
+
+  @Test
+  void subscribesWhenOverFCommitVotesDoNotBecomeAQuorum() {
+    vote(COMMIT_A, 2, 3);
+    cluster.events.runFor(2 * Timeouts.TICK_MS);
+    assertThat(listSent(Subscribe.class)).isEmpty();
+    vote(COMMIT_A, 4);
+    cluster.events.runFor(2 * Timeouts.TICK_MS);
+    assertThat(listSent(Subscribe.class)).hasSize(6).containsOnly(new Subscribe(0));
+  }
+
+  @Test
+  void doesNotSubscribeWhenProposalAndVotesArrive() {
+    propose(ENTRY_A);
+    vote(COMMIT_A, 1, 2, 3, 4, 5);
+    cluster.events.runFor(5 * Timeouts.TICK_MS);
+    assertThat(listSent(Subscribe.class)).isEmpty();
+  }
+
+  @Test
+  void publishedDecisionNeedsAQuorumAndTheCertifiedEntry() {
+    deliver(2, new FetchResponse(false, certify(COMMIT_A, 1, 2, 3, 4), List.of(ENTRY_A)));
+    deliver(3, new FetchResponse(false, certify(COMMIT_A), List.of(ENTRY_B)));
+    assertThat(replica.decidedValues).isEmpty();
+    deliver(4, new FetchResponse(false, certify(COMMIT_A), List.of(ENTRY_A)));
+    assertThat(replica.decidedValues).containsExactly("a");
+  }
+
+  @Test
+  void publishesEachDecisionOnceUntilTheSubscriptionExpires() {
+    deliver(2, new Subscribe(0));
+    propose(ENTRY_A);
+    deliver(1, new Certified(certify(COMMIT_A)));
+    deliver(2, new Subscribe(0));
+    cluster.events.runFor(Timeouts.SUBSCRIPTION_MS);
+    Entry next = createEntry(ENTRY_A.id(), "next");
+    propose(next);
+    deliver(1, new Certified(certify(new Statement(Phase.COMMIT, 1, next.id()))));
+    assertThat(replica.decidedValues).containsExactly("a", "next");
+    assertThat(listSent(FetchResponse.class))
+        .containsExactly(new FetchResponse(false, certify(COMMIT_A), List.of(ENTRY_A)));
   }
 
   @Test

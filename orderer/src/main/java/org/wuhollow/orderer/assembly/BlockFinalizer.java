@@ -1,9 +1,7 @@
 package org.wuhollow.orderer.assembly;
 
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -15,7 +13,6 @@ import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.consensus.MessageSigner;
-import org.wuhollow.orderer.lane.Certificates;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
 import org.wuhollow.orderer.runtime.EpochContext;
 import org.wuhollow.orderer.runtime.OrdererMetrics;
@@ -23,46 +20,30 @@ import org.wuhollow.orderer.store.BlockStore;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.NodeSignature;
 import org.wuhollow.protocol.SignedHeader;
-import org.wuhollow.protocol.replication.BatchCertificate;
 import org.wuhollow.protocol.replication.BatchDescriptor;
 import org.wuhollow.protocol.replication.BatchPayload;
 import org.wuhollow.protocol.replication.HeaderSignature;
 import org.wuhollow.protocol.replication.OrdererMessage;
-import org.wuhollow.protocol.replication.PayloadRequest;
-import org.wuhollow.protocol.replication.StorageReceipt;
 
 /** Completes decided blocks, in order, with their header signatures and their payloads. */
 public final class BlockFinalizer {
   /** Signatures are buffered, and payloads are fetched, this many blocks above the head. */
-  private static final int MAX_BLOCKS_AHEAD = 256;
-
-  private static final long MAX_FETCH_BYTES = 8 << 20;
-
-  /** Leaves time for a batch that is still on its way from the lane's owner. */
-  private static final long FETCH_DELAY_MS = 20;
-
-  private static final long FETCH_RETRY_MS = 120;
-
-  /** A holder that left a request unanswered is avoided for this long, not once per block. */
-  private static final long HOLDER_PENALTY_MS = 10_000;
+  static final int MAX_BLOCKS_AHEAD = 256;
 
   private static final long SIGNATURE_RETRY_MS = 400;
+  private static final long SIGNATURE_CHECK_MS = 100;
 
   private static final class Candidate {
     final AssembledBlock block;
     final long decisionTimeMs;
     final Map<Integer, ByteString> verifiedSignatures = new TreeMap<>();
     final Set<Integer> checkedSignerIds = new HashSet<>();
-    final Map<Integer, Integer> askedHolderIdsByIndex = new HashMap<>();
     long signatureSendTimeMs;
-    long nextFetchTimeMs;
-    int fetchCount;
 
     Candidate(AssembledBlock block, long nowMs) {
       this.block = block;
       decisionTimeMs = nowMs;
       signatureSendTimeMs = nowMs;
-      nextFetchTimeMs = nowMs + FETCH_DELAY_MS;
     }
 
     long getHeight() {
@@ -77,8 +58,7 @@ public final class BlockFinalizer {
   private final CoalescingTimer completionTimer;
   private final CoalescingTimer retryTimer;
   private final NavigableMap<Long, Candidate> candidates = new TreeMap<>();
-
-  private final Map<Integer, Long> penaltyEndTimesMs = new HashMap<>();
+  private final PayloadFetcher payloadFetcher;
 
   /** By height and signer. One sender's entry cannot displace another's. */
   private final NavigableMap<Long, Map<Integer, ByteString>> unverifiedSignatures = new TreeMap<>();
@@ -91,7 +71,8 @@ public final class BlockFinalizer {
     this.store = store;
     this.onFinal = onFinal;
     completionTimer = new CoalescingTimer(context.getScheduler(), this::completeBlocks);
-    retryTimer = new CoalescingTimer(context.getScheduler(), this::retryRequests);
+    retryTimer = new CoalescingTimer(context.getScheduler(), this::retransmitSignatures);
+    payloadFetcher = new PayloadFetcher(context, store);
   }
 
   /** Signs at once: the certificates guarantee that the payloads can be fetched. */
@@ -102,7 +83,8 @@ public final class BlockFinalizer {
         context.getSelfId(), signer.sign(block.tip().blockHash().toByteString()));
     broadcastSignature(candidate);
     scheduleCompletion();
-    retryTimer.scheduleWithin(FETCH_DELAY_MS);
+    payloadFetcher.fetchMissingPayloads(block);
+    retryTimer.scheduleWithin(SIGNATURE_CHECK_MS);
   }
 
   private void broadcastSignature(Candidate candidate) {
@@ -130,21 +112,9 @@ public final class BlockFinalizer {
   }
 
   /** Stores a fetched payload. Returns false if no correct orderer sends {@code message}. */
-  public boolean acceptPayload(BatchPayload message) {
-    BatchDescriptor batch = message.getBatch();
-    if (store.getPayloads().findPayload(batch) != null
-        || candidates.values().stream()
-            .limit(MAX_BLOCKS_AHEAD)
-            .noneMatch(candidate -> candidate.block.listBatches().contains(batch))) {
-      return true;
-    }
-    if (!Certificates.matchesPayload(message)) {
-      return false;
-    }
-    store.getPayloads().storeBatch(batch, message.getPayload());
-    context.getMetrics().countEvent("batch_fetched");
+  public boolean acceptPayload(int senderId, BatchPayload message) {
     scheduleCompletion();
-    return true;
+    return payloadFetcher.acceptPayload(senderId, message);
   }
 
   /** Schedules a check of whether the next block has become complete. */
@@ -226,71 +196,17 @@ public final class BlockFinalizer {
     return block.setSignedHeader(header).build();
   }
 
-  private void retryRequests() {
+  private void retransmitSignatures() {
     long nowMs = context.getTimeMs();
-    long missingBytes = 0;
     for (Candidate candidate :
         candidates.headMap(store.getHeight() + MAX_BLOCKS_AHEAD, true).values()) {
       if (nowMs - candidate.signatureSendTimeMs >= SIGNATURE_RETRY_MS) {
         candidate.signatureSendTimeMs = nowMs;
         broadcastSignature(candidate);
       }
-      if (missingBytes < MAX_FETCH_BYTES) {
-        missingBytes += fetchMissingPayloads(candidate, nowMs);
-      }
     }
     if (!candidates.isEmpty()) {
-      retryTimer.scheduleWithin(FETCH_DELAY_MS);
+      retryTimer.scheduleWithin(SIGNATURE_CHECK_MS);
     }
-  }
-
-  /** Returns the size of the block's missing payloads, whether or not a request is due. */
-  private long fetchMissingPayloads(Candidate candidate, long nowMs) {
-    boolean isDue = nowMs >= candidate.nextFetchTimeMs;
-    long missingBytes = 0;
-    List<BatchDescriptor> batches = candidate.block.listBatches();
-    for (int index = 0; index < batches.size(); index++) {
-      BatchDescriptor batch = batches.get(index);
-      if (store.getPayloads().findPayload(batch) == null) {
-        missingBytes += batch.getSizeBytes();
-        if (isDue) {
-          context.send(
-              selectHolder(candidate, index, nowMs),
-              OrdererMessage.newBuilder()
-                  .setPayloadRequest(
-                      PayloadRequest.newBuilder()
-                          .setBatch(batch)
-                          .setHeight(candidate.getHeight())
-                          .setPayloadIndex(index)));
-        }
-      }
-    }
-    if (isDue) {
-      candidate.fetchCount++;
-      candidate.nextFetchTimeMs = nowMs + FETCH_RETRY_MS;
-    }
-    return missingBytes;
-  }
-
-  /** Rotates through the orderers that acknowledged the batch, and through all once that failed. */
-  private int selectHolder(Candidate candidate, int index, long nowMs) {
-    Integer askedId = candidate.askedHolderIdsByIndex.get(index);
-    if (askedId != null) {
-      penaltyEndTimesMs.put(askedId, nowMs + HOLDER_PENALTY_MS);
-    }
-    BatchCertificate certificate = candidate.block.certificates().get(index);
-    List<Integer> ordererIds =
-        certificate.getReceiptsList().stream()
-            .map(StorageReceipt::getOrdererId)
-            .filter(id -> nowMs >= penaltyEndTimesMs.getOrDefault(id, Long.MIN_VALUE))
-            .toList();
-    if (ordererIds.isEmpty()) {
-      ordererIds = context.getOrdererIds();
-    }
-    int holderId =
-        ordererIds.get(
-            Math.floorMod(candidate.getHeight() + candidate.fetchCount, ordererIds.size()));
-    candidate.askedHolderIdsByIndex.put(index, holderId);
-    return holderId;
   }
 }

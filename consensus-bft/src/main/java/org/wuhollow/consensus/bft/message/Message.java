@@ -50,8 +50,11 @@ public sealed interface Message {
    */
   record FetchRequest(long decidedSequence, EntryId missingId) implements Message {}
 
+  /** Asks for each decision above {@code decidedSequence} as it is made, for a limited time. */
+  record Subscribe(long decidedSequence) implements Message {}
+
   /**
-   * Answers a fetch.
+   * Answers a fetch, or carries new decisions to a subscriber.
    *
    * @param isPruned whether the sender no longer has the requester's next decision
    * @param commit a commit certificate for the first entry, or {@link Certificate#ORIGIN}

@@ -12,6 +12,7 @@ import org.wuhollow.consensus.bft.message.Message.NewView;
 import org.wuhollow.consensus.bft.message.Message.PrePrepare;
 import org.wuhollow.consensus.bft.message.Message.RejoinRequest;
 import org.wuhollow.consensus.bft.message.Message.RejoinResponse;
+import org.wuhollow.consensus.bft.message.Message.Subscribe;
 import org.wuhollow.consensus.bft.message.Message.ViewChange;
 import org.wuhollow.consensus.bft.message.Message.Vote;
 import org.wuhollow.core.codec.ByteReader;
@@ -33,6 +34,7 @@ public final class MessageCodec {
   private static final int REJOIN_REQUEST = 9;
   private static final int REJOIN_RESPONSE = 10;
   private static final int EQUIVOCATION = 11;
+  private static final int SUBSCRIBE = 12;
 
   /** A standing's index is its code. */
   private static final List<Standing> STANDINGS =
@@ -72,6 +74,8 @@ public final class MessageCodec {
         commit.encode(writer.writeByte(FETCH_RESPONSE).writeByte(isPruned ? 1 : 0));
         writer.writeList(entries, Entry::encode);
       }
+      case Subscribe(long decidedSequence) ->
+          writer.writeByte(SUBSCRIBE).writeUvarint(decidedSequence);
       case RejoinRequest(long nonce, long minView) ->
           writer.writeByte(REJOIN_REQUEST).writeSvarint(nonce).writeUvarint(minView);
       case RejoinResponse response -> {
@@ -131,6 +135,7 @@ public final class MessageCodec {
       case FETCH_RESPONSE ->
           new FetchResponse(
               readBoolean(reader), Certificate.decode(reader), reader.readList(Entry::decode));
+      case SUBSCRIBE -> new Subscribe(reader.readUvarint());
       case REJOIN_REQUEST -> new RejoinRequest(reader.readSvarint(), reader.readUvarint());
       case REJOIN_RESPONSE ->
           new RejoinResponse(
