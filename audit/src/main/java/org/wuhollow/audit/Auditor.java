@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -56,8 +55,7 @@ public final class Auditor {
    */
   public static AuditReport audit(AuditOptions options) throws IOException {
     Auditor auditor = new Auditor(options);
-    try (ExecutorService executor =
-        Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+    try (ExecutorService executor = createExecutor()) {
       return auditor.runChecks(executor);
     } catch (BadDataException e) {
       return new AuditReport(
@@ -75,7 +73,13 @@ public final class Auditor {
    */
   public static void writeSummary(Path directory, Path summaryFile) throws IOException {
     Auditor auditor = new Auditor(AuditOptions.of(directory));
-    LedgerSummary.create(auditor.networkId, auditor.peers).write(summaryFile);
+    try (ExecutorService executor = createExecutor()) {
+      LedgerSummary.create(auditor.networkId, auditor.peers, executor).write(summaryFile);
+    }
+  }
+
+  private static ExecutorService createExecutor() {
+    return Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
   }
 
   private AuditReport runChecks(Executor executor) throws IOException {
@@ -94,11 +98,11 @@ public final class Auditor {
     Replay replay =
         new Replay(genesisEpoch, loadInitialState(genesis), verifier, observers, findings);
     List<Replay.ExpectedBlock> expectedBlocks;
-    try (ChainReader chain = new ChainReader(peers, genesisEpoch, verifier, findings)) {
+    try (ChainReader chain = new ChainReader(peers, genesisEpoch, verifier, findings, executor)) {
       expectedBlocks = replay.validateChain(chain, executor, options.progress());
     }
     SortedMap<String, Long> peerHeights =
-        comparePeers(new PeerComparison(expectedBlocks, verifier, findings), remotePeers, executor);
+        comparePeers(new PeerComparison(expectedBlocks, verifier, findings, executor), remotePeers);
     return new AuditReport(
         expectedBlocks.size() - 1,
         LedgerSummary.formatHash(expectedBlocks.getLast().verdict().commitHash()),
@@ -153,17 +157,14 @@ public final class Auditor {
   }
 
   private SortedMap<String, Long> comparePeers(
-      PeerComparison comparison, List<LedgerSummary.Peer> remotePeers, Executor executor) {
+      PeerComparison comparison, List<LedgerSummary.Peer> remotePeers) {
     options.progress().accept("comparing " + (peers.size() + remotePeers.size()) + " peers");
-    List<CompletableFuture<Long>> heights =
-        peers.stream()
-            .map(
-                peer -> CompletableFuture.supplyAsync(() -> comparison.comparePeer(peer), executor))
-            .toList();
+    // Not on the executor, because each comparison waits for tasks of its own there.
+    List<Long> heights = peers.parallelStream().map(comparison::comparePeer).toList();
     SortedMap<String, Long> peerHeights = new TreeMap<>();
     remotePeers.forEach(peer -> peerHeights.put(peer.name(), comparison.compareSummary(peer)));
     for (int i = 0; i < peers.size(); i++) {
-      peerHeights.put(peers.get(i).name(), heights.get(i).join());
+      peerHeights.put(peers.get(i).name(), heights.get(i));
     }
     return peerHeights;
   }

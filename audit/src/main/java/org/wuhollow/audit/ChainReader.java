@@ -7,17 +7,16 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.format.SignatureVerifier;
 import org.wuhollow.audit.log.BlockLog;
-import org.wuhollow.audit.log.BlockReader;
 import org.wuhollow.audit.log.PeerLedger;
 import org.wuhollow.audit.validate.Epoch;
 import org.wuhollow.audit.validate.UpdateChecker;
 import org.wuhollow.protocol.Block;
-import org.wuhollow.protocol.StoredBlock;
 
 /**
  * Reads the authentic chain from the peers' logs: from the longest that holds the next block, and
@@ -29,23 +28,31 @@ final class ChainReader implements AutoCloseable {
 
   private record Source(String peerName, BlockLog log) {}
 
+  private record DecodedBlock(Header header, Block block) {}
+
   private final List<Source> unusedSources = new ArrayList<>();
   private final SignatureVerifier verifier;
   private final Findings findings;
+  private final Executor executor;
   private final long lastHeight;
-  private @Nullable BlockReader reader;
+  private @Nullable ParallelBlockReader<DecodedBlock> reader;
   private String peerName = "";
   private long height;
   private ByteString blockHash;
-  private Epoch epoch;
+  private volatile Epoch epoch;
 
   ChainReader(
-      List<PeerLedger> peers, Epoch genesisEpoch, SignatureVerifier verifier, Findings findings) {
+      List<PeerLedger> peers,
+      Epoch genesisEpoch,
+      SignatureVerifier verifier,
+      Findings findings,
+      Executor executor) {
     peers.forEach(
         peer -> peer.logs().forEach(log -> unusedSources.add(new Source(peer.name(), log))));
     unusedSources.sort(Comparator.comparingLong(source -> -source.log.lastHeight()));
     this.verifier = verifier;
     this.findings = findings;
+    this.executor = executor;
     this.lastHeight = peers.stream().mapToLong(PeerLedger::getHeight).max().orElse(0);
     this.epoch = genesisEpoch;
     this.blockHash = genesisEpoch.getHash();
@@ -57,16 +64,16 @@ final class ChainReader implements AutoCloseable {
 
   /** Returns the next block, or null if no peer has an authentic copy of it. */
   @Nullable ChainBlock readBlock() throws IOException {
-    for (BlockReader current = selectReader(); current != null; current = selectReader()) {
+    for (var current = selectReader(); current != null; current = selectReader()) {
       try {
-        StoredBlock stored = current.readBlock();
-        if (stored != null) {
-          return appendBlock(stored.getBlock());
+        DecodedBlock decoded = current.takeResult();
+        if (decoded != null) {
+          return appendBlock(decoded.header, decoded.block);
         }
       } catch (BadDataException e) {
         findings.addFailure(
             peerName,
-            Math.min(current.getNextHeight(), height + 1),
+            Math.min(current.getNextReadHeight(), height + 1),
             String.valueOf(e.getMessage()));
       }
       close();
@@ -88,14 +95,16 @@ final class ChainReader implements AutoCloseable {
     }
   }
 
-  /** Checks what any copy of the block at {@code height} must satisfy by itself. */
-  static Header authenticateBlock(
+  /**
+   * Checks what any copy of the block at {@code height} must satisfy beyond {@link Header#decode}.
+   */
+  static void authenticateBlock(
+      Header header,
       Block block,
       long height,
       ByteString previousBlockHash,
       Epoch epoch,
       SignatureVerifier verifier) {
-    Header header = Header.decode(block);
     require(header.height() == height, "the header states height " + header.height());
     require(
         header.previousBlockHash().equals(previousBlockHash),
@@ -104,11 +113,20 @@ final class ChainReader implements AutoCloseable {
         header.configurationNumber() == epoch.getConfiguration().getNumber(),
         "the header names another configuration than the one in force");
     epoch.checkFinality(header, block.getSignedHeader(), verifier);
-    return header;
   }
 
-  private ChainBlock appendBlock(Block block) {
-    Header header = authenticateBlock(block, height + 1, blockHash, epoch, verifier);
+  private DecodedBlock decodeBlock(Block block) {
+    Header header = Header.decode(block);
+    try {
+      epoch.checkFinality(header, block.getSignedHeader(), verifier);
+    } catch (BadDataException _) {
+      // This call only fills the verifier's cache. appendBlock repeats it in the block's own epoch.
+    }
+    return new DecodedBlock(header, block);
+  }
+
+  private ChainBlock appendBlock(Header header, Block block) {
+    authenticateBlock(header, block, height + 1, blockHash, epoch, verifier);
     Epoch nextEpoch =
         header.isConfiguration()
             ? UpdateChecker.applyUpdate(epoch, block.getPayloads(0), verifier)
@@ -125,12 +143,18 @@ final class ChainReader implements AutoCloseable {
     return appended;
   }
 
-  private @Nullable BlockReader selectReader() {
+  private @Nullable ParallelBlockReader<DecodedBlock> selectReader() {
     for (int i = 0; reader == null && i < unusedSources.size(); i++) {
       if (unusedSources.get(i).log.holdsHeight(height + 1)) {
         Source source = unusedSources.remove(i);
         peerName = source.peerName;
-        reader = new BlockReader(source.log, height + 1);
+        reader =
+            new ParallelBlockReader<>(
+                source.log,
+                height + 1,
+                source.log.lastHeight(),
+                (_, stored) -> decodeBlock(stored.getBlock()),
+                executor);
       }
     }
     return reader;

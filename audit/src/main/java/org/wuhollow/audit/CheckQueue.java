@@ -10,20 +10,21 @@ import java.util.concurrent.ForkJoinPool;
 
 /** Runs checks that read no state beside the replay, in batches. For one submitting thread. */
 public final class CheckQueue {
-  private static final int BATCH_SIZE = 256;
+  private static final int BATCH_WEIGHT = 256;
   private static final int MAX_PENDING_BATCHES = 128;
 
   private final Executor executor;
   private final boolean isOrdered;
   private final Deque<CompletableFuture<Void>> pendingBatches = new ArrayDeque<>();
   private List<Runnable> batch = new ArrayList<>();
+  private int batchWeight;
 
   private CheckQueue(Executor executor, boolean isOrdered) {
     this.executor = executor;
     this.isOrdered = isOrdered;
   }
 
-  static CheckQueue createParallel(Executor executor) {
+  public static CheckQueue createParallel(Executor executor) {
     return new CheckQueue(executor, false);
   }
 
@@ -34,8 +35,14 @@ public final class CheckQueue {
 
   /** Waits while the queue is full. */
   public void submitCheck(Runnable check) {
+    submitCheck(check, 1);
+  }
+
+  /** Submits a check that takes the time and memory of {@code weight} ordinary ones. */
+  public void submitCheck(Runnable check, int weight) {
     batch.add(check);
-    if (batch.size() == BATCH_SIZE) {
+    batchWeight += Math.max(1, weight);
+    if (batchWeight >= BATCH_WEIGHT) {
       startBatch();
     }
   }
@@ -51,6 +58,7 @@ public final class CheckQueue {
     }
     List<Runnable> checks = batch;
     batch = new ArrayList<>();
+    batchWeight = 0;
     Runnable task = () -> checks.forEach(Runnable::run);
     pendingBatches.addLast(
         isOrdered && !pendingBatches.isEmpty()

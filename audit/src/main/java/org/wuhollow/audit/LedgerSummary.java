@@ -13,11 +13,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.log.BlockLog;
-import org.wuhollow.audit.log.BlockReader;
 import org.wuhollow.audit.log.PeerLedger;
 import org.wuhollow.audit.validate.BlockVerdict;
 import org.wuhollow.protocol.FlagSubject;
@@ -56,11 +56,11 @@ record LedgerSummary(int formatVersion, String networkId, List<Peer> peers) {
     }
   }
 
-  static LedgerSummary create(ByteString networkId, List<PeerLedger> peers) {
+  static LedgerSummary create(ByteString networkId, List<PeerLedger> peers, Executor executor) {
     return new LedgerSummary(
         FORMAT_VERSION,
         formatHash(networkId),
-        peers.parallelStream().map(LedgerSummary::summarizePeer).toList());
+        peers.parallelStream().map(peer -> summarizePeer(peer, executor)).toList());
   }
 
   static LedgerSummary read(Path file, ByteString expectedNetworkId) throws IOException {
@@ -101,21 +101,31 @@ record LedgerSummary(int formatVersion, String networkId, List<Peer> peers) {
     return digest.finish().substring(0, DIGEST_BYTES);
   }
 
-  private static Peer summarizePeer(PeerLedger peer) {
+  private static ByteString summarizeBlock(StoredBlock stored) {
+    return computeDigest(
+        new BlockVerdict(
+            Header.decode(stored.getBlock()).blockHash(),
+            stored.getFlags(),
+            stored.getFlagSubjectsList(),
+            stored.getCommitHash()));
+  }
+
+  private static Peer summarizePeer(PeerLedger peer, Executor executor) {
     List<Run> runs = new ArrayList<>();
     List<Failure> failures = new ArrayList<>();
     for (BlockLog log : peer.logs()) {
       ByteArrayOutputStream digests = new ByteArrayOutputStream();
-      try (BlockReader reader = new BlockReader(log, log.getFirstHeight())) {
-        for (StoredBlock stored = reader.readBlock(); stored != null; stored = reader.readBlock()) {
-          ByteString blockHash = Header.decode(stored.getBlock()).blockHash();
-          computeDigest(
-                  new BlockVerdict(
-                      blockHash,
-                      stored.getFlags(),
-                      stored.getFlagSubjectsList(),
-                      stored.getCommitHash()))
-              .writeTo(digests);
+      try (ParallelBlockReader<ByteString> reader =
+          new ParallelBlockReader<>(
+              log,
+              log.getFirstHeight(),
+              log.lastHeight(),
+              (_, stored) -> summarizeBlock(stored),
+              executor)) {
+        for (ByteString digest = reader.takeResult();
+            digest != null;
+            digest = reader.takeResult()) {
+          digest.writeTo(digests);
         }
       } catch (BadDataException | IOException e) {
         failures.add(

@@ -7,11 +7,11 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.format.SignatureVerifier;
 import org.wuhollow.audit.log.BlockLog;
-import org.wuhollow.audit.log.BlockReader;
 import org.wuhollow.audit.log.PeerLedger;
 import org.wuhollow.audit.validate.BlockVerdict;
 import org.wuhollow.protocol.StoredBlock;
@@ -22,12 +22,17 @@ final class PeerComparison {
   private final List<Replay.ExpectedBlock> expectedBlocks;
   private final SignatureVerifier verifier;
   private final Findings findings;
+  private final Executor executor;
 
   PeerComparison(
-      List<Replay.ExpectedBlock> expectedBlocks, SignatureVerifier verifier, Findings findings) {
+      List<Replay.ExpectedBlock> expectedBlocks,
+      SignatureVerifier verifier,
+      Findings findings,
+      Executor executor) {
     this.expectedBlocks = expectedBlocks;
     this.verifier = verifier;
     this.findings = findings;
+    this.executor = executor;
   }
 
   /** Reports the peer's first bad block, and returns the last height that was found equal. */
@@ -39,13 +44,10 @@ final class PeerComparison {
         findings.addWarning(
             peer.name(), "holds no copy of blocks " + (equalHeight + 1) + " to " + (height - 1));
       }
-      try (BlockReader reader = new BlockReader(log, height)) {
-        for (; height < expectedBlocks.size(); height++) {
-          StoredBlock stored = reader.readBlock();
-          if (stored == null) {
-            break;
-          }
-          compareBlock(height, stored);
+      try (ParallelBlockReader<Header> reader =
+          new ParallelBlockReader<>(
+              log, height, expectedBlocks.size() - 1L, this::compareBlock, executor)) {
+        for (; reader.takeResult() != null; height++) {
           equalHeight = Math.max(equalHeight, height);
         }
       } catch (BadDataException | IOException e) {
@@ -86,13 +88,13 @@ final class PeerComparison {
     return equalHeight;
   }
 
-  private void compareBlock(long height, StoredBlock stored) {
+  private Header compareBlock(long height, StoredBlock stored) {
     Replay.ExpectedBlock expected = expectedBlocks.get((int) height);
     BlockVerdict verdict = expected.verdict();
     ByteString previousBlockHash = expectedBlocks.get((int) height - 1).verdict().blockHash();
-    Header header =
-        ChainReader.authenticateBlock(
-            stored.getBlock(), height, previousBlockHash, expected.epoch(), verifier);
+    Header header = Header.decode(stored.getBlock());
+    ChainReader.authenticateBlock(
+        header, stored.getBlock(), height, previousBlockHash, expected.epoch(), verifier);
     require(
         header.blockHash().equals(verdict.blockHash()),
         "the chain forks: orderers signed this block and a different one that another peer holds");
@@ -103,6 +105,7 @@ final class PeerComparison {
     require(
         stored.getCommitHash().equals(verdict.commitHash()),
         "the stored commit hash differs from the re-validated one");
+    return header;
   }
 
   private static void compareFlags(ByteString stored, ByteString expected) {

@@ -3,18 +3,15 @@ package org.wuhollow.audit;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.format.SignatureVerifier;
@@ -29,20 +26,14 @@ import org.wuhollow.protocol.ValidityFlag;
 
 /** Re-validates the chain: stage 1 ahead on an executor, and stage 2 on the calling thread. */
 final class Replay {
-  /** Bounds on the blocks between the two stages; a decoded block takes ten times its size. */
-  private static final int MAX_PENDING_BLOCKS = 64;
-
-  private static final long MAX_PENDING_BYTES = 16 << 20;
   private static final long PROGRESS_INTERVAL_NS = Duration.ofSeconds(5).toNanos();
 
   /** What every peer must have stored at a height, and the epoch whose orderers sign it. */
   record ExpectedBlock(BlockVerdict verdict, Epoch epoch) {}
 
-  private record PendingBlock(
-      ChainReader.ChainBlock block,
-      long byteCount,
-      CompletableFuture<List<Candidate>> candidates,
-      CompletableFuture<ReplayState.Prefetch> prefetch) {}
+  /** A block after stage 1. */
+  private record PreparedBlock(
+      ChainReader.ChainBlock block, List<Candidate> candidates, ReplayState.Prefetch prefetch) {}
 
   private final ReplayState state;
   private final StatelessValidator statelessValidator;
@@ -51,8 +42,6 @@ final class Replay {
   private final Findings findings;
   private final List<ExpectedBlock> expectedBlocks = new ArrayList<>();
   private final Map<ValidityFlag, Long> flagCounts = new EnumMap<>(ValidityFlag.class);
-  private final Deque<PendingBlock> pendingBlocks = new ArrayDeque<>();
-  private long pendingBytes;
 
   /** Starts {@code observers} at height 0. */
   Replay(
@@ -81,12 +70,9 @@ final class Replay {
   List<ExpectedBlock> validateChain(ChainReader chain, Executor executor, Consumer<String> progress)
       throws IOException {
     long lastProgressNs = System.nanoTime();
-    boolean hasMoreBlocks = true;
-    while (true) {
-      hasMoreBlocks = hasMoreBlocks && submitBlocks(chain, executor);
-      if (pendingBlocks.isEmpty() || !commitBlock(pendingBlocks.removeFirst())) {
-        break;
-      }
+    ReadAhead<PreparedBlock> blocks = new ReadAhead<>(() -> readTask(chain), executor);
+    for (PreparedBlock block = takeBlock(blocks); block != null; block = takeBlock(blocks)) {
+      commitBlock(block);
       if (System.nanoTime() - lastProgressNs > PROGRESS_INTERVAL_NS) {
         lastProgressNs = System.nanoTime();
         progress.accept(
@@ -103,59 +89,51 @@ final class Replay {
     return countsByName;
   }
 
-  /** Fills the pipeline, and returns false at the end of the chain. */
-  private boolean submitBlocks(ChainReader chain, Executor executor) throws IOException {
-    while (pendingBlocks.size() < MAX_PENDING_BLOCKS && pendingBytes < MAX_PENDING_BYTES) {
-      ChainReader.ChainBlock block = chain.readBlock();
-      if (block == null) {
-        return false;
-      }
-      long byteCount = block.payloads().stream().mapToLong(ByteString::size).sum();
-      pendingBytes += byteCount;
-      CompletableFuture<List<Candidate>> candidates =
-          CompletableFuture.supplyAsync(
-              () ->
-                  statelessValidator.validateBatches(
-                      block.epoch(), block.header().height(), block.payloads()),
-              executor);
-      pendingBlocks.addLast(
-          new PendingBlock(
-              block, byteCount, candidates, candidates.thenApply(statefulValidator::prefetchKeys)));
-    }
-    return true;
+  private ReadAhead.@Nullable Task<PreparedBlock> readTask(ChainReader chain) throws IOException {
+    ChainReader.ChainBlock block = chain.readBlock();
+    return block == null
+        ? null
+        : new ReadAhead.Task<>(
+            block.payloads().stream().mapToLong(ByteString::size).sum(), () -> prepareBlock(block));
   }
 
-  /** Returns false if the block cannot be validated, which ends the replay. */
-  private boolean commitBlock(PendingBlock pending) {
-    Header header = pending.block.header();
-    pendingBytes -= pending.byteCount;
-    List<Candidate> candidates;
+  private PreparedBlock prepareBlock(ChainReader.ChainBlock block) {
+    List<Candidate> candidates =
+        statelessValidator.validateBatches(
+            block.epoch(), block.header().height(), block.payloads());
+    return new PreparedBlock(block, candidates, statefulValidator.prefetchKeys(candidates));
+  }
+
+  /** Returns null at the chain's end, or at a block that cannot be validated. */
+  private @Nullable PreparedBlock takeBlock(ReadAhead<PreparedBlock> blocks) throws IOException {
     try {
-      candidates = pending.candidates.join();
-    } catch (CompletionException e) {
-      if (!(e.getCause() instanceof BadDataException cause)) {
-        throw e;
-      }
+      return blocks.takeResult();
+    } catch (BadDataException e) {
       findings.addFailure(
-          null, header.height(), "the orderers signed a malformed batch: " + cause.getMessage());
-      return false;
+          null,
+          (long) expectedBlocks.size(),
+          "the orderers signed a malformed batch: " + e.getMessage());
+      return null;
     }
-    state.setPrefetch(pending.prefetch.join());
+  }
+
+  private void commitBlock(PreparedBlock prepared) {
+    Header header = prepared.block.header();
+    state.setPrefetch(prepared.prefetch);
     expectedBlocks.add(
         new ExpectedBlock(
             statefulValidator.commitBlock(
                 header,
-                pending.block.epoch().getConfiguration().getLimits(),
-                candidates,
+                prepared.block.epoch().getConfiguration().getLimits(),
+                prepared.candidates,
                 this::publishTransaction),
-            pending.block.epoch()));
+            prepared.block.epoch()));
     for (AuditObserver observer : observers) {
       if (header.isConfiguration()) {
-        observer.onConfiguration(pending.block.nextEpoch().getConfiguration());
+        observer.onConfiguration(prepared.block.nextEpoch().getConfiguration());
       }
       observer.onBlockEnd(header.height());
     }
-    return true;
   }
 
   private void publishTransaction(ValidatedTransaction transaction) {

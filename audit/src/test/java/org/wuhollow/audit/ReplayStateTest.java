@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,30 +66,62 @@ class ReplayStateTest {
     for (long version = 2; version < 3000; version++) {
       String changedKey = formatKey(random.nextInt(KEY_COUNT));
       Long newVersion = random.nextBoolean() ? version : null;
-      state.put(
-          0,
-          changedKey.getBytes(UTF_8),
-          newVersion == null ? null : new StateValue(version, List.of(), new byte[0]));
-      expectedVersions.compute(changedKey, (_, _) -> newVersion);
+      changeKey(state, changedKey, newVersion);
 
       int start = random.nextInt(KEY_COUNT);
       StateValue value = state.get(0, formatKey(start).getBytes(UTF_8));
       assertThat(value == null ? null : value.version())
           .isEqualTo(expectedVersions.get(formatKey(start)));
       String endKey = start > KEY_COUNT - 200 ? "" : formatKey(start + random.nextInt(200));
-      List<Map.Entry<String, Long>> rows = new ArrayList<>();
-      state.scan(
-          0,
-          formatKey(start).getBytes(UTF_8),
-          endKey.getBytes(UTF_8),
-          (key, row) -> rows.add(Map.entry(new String(key, UTF_8), row.version())));
-      assertThat(rows)
-          .isEqualTo(
-              List.copyOf(
-                  expectedVersions
-                      .subMap(formatKey(start), endKey.isEmpty() ? "~" : endKey)
-                      .entrySet()));
+      assertScan(state, formatKey(start), endKey);
     }
+  }
+
+  @Test
+  void prefetchChangesNoAnswerWheneverItWasFilled() throws IOException {
+    ReplayState state = ReplayState.open(file, hash);
+    Random random = new Random(2);
+    List<ReplayState.Prefetch> prefetches = new ArrayList<>();
+    for (long version = 2; version < 300; version++) {
+      prefetches.add(state.new Prefetch());
+      for (int i = 0; i < 30; i++) {
+        prefetches
+            .getLast()
+            .addKey(0, formatKey(random.nextInt(100)).getBytes(UTF_8), random.nextInt(20) == 0);
+      }
+      state.setPrefetch(prefetches.get(random.nextInt(prefetches.size())));
+      String changedKey = formatKey(random.nextInt(100));
+      Long newVersion = random.nextBoolean() ? version : null;
+      changeKey(state, changedKey, newVersion);
+
+      for (int number = 0; number < 100; number++) {
+        StateValue value = state.get(0, formatKey(number).getBytes(UTF_8));
+        assertThat(value == null ? null : value.version())
+            .isEqualTo(expectedVersions.get(formatKey(number)));
+      }
+      assertScan(state, formatKey(0), formatKey(100));
+    }
+  }
+
+  private void changeKey(ReplayState state, String key, @Nullable Long version) {
+    state.put(
+        0,
+        key.getBytes(UTF_8),
+        version == null ? null : new StateValue(version, List.of(), new byte[0]));
+    expectedVersions.compute(key, (_, _) -> version);
+  }
+
+  private void assertScan(ReplayState state, String startKey, String endKey) {
+    List<Map.Entry<String, Long>> rows = new ArrayList<>();
+    state.scan(
+        0,
+        startKey.getBytes(UTF_8),
+        endKey.getBytes(UTF_8),
+        (key, row) -> rows.add(Map.entry(new String(key, UTF_8), row.version())));
+    assertThat(rows)
+        .isEqualTo(
+            List.copyOf(
+                expectedVersions.subMap(startKey, endKey.isEmpty() ? "~" : endKey).entrySet()));
   }
 
   @Test

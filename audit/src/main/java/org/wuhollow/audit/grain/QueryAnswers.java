@@ -8,11 +8,13 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.grain.GrainRecords.TitleStatus;
@@ -28,6 +30,14 @@ public final class QueryAnswers {
 
   private static final int WEIGHT_SCALE = 3;
   private static final List<String> UNITS = List.of("lb", "kg");
+
+  /**
+   * The records that a query reads.
+   *
+   * @param formatter gives the answer, or null if the contract must reject the query; it does not
+   *     read the state, and may run on any thread
+   */
+  public record Answer(int recordCount, Supplier<@Nullable ObjectNode> formatter) {}
 
   private final StateView state;
   private final int contractId;
@@ -47,12 +57,12 @@ public final class QueryAnswers {
   }
 
   /**
-   * Returns null if the contract must reject the query.
+   * Reads the records that a query needs from the current state.
    *
    * @param arguments all of them, in parameter order, with the warehouse as a decimal ID
    * @throws BadDataException for another function or other arguments
    */
-  public @Nullable ObjectNode computeAnswer(String function, List<String> arguments) {
+  public Answer prepareAnswer(String function, List<String> arguments) {
     require(contractId >= 0, "the network has no grain contract");
     try {
       int warehouseId = Integer.parseInt(arguments.get(0));
@@ -69,14 +79,13 @@ public final class QueryAnswers {
     }
   }
 
-  private @Nullable ObjectNode getReceipt(int warehouseId, long serial) {
+  private Answer getReceipt(int warehouseId, long serial) {
     StateValue value = state.get(contractId, buildReceiptKey(warehouseId, serial));
-    return value == null ? null : formatReceipt(warehouseId, serial, value);
+    return new Answer(1, () -> value == null ? null : formatReceipt(warehouseId, serial, value));
   }
 
-  private ObjectNode listReceipts(int warehouseId, long fromSerial, int limit) {
-    ObjectNode json = JsonNodeFactory.instance.objectNode();
-    ArrayNode rows = json.putArray("receipts");
+  private Answer listReceipts(int warehouseId, long fromSerial, int limit) {
+    List<Map.Entry<Long, StateValue>> receipts = new ArrayList<>();
     // '0' is the character after '/'.
     byte[] endKey = ("receipt/" + warehouseId + "0").getBytes(UTF_8);
     state.scan(
@@ -85,26 +94,39 @@ public final class QueryAnswers {
         endKey,
         (key, value) -> {
           long serial = Long.parseLong(new String(key, UTF_8).substring(endKey.length));
-          if (rows.size() == limit) {
-            json.put("next_serial", Long.toString(serial));
-            return false;
-          }
-          rows.add(formatReceipt(warehouseId, serial, value));
-          return true;
+          receipts.add(Map.entry(serial, value));
+          return receipts.size() <= limit;
         });
+    return new Answer(receipts.size(), () -> formatReceipts(warehouseId, receipts, limit));
+  }
+
+  private ObjectNode formatReceipts(
+      int warehouseId, List<Map.Entry<Long, StateValue>> receipts, int limit) {
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    ArrayNode rows = json.putArray("receipts");
+    for (Map.Entry<Long, StateValue> receipt : receipts) {
+      if (rows.size() == limit) {
+        json.put("next_serial", receipt.getKey().toString());
+      } else {
+        rows.add(formatReceipt(warehouseId, receipt.getKey(), receipt.getValue()));
+      }
+    }
     return json;
   }
 
-  private @Nullable ObjectNode getBalance(int warehouseId, String site, String commodity) {
+  private Answer getBalance(int warehouseId, String site, String commodity) {
     String sitePath = warehouseId + "/" + site;
     StateValue siteValue = state.get(contractId, ("site/" + sitePath).getBytes(UTF_8));
     if (siteValue == null) {
-      return null;
+      return new Answer(0, () -> null);
     }
     StateValue stock =
         state.get(contractId, ("balance/" + sitePath + "/" + commodity).getBytes(UTF_8));
     var goods = new GrainRecords.Goods(site, commodity, "", GrainRecords.decodeSiteUnit(siteValue));
-    return formatGoods(warehouseId, goods, stock == null ? 0 : GrainRecords.decodeInteger(stock));
+    return new Answer(
+        2,
+        () ->
+            formatGoods(warehouseId, goods, stock == null ? 0 : GrainRecords.decodeInteger(stock)));
   }
 
   private ObjectNode formatReceipt(int warehouseId, long serial, StateValue value) {

@@ -1,6 +1,5 @@
 package org.wuhollow.audit.history;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -31,7 +30,7 @@ final class HistoryFile implements AutoCloseable {
 
   HistoryHeader readHeader() throws IOException {
     boolean hasMagic = Arrays.equals(input.readNBytes(MAGIC_AND_VERSION.length), MAGIC_AND_VERSION);
-    CodedInputStream message = hasMagic ? readMessage() : null;
+    byte[] message = hasMagic ? readMessage() : null;
     if (message == null) {
       throw new IOException(
           path + " is not a history of format version 1; bench --history writes one");
@@ -43,11 +42,10 @@ final class HistoryFile implements AutoCloseable {
     }
   }
 
-  /** Returns null at the end of the file. */
-  @Nullable HistoryEvent readEvent() throws IOException {
-    CodedInputStream message = readMessage();
+  /** Any thread may call this. */
+  HistoryEvent parseEvent(byte[] message) throws IOException {
     try {
-      return message == null ? null : HistoryEvent.parseFrom(message);
+      return HistoryEvent.parseFrom(message);
     } catch (InvalidProtocolBufferException e) {
       throw createDamageError(e.getMessage());
     }
@@ -57,7 +55,8 @@ final class HistoryFile implements AutoCloseable {
     return new IOException("history " + path + " is damaged: " + detail);
   }
 
-  private @Nullable CodedInputStream readMessage() throws IOException {
+  /** Returns null at the end of the file. */
+  byte @Nullable [] readMessage() throws IOException {
     int length = 0;
     for (int i = 0; i < MAX_LENGTH_BYTES; i++) {
       int next = input.read();
@@ -67,7 +66,7 @@ final class HistoryFile implements AutoCloseable {
       length |= (next & 0x7f) << (7 * i);
       if (next < 0x80 && length <= MAX_MESSAGE_BYTES) {
         byte[] bytes = input.readNBytes(length);
-        return bytes.length < length ? null : CodedInputStream.newInstance(bytes);
+        return bytes.length < length ? null : bytes;
       }
     }
     throw createDamageError("a message is longer than " + MAX_MESSAGE_BYTES + " bytes");

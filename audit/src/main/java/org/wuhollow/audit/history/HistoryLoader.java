@@ -1,9 +1,16 @@
 package org.wuhollow.audit.history;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ForkJoinPool;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.Findings;
+import org.wuhollow.audit.ReadAhead;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.HistoryEvent;
 import org.wuhollow.protocol.HistoryEvent.Result;
@@ -14,6 +21,11 @@ import org.wuhollow.protocol.HistoryEvent.Result.Kind;
  * depends only on the order of the events.
  */
 final class HistoryLoader {
+  private static final int BATCH_BYTES = 32 << 10;
+
+  /** The digest is that of a call or of an answer; it is null for an answer that is not JSON. */
+  private record ParsedEvent(HistoryEvent event, @Nullable ByteString digest) {}
+
   /** The priorHeight is the highest that the call's SDK instance had reported when it began. */
   private record OpenCall(CallName name, HistoryEvent.Call call, long priorHeight) {}
 
@@ -30,6 +42,8 @@ final class HistoryLoader {
 
   private final Map<Integer, Long> heightsByInstance = new HashMap<>();
   private long readCount;
+  private boolean hasEnded;
+  private boolean isAtEndOfFile;
 
   HistoryLoader(
       HistoryFile file,
@@ -48,17 +62,11 @@ final class HistoryLoader {
 
   /** Returns a description of what the file held. */
   String loadEvents() throws IOException {
-    boolean hasEnded = false;
-    for (HistoryEvent event = file.readEvent(); event != null; event = file.readEvent()) {
-      long callId = event.getCallId();
-      switch (event.getEventCase()) {
-        case CALL -> addCall(callId, event.getCall());
-        case SUBMITTED_TRANSACTION_ID ->
-            operationChecker.addSubmission(getOperation(callId), event.getSubmittedTransactionId());
-        case STATUS -> operationChecker.addStatus(getOperation(callId), event.getStatus());
-        case RESULT -> addResult(callId, event.getResult());
-        case END -> hasEnded = true;
-        case EVENT_NOT_SET -> throw file.createDamageError("an event is empty");
+    ReadAhead<List<ParsedEvent>> batches =
+        new ReadAhead<>(this::readBatch, ForkJoinPool.commonPool());
+    for (var batch = batches.takeResult(); batch != null; batch = batches.takeResult()) {
+      for (ParsedEvent parsed : batch) {
+        addEvent(parsed.event, parsed.digest);
       }
     }
     if (!hasEnded) {
@@ -68,7 +76,51 @@ final class HistoryLoader {
     return "history %s: %d operations, %d reads".formatted(fileName, operations.size(), readCount);
   }
 
-  private void addCall(long callId, HistoryEvent.Call call) throws IOException {
+  private ReadAhead.@Nullable Task<List<ParsedEvent>> readBatch() throws IOException {
+    List<byte[]> messages = new ArrayList<>();
+    long byteCount = 0;
+    while (byteCount < BATCH_BYTES && !isAtEndOfFile) {
+      byte[] message = file.readMessage();
+      if (message == null) {
+        isAtEndOfFile = true;
+      } else {
+        messages.add(message);
+        byteCount += 1L + message.length;
+      }
+    }
+    return messages.isEmpty() ? null : new ReadAhead.Task<>(byteCount, () -> parseEvents(messages));
+  }
+
+  private List<ParsedEvent> parseEvents(List<byte[]> messages) throws IOException {
+    List<ParsedEvent> events = new ArrayList<>(messages.size());
+    for (byte[] message : messages) {
+      HistoryEvent event = file.parseEvent(message);
+      ByteString digest =
+          switch (event.getEventCase()) {
+            case CALL -> OperationChecker.digestCall(contract.getId(), event.getCall());
+            case RESULT -> ReadChecker.digestResult(event.getResult());
+            default -> ByteString.EMPTY;
+          };
+      events.add(new ParsedEvent(event, digest));
+    }
+    return events;
+  }
+
+  private void addEvent(HistoryEvent event, @Nullable ByteString digest) throws IOException {
+    long callId = event.getCallId();
+    switch (event.getEventCase()) {
+      case CALL -> addCall(callId, event.getCall(), Objects.requireNonNull(digest));
+      case SUBMITTED_TRANSACTION_ID ->
+          operationChecker.addSubmission(getOperation(callId), event.getSubmittedTransactionId());
+      case STATUS -> operationChecker.addStatus(getOperation(callId), event.getStatus());
+      case RESULT -> addResult(callId, event.getResult(), digest);
+      case END -> hasEnded = true;
+      case EVENT_NOT_SET -> throw file.createDamageError("an event is empty");
+    }
+  }
+
+  private void addCall(long callId, HistoryEvent.Call call, ByteString callDigest)
+      throws IOException {
     if (Integer.compareUnsigned(call.getFunctionId(), contract.getFunctionsCount()) >= 0
         || openCalls.containsKey(callId)
         || operations.containsKey(callId)) {
@@ -79,11 +131,12 @@ final class HistoryLoader {
     long priorHeight = heightsByInstance.getOrDefault(call.getSdkInstance(), 0L);
     openCalls.put(callId, new OpenCall(name, call, priorHeight));
     if (!function.getIsQuery()) {
-      operations.put(callId, operationChecker.addOperation(name, contract.getId(), call));
+      operations.put(callId, new OperationChecker.Operation(name, callDigest));
     }
   }
 
-  private void addResult(long callId, Result result) throws IOException {
+  private void addResult(long callId, Result result, @Nullable ByteString answerDigest)
+      throws IOException {
     OpenCall open = openCalls.remove(callId);
     if (open == null) {
       throw file.createDamageError("call " + callId + " has a result but is not open");
@@ -99,7 +152,8 @@ final class HistoryLoader {
       }
     } else if (kind == Kind.ANSWERED || kind == Kind.REJECTED) {
       readCount++;
-      readChecker.addRead(open.name, open.call.getArgumentsList(), result);
+      readChecker.addRead(
+          open.name, open.call.getArgumentsList(), result.getHeight(), answerDigest);
       checkHeight(open, result.getHeight(), result.getHeight());
     }
   }

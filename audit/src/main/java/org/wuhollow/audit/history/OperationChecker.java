@@ -57,7 +57,7 @@ final class OperationChecker {
     private ByteString lastTransactionId = ByteString.EMPTY;
     private @Nullable Decision application;
 
-    private Operation(CallName name, ByteString callDigest) {
+    Operation(CallName name, ByteString callDigest) {
       this.name = name;
       this.callDigest = callDigest;
     }
@@ -79,14 +79,6 @@ final class OperationChecker {
 
   OperationChecker(Findings findings) {
     this.findings = findings;
-  }
-
-  Operation addOperation(CallName name, int contractId, HistoryEvent.Call call) {
-    return new Operation(
-        name,
-        digestCall(
-            List.of(call.getOrganizationId(), call.getIdentity(), contractId, call.getFunctionId()),
-            call.getArgumentsList()));
   }
 
   void addSubmission(Operation operation, ByteString transactionId) {
@@ -218,6 +210,12 @@ final class OperationChecker {
 
   private static String getType(AppliedChange change) {
     return new String(change.key(), UTF_8).split("/", 2)[0];
+  }
+
+  static ByteString digestCall(int contractId, HistoryEvent.Call call) {
+    return digestCall(
+        List.of(call.getOrganizationId(), call.getIdentity(), contractId, call.getFunctionId()),
+        call.getArgumentsList());
   }
 
   /** Keeps 32 bytes of a call, so that memos do not stay in memory. */

@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ForkJoinPool;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.CheckQueue;
 import org.wuhollow.audit.Findings;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Digest;
@@ -31,44 +33,65 @@ final class ReadChecker {
   private record Read(CallName name, List<String> arguments, ByteString answerDigest) {}
 
   private final NavigableMap<Long, List<Read>> readsByHeight = new TreeMap<>();
+  private final CheckQueue checks = CheckQueue.createParallel(ForkJoinPool.commonPool());
   private final Findings findings;
 
   ReadChecker(Findings findings) {
     this.findings = findings;
   }
 
-  /** The result is an answer or a rejection. Several threads may call this before the replay. */
-  void addRead(CallName name, List<String> arguments, Result result) {
+  /** The result is an answer or a rejection. Returns null if the answer is not JSON. */
+  static @Nullable ByteString digestResult(Result result) {
     try {
-      JsonNode answer = result.getKind() == Result.Kind.ANSWERED ? parseAnswer(result) : null;
-      Read read = new Read(name, List.copyOf(arguments), digestAnswer(answer));
-      synchronized (readsByHeight) {
-        readsByHeight.computeIfAbsent(result.getHeight(), _ -> new ArrayList<>()).add(read);
-      }
+      return digestAnswer(result.getKind() == Result.Kind.ANSWERED ? parseAnswer(result) : null);
     } catch (IOException e) {
-      findings.addFailure(null, result.getHeight(), name + ": the answer is not JSON");
+      return null;
+    }
+  }
+
+  /** The answerDigest is from digestResult. Several threads may call this before the replay. */
+  void addRead(
+      CallName name, List<String> arguments, long height, @Nullable ByteString answerDigest) {
+    if (answerDigest == null) {
+      findings.addFailure(null, height, name + ": the answer is not JSON");
+      return;
+    }
+    Read read = new Read(name, List.copyOf(arguments), answerDigest);
+    synchronized (readsByHeight) {
+      readsByHeight.computeIfAbsent(height, _ -> new ArrayList<>()).add(read);
     }
   }
 
   void checkReadsAt(long height, QueryAnswers answers) {
-    readsByHeight.getOrDefault(height, List.of()).parallelStream()
-        .forEach(read -> checkRead(read, height, answers));
+    for (Read read : readsByHeight.getOrDefault(height, List.of())) {
+      try {
+        QueryAnswers.Answer answer = answers.prepareAnswer(read.name.function(), read.arguments);
+        checks.submitCheck(() -> checkRead(read, height, answer), answer.recordCount());
+      } catch (BadDataException e) {
+        reportUncheckedRead(read, height, e);
+      }
+    }
     readsByHeight.remove(height);
   }
 
-  private void checkRead(Read read, long height, QueryAnswers answers) {
+  private void checkRead(Read read, long height, QueryAnswers.Answer answer) {
     try {
-      JsonNode expected = answers.computeAnswer(read.name.function(), read.arguments);
+      JsonNode expected = answer.formatter().get();
       if (!digestAnswer(expected).equals(read.answerDigest)) {
         findings.addFailure(null, height, describeMismatch(read, expected));
       }
-    } catch (BadDataException e) {
-      findings.addFailure(null, height, read.name + " cannot be checked: " + e.getMessage());
+    } catch (BadDataException | IndexOutOfBoundsException e) {
+      reportUncheckedRead(read, height, e);
     }
+  }
+
+  private void reportUncheckedRead(Read read, long height, RuntimeException cause) {
+    findings.addFailure(null, height, read.name + " cannot be checked: " + cause.getMessage());
   }
 
   /** Runs after the last block, whose height is ledgerHeight. */
   void checkRemainingReads(long ledgerHeight) {
+    checks.awaitChecks();
     readsByHeight.forEach(
         (height, reads) ->
             findings.addFailure(

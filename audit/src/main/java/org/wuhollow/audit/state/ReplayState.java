@@ -12,7 +12,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,19 +28,27 @@ import org.wuhollow.audit.format.Decoder;
 public final class ReplayState implements StateView {
   private static final StateValue DELETED = new StateValue(0, List.of(), new byte[0]);
 
-  /** The page that covers a key, and the key's value in the initial state. */
-  private record Location(int pageIndex, @Nullable StateValue initialValue) {}
+  /** A key's latest value. A prefetch adds it empty, so that the replay need not search for it. */
+  private static final class Cell {
+    /** Null until the key's first change, and never after it. */
+    volatile @Nullable StateValue value;
+  }
 
   /**
-   * Searches of the initial state, which never changes. Any one thread may fill it while another
-   * changes the state.
+   * The result of a search for a key.
+   *
+   * @param cell null if the key had none at the time of the search
+   * @param initialValue meaningful only while the key is unchanged
    */
+  private record Location(int pageIndex, @Nullable Cell cell, @Nullable StateValue initialValue) {}
+
+  /** Searches for a later block. Any one thread may fill it while another changes the state. */
   public final class Prefetch {
     private final Map<ByteBuffer, Location> locations = new HashMap<>();
 
-    public void addKey(int contractId, byte[] key) {
+    public void addKey(int contractId, byte[] key, boolean mayChange) {
       byte[] stateKey = buildStateKey(contractId, key);
-      locations.computeIfAbsent(ByteBuffer.wrap(stateKey), _ -> search(stateKey));
+      locations.computeIfAbsent(ByteBuffer.wrap(stateKey), _ -> search(stateKey, mayChange));
     }
   }
 
@@ -48,7 +58,7 @@ public final class ReplayState implements StateView {
   private final List<StateFile.Page> pages = new ArrayList<>();
 
   private final byte[][] firstKeys;
-  private final List<@Nullable NavigableMap<byte[], StateValue>> changesByPage;
+  private final AtomicReferenceArray<@Nullable NavigableMap<byte[], Cell>> cellsByPage;
   private Prefetch prefetch = new Prefetch();
 
   private ReplayState(StateFile initialState) {
@@ -56,7 +66,7 @@ public final class ReplayState implements StateView {
     pages.add(new StateFile.Page(new byte[0], 0, 0));
     pages.addAll(initialState.getPages());
     firstKeys = pages.stream().map(StateFile.Page::firstKey).toArray(byte[][]::new);
-    changesByPage = new ArrayList<>(Collections.nCopies(pages.size(), null));
+    cellsByPage = new AtomicReferenceArray<>(pages.size());
   }
 
   public static ReplayState createEmpty() {
@@ -88,8 +98,8 @@ public final class ReplayState implements StateView {
   public @Nullable StateValue get(int contractId, byte[] key) {
     byte[] stateKey = buildStateKey(contractId, key);
     Location location = locate(stateKey);
-    NavigableMap<byte[], StateValue> changes = changesByPage.get(location.pageIndex);
-    StateValue changed = changes == null ? null : changes.get(stateKey);
+    Cell cell = location.cell == null ? findCell(location.pageIndex, stateKey) : location.cell;
+    StateValue changed = cell == null ? null : cell.value;
     if (changed != null) {
       return changed.version() == 0 ? null : changed;
     }
@@ -98,32 +108,48 @@ public final class ReplayState implements StateView {
 
   private Location locate(byte[] stateKey) {
     Location location = prefetch.locations.get(ByteBuffer.wrap(stateKey));
-    return location == null ? search(stateKey) : location;
+    return location == null ? search(stateKey, false) : location;
   }
 
-  private Location search(byte[] stateKey) {
+  private Location search(byte[] stateKey, boolean mayChange) {
     int pageIndex = findPageIndex(stateKey);
+    Cell cell = mayChange ? findOrAddCell(pageIndex, stateKey) : findCell(pageIndex, stateKey);
+    boolean isChanged = cell != null && cell.value != null;
+    return new Location(pageIndex, cell, isChanged ? null : findInitialValue(pageIndex, stateKey));
+  }
+
+  private @Nullable Cell findCell(int pageIndex, byte[] stateKey) {
+    NavigableMap<byte[], Cell> cells = cellsByPage.get(pageIndex);
+    return cells == null ? null : cells.get(stateKey);
+  }
+
+  private Cell findOrAddCell(int pageIndex, byte[] stateKey) {
+    if (cellsByPage.get(pageIndex) == null) {
+      cellsByPage.compareAndSet(
+          pageIndex, null, new ConcurrentSkipListMap<>(Arrays::compareUnsigned));
+    }
+    return Objects.requireNonNull(cellsByPage.get(pageIndex))
+        .computeIfAbsent(stateKey, _ -> new Cell());
+  }
+
+  private @Nullable StateValue findInitialValue(int pageIndex, byte[] stateKey) {
     Decoder decoder = initialState.readPage(pages.get(pageIndex));
     while (decoder.hasRemaining()) {
       int order = decoder.compareBytes(stateKey);
       if (order >= 0) {
-        return new Location(pageIndex, order == 0 ? StateFile.readValue(decoder) : null);
+        return order == 0 ? StateFile.readValue(decoder) : null;
       }
       StateFile.skipValue(decoder);
     }
-    return new Location(pageIndex, null);
+    return null;
   }
 
   /** Sets a key, or deletes it if {@code value} is null. */
   public void put(int contractId, byte[] key, @Nullable StateValue value) {
     byte[] stateKey = buildStateKey(contractId, key);
-    int pageIndex = locate(stateKey).pageIndex;
-    NavigableMap<byte[], StateValue> changes = changesByPage.get(pageIndex);
-    if (changes == null) {
-      changes = new TreeMap<>(Arrays::compareUnsigned);
-      changesByPage.set(pageIndex, changes);
-    }
-    changes.put(stateKey, value == null ? DELETED : value);
+    Location location = locate(stateKey);
+    Cell cell = location.cell == null ? findOrAddCell(location.pageIndex, stateKey) : location.cell;
+    cell.value = value == null ? DELETED : value;
   }
 
   @Override
@@ -164,12 +190,10 @@ public final class ReplayState implements StateView {
 
   /** Visits a page's records merged with its changes, and returns false if the visitor did. */
   private boolean scanPage(int pageIndex, byte[] start, RowVisitor visitor) {
-    NavigableMap<byte[], StateValue> changes = changesByPage.get(pageIndex);
-    Iterator<Map.Entry<byte[], StateValue>> remaining =
-        changes == null
-            ? Collections.emptyIterator()
-            : changes.tailMap(start).entrySet().iterator();
-    Map.Entry<byte[], StateValue> change = remaining.hasNext() ? remaining.next() : null;
+    NavigableMap<byte[], Cell> cells = cellsByPage.get(pageIndex);
+    Iterator<Map.Entry<byte[], Cell>> remaining =
+        cells == null ? Collections.emptyIterator() : cells.tailMap(start).entrySet().iterator();
+    Map.Entry<byte[], StateValue> change = readChange(remaining);
     Decoder decoder = initialState.readPage(pages.get(pageIndex));
     Map.Entry<byte[], StateValue> initial = readRecord(decoder);
     while (true) {
@@ -185,9 +209,21 @@ public final class ReplayState implements StateView {
         initial = readRecord(decoder);
       }
       if (isChangeNext) {
-        change = remaining.hasNext() ? remaining.next() : null;
+        change = readChange(remaining);
       }
     }
+  }
+
+  private static Map.@Nullable Entry<byte[], StateValue> readChange(
+      Iterator<Map.Entry<byte[], Cell>> cells) {
+    while (cells.hasNext()) {
+      Map.Entry<byte[], Cell> entry = cells.next();
+      StateValue value = entry.getValue().value;
+      if (value != null) {
+        return Map.entry(entry.getKey(), value);
+      }
+    }
+    return null;
   }
 
   private static Map.@Nullable Entry<byte[], StateValue> readRecord(Decoder decoder) {

@@ -49,17 +49,20 @@ public final class StatefulValidator {
     this.commitHash = networkId;
   }
 
-  /** Searches the initial state for the keys of a later block. Any thread may call this. */
+  /** Searches the state for the keys of a later block. Any thread may call this. */
   public ReplayState.Prefetch prefetchKeys(List<Candidate> candidates) {
     ReplayState.Prefetch prefetch = state.new Prefetch();
     for (Candidate candidate : candidates) {
       Transaction transaction = candidate.transaction();
       Result result = transaction == null ? null : transaction.result();
       if (transaction != null && result != null && candidate.verdict().isValid()) {
-        prefetch.addKey(IDENTITY_CONTRACT_ID, buildIdentityKey(transaction.proposal()));
+        prefetch.addKey(IDENTITY_CONTRACT_ID, buildIdentityKey(transaction.proposal()), false);
         result
             .keys()
-            .forEach(entry -> prefetch.addKey(transaction.proposal().contractId(), entry.key()));
+            .forEach(
+                entry ->
+                    prefetch.addKey(
+                        transaction.proposal().contractId(), entry.key(), entry.change() != null));
       }
     }
     return prefetch;
