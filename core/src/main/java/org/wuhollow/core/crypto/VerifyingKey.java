@@ -42,6 +42,19 @@ public final class VerifyingKey {
     return new VerifyingKey(bytes);
   }
 
+  /**
+   * For a key from the state, which passed {@link #fromBytes} at its enrollment unless its own
+   * organization is faulty. This omits the costly test of the order, but still refuses the points
+   * of small order, for which anyone can sign.
+   */
+  public static VerifyingKey fromEnrolledBytes(ByteString bytes) {
+    if (bytes.size() != BYTES || !Ed25519.validatePublicKeyPartial(bytes.toByteArray(), 0)) {
+      throw new MalformedDataException(
+          "the public key is not a 32-byte Ed25519 point of large order");
+    }
+    return new VerifyingKey(bytes);
+  }
+
   /** Omits the costly validation, for a key that passed {@link #fromBytes} before. */
   public static VerifyingKey fromValidatedBytes(ByteString bytes) {
     return new VerifyingKey(bytes);

@@ -92,10 +92,25 @@ class Ed25519EdgeCaseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void refusesSmallOrderPublicKeys(int y) {
-    assertThatThrownBy(() -> VerifyingKey.fromBytes(encodeScalar(BigInteger.valueOf(y))))
-        .isInstanceOf(MalformedDataException.class);
+  @ValueSource(
+      strings = {
+        "0000000000000000000000000000000000000000000000000000000000000000",
+        "0100000000000000000000000000000000000000000000000000000000000000",
+        "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+        "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+        "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"
+      })
+  void refusesEveryEncodingOfASmallOrderPublicKey(String yHex) {
+    for (int signBit : new int[] {0, 0x80}) {
+      byte[] encoded = ByteString.fromHex(yHex).toByteArray();
+      encoded[31] |= (byte) signBit;
+      assertThatThrownBy(() -> VerifyingKey.fromBytes(ByteString.copyFrom(encoded)))
+          .isInstanceOf(MalformedDataException.class);
+      assertThatThrownBy(() -> VerifyingKey.fromEnrolledBytes(ByteString.copyFrom(encoded)))
+          .isInstanceOf(MalformedDataException.class);
+    }
   }
 
   @Test

@@ -120,7 +120,7 @@ public final class Authenticator {
     try {
       ClientRecord client = ClientRecord.parseFrom(recordBytes);
       return new Credential(
-          VerifyingKey.fromBytes(client.getPublicKey()),
+          VerifyingKey.fromEnrolledBytes(client.getPublicKey()),
           Set.copyOf(client.getRolesList()),
           client.getIsRevoked());
     } catch (InvalidProtocolBufferException | MalformedDataException e) {
