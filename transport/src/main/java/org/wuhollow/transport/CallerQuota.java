@@ -35,7 +35,14 @@ final class CallerQuota {
   static final class CallTracer extends ServerStreamTracer {
     static final Context.Key<CallTracer> CONTEXT_KEY = Context.key("wuhollow-call-tracer");
 
+    /** A buffered fragment of any size keeps its whole decrypted TLS record in direct memory. */
+    private static final int TLS_RECORD_BYTES = 16 << 10;
+
+    /** A small request can span two frames. */
+    private static final int EXEMPT_FRAGMENT_COUNT = 2;
+
     private @Nullable CallerQuota quota;
+    private int fragmentCount;
     private long chargedBytes;
     private boolean isClosed;
 
@@ -61,8 +68,12 @@ final class CallerQuota {
       if (quota == null || isClosed) {
         return;
       }
-      chargedBytes += sizeBytes;
-      long totalBytes = quota.partialBytes.addAndGet(sizeBytes);
+      long retainedBytes =
+          ++fragmentCount > EXEMPT_FRAGMENT_COUNT
+              ? Math.max(sizeBytes, TLS_RECORD_BYTES)
+              : sizeBytes;
+      chargedBytes += retainedBytes;
+      long totalBytes = quota.partialBytes.addAndGet(retainedBytes);
       // Small requests go on while large ones of the same organization are refused.
       if (totalBytes > TransportLimits.MAX_PARTIAL_BYTES_PER_ORGANIZATION
           && chargedBytes > TransportLimits.SMALL_REQUEST_BYTES) {
@@ -91,6 +102,7 @@ final class CallerQuota {
         quota.partialBytes.addAndGet(-chargedBytes);
       }
       chargedBytes = 0;
+      fragmentCount = 0;
     }
   }
 }

@@ -12,6 +12,8 @@ import io.grpc.netty.shaded.io.netty.channel.socket.SocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
+import java.util.function.Consumer;
 
 /**
  * The daemon threads that run all connections of the process, with their handlers and callbacks.
@@ -29,7 +31,29 @@ final class EventLoops {
           new DefaultThreadFactory("event-loop", true),
           Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
 
+  static {
+    reportTermination(
+        GROUP,
+        failure ->
+            Thread.currentThread()
+                .getUncaughtExceptionHandler()
+                .uncaughtException(Thread.currentThread(), failure));
+  }
+
   private EventLoops() {}
+
+  /** Netty only logs the error that ends a loop, and keeps assigning connections to that loop. */
+  static void reportTermination(EventLoopGroup group, Consumer<Throwable> onFailure) {
+    for (EventExecutor loop : group) {
+      var _ =
+          loop.terminationFuture()
+              .addListener(
+                  _ ->
+                      onFailure.accept(
+                          new IllegalStateException(
+                              "a network event loop has ended; an earlier log message gives the cause")));
+    }
+  }
 
   static SocketChannel createSocketChannel() {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();

@@ -72,6 +72,7 @@ final class NodeChannel extends ManagedChannel {
                 (int) TransportLimits.CONNECT_TIMEOUT.toMillis())
             .addTransportFilter(tracing.createClientFilter())
             .directExecutor()
+            .decompressorRegistry(TransportLimits.DECOMPRESSORS)
             .disableRetry()
             .flowControlWindow(TransportLimits.FLOW_CONTROL_WINDOW_BYTES)
             .maxInboundMessageSize(TransportLimits.MAX_RESPONSE_BYTES)

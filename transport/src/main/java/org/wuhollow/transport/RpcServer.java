@@ -40,6 +40,7 @@ public final class RpcServer implements AutoCloseable {
             .workerEventLoopGroup(EventLoops.GROUP)
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .directExecutor()
+            .decompressorRegistry(TransportLimits.DECOMPRESSORS)
             .handshakeTimeout(TIMEOUT_SECONDS, SECONDS)
             .flowControlWindow(TransportLimits.FLOW_CONTROL_WINDOW_BYTES)
             .maxInboundMessageSize(TransportLimits.MAX_REQUEST_BYTES)

@@ -1,5 +1,7 @@
 package org.wuhollow.transport;
 
+import io.grpc.Codec;
+import io.grpc.DecompressorRegistry;
 import java.time.Duration;
 
 /** The sizes and timeouts of every connection. */
@@ -46,6 +48,10 @@ public final class TransportLimits {
   static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
   static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(1);
+
+  /** gRPC accepts gzip by default, whose expansion no quota would count. */
+  static final DecompressorRegistry DECOMPRESSORS =
+      DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false);
 
   private TransportLimits() {}
 }

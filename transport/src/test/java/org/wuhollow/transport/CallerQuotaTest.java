@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CallerQuotaTest {
@@ -20,6 +21,14 @@ class CallerQuotaTest {
     openCall().inboundWireSize(TransportLimits.SMALL_REQUEST_BYTES);
     first.streamClosed(Status.CANCELLED);
     openCall().inboundWireSize(1 << 20);
+  }
+
+  @Test
+  void smallFragmentsCountAsTheBuffersThatTheyRetain() {
+    CallerQuota.CallTracer call = openCall();
+
+    assertThatThrownBy(() -> IntStream.range(0, 3_000).forEach(_ -> call.inboundWireSize(1)))
+        .hasMessageContaining("incomplete requests");
   }
 
   @Test

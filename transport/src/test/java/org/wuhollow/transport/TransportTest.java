@@ -262,6 +262,20 @@ class TransportTest {
     assertThat(getIdentity(channel, true).nodeId()).isEqualTo(3);
   }
 
+  /**
+   * A few compressed bytes would count against the quota, and expand to 16 MiB on an event loop.
+   */
+  @Test
+  void serverRefusesCompressedRequests() throws IOException {
+    startServer(issueNode(north, "orderer1"));
+    var stub =
+        DeliveryServiceGrpc.newBlockingStub(
+            openTransport(issueNode(south, "south-peer1")).getChannel(1));
+
+    assertThatThrownBy(() -> stub.withCompression("gzip").getHead(HeadRequest.getDefaultInstance()))
+        .hasMessageContainingAll("UNIMPLEMENTED", "gzip");
+  }
+
   @Test
   void portInUseIsReportedWithItsNumber() throws IOException {
     startServer(issueNode(north, "orderer1"));
