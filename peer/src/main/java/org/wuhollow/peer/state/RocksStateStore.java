@@ -32,6 +32,14 @@ final class RocksStateStore implements StateStore {
   }
 
   static RocksStateStore open(Path directory, long memoryBytes) {
+    // JNI passes modified UTF-8, in which such a character names another directory.
+    if (!directory.toString().codePoints().allMatch(Character::isBmpCodePoint)) {
+      String message =
+          "RocksDB cannot open "
+              + directory
+              + ", which has a character above U+FFFF; rename the directory";
+      throw new UncheckedIOException(message, new IOException(message));
+    }
     RocksTuning tuning = new RocksTuning(memoryBytes);
     try {
       return new RocksStateStore(
@@ -78,6 +86,7 @@ final class RocksStateStore implements StateStore {
   @Override
   public void apply(List<StateChange> changes, byte[] savepoint) {
     try (WriteBatch batch = new WriteBatch(RocksEncoding.encodeWriteBatch(changes, savepoint))) {
+      tuning.getErrorListener().throwFirstError();
       database.write(writeOptions, batch);
     } catch (RocksDBException e) {
       throw translateException(directory, e);

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.state;
 
+import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactionStyle;
@@ -20,6 +21,7 @@ final class RocksTuning implements AutoCloseable {
   private static final long MAX_MEMTABLE_BYTES = 64 * MIB;
 
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final RocksErrorListener errorListener = new RocksErrorListener();
   private final Options options = new Options();
 
   /**
@@ -28,6 +30,7 @@ final class RocksTuning implements AutoCloseable {
   RocksTuning(long memoryBytes) {
     options
         .setCreateIfMissing(true)
+        .setListeners(List.of(errorListener))
         // Without a write-ahead log, RocksDB promises to recover a prefix of the writes only with
         // this.
         .setAtomicFlush(true)
@@ -59,9 +62,14 @@ final class RocksTuning implements AutoCloseable {
     return options;
   }
 
+  RocksErrorListener getErrorListener() {
+    return errorListener;
+  }
+
   @Override
   public void close() {
     options.close();
     bloomFilter.close();
+    errorListener.close();
   }
 }
