@@ -46,8 +46,7 @@ final class EquivocationArchive {
   EquivocationArchive(OrdererEnvironment environment) {
     file = new AtomicFile(environment.fileSystem(), environment.dataDirectory().resolve(FILE_NAME));
     try {
-      entries =
-          file.read().map(bytes -> new ByteReader(bytes).readList(Entry::decode)).orElse(List.of());
+      entries = file.read(bytes -> new ByteReader(bytes).readList(Entry::decode)).orElse(List.of());
     } catch (DamagedFileException e) {
       LOG.warn("Proofs of earlier epochs remain only at the other orderers: {}", e.getMessage());
     }

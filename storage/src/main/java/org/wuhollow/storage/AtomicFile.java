@@ -1,5 +1,6 @@
 package org.wuhollow.storage;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -8,6 +9,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import org.wuhollow.core.codec.Checksums;
+import org.wuhollow.core.codec.MalformedDataException;
 
 /** A small checksummed file. After a crash it holds the old or the new payload. Has one writer. */
 public final class AtomicFile {
@@ -57,6 +59,18 @@ public final class AtomicFile {
       return Optional.of(decodePayload(handle.readBytes(0, Math.toIntExact(handle.getSize()))));
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Like {@link #read()}. A payload that {@code decoder} refuses counts as damaged too. */
+  public <T> Optional<T> read(PayloadDecoder<T> decoder) {
+    Optional<byte[]> payload = read();
+    try {
+      return payload.isEmpty()
+          ? Optional.empty()
+          : Optional.of(decoder.decodePayload(payload.get()));
+    } catch (MalformedDataException | InvalidProtocolBufferException e) {
+      throw new DamagedFileException(file, "its payload is malformed: " + e.getMessage());
     }
   }
 

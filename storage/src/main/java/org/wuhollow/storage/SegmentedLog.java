@@ -1,5 +1,6 @@
 package org.wuhollow.storage;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.MalformedDataException;
 
 /**
  * An append-only log of checksummed records with consecutive indexes.
@@ -173,6 +175,15 @@ public final class SegmentedLog implements AutoCloseable {
     }
   }
 
+  /** Like {@link #read(long)}. A payload that {@code decoder} refuses counts as damaged too. */
+  public <T> T read(long index, PayloadDecoder<T> decoder) {
+    try {
+      return decoder.decodePayload(read(index));
+    } catch (MalformedDataException | InvalidProtocolBufferException e) {
+      throw describeMalformedRecord(index, e);
+    }
+  }
+
   /**
    * Durably removes the records from {@code nextIndex} on. If an earlier record of the same segment
    * is damaged, it removes the records from that one on; check {@link #getNextIndex} afterwards.
@@ -309,6 +320,11 @@ public final class SegmentedLog implements AutoCloseable {
   /** Returns the exception for a record that the caller knows to be missing. */
   public DamagedLogException describeDamage(long index) {
     return new DamagedLogException(directory, index);
+  }
+
+  /** Returns the exception for a record whose checksum is correct but whose content is not. */
+  public DamagedLogException describeMalformedRecord(long index, Exception cause) {
+    return new DamagedLogException(directory, index, "is malformed: " + cause.getMessage());
   }
 
   private long requireSealed(long segment) {

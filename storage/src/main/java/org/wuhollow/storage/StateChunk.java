@@ -57,7 +57,8 @@ public record StateChunk(ByteString bytes, Hash hash, ByteString firstKey, ByteS
     return hasher.finish();
   }
 
-  static void checkKeyOrder(@Nullable ByteString previousKey, ByteString key) {
+  /** Throws {@link MalformedDataException} unless {@code key} is above {@code previousKey}. */
+  public static void checkKeyOrder(@Nullable ByteString previousKey, ByteString key) {
     if (previousKey != null
         && ByteString.unsignedLexicographicalComparator().compare(previousKey, key) >= 0) {
       throw new MalformedDataException(

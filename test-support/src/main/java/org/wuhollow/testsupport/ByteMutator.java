@@ -58,6 +58,14 @@ public final class ByteMutator {
     return ByteString.copyFrom(output.toByteArray());
   }
 
+  /**
+   * Mutates a range of a format with fixed offsets. The result is truncated or padded with zeros.
+   */
+  public void mutateRange(byte[] bytes, int offset, int length) {
+    byte[] mutated = mutateBytes(ByteString.copyFrom(bytes, offset, length)).toByteArray();
+    System.arraycopy(Arrays.copyOf(mutated, length), 0, bytes, offset, length);
+  }
+
   private ByteString applyMutation(ByteString input) {
     int offset = random.nextInt(input.size());
     int spanEnd = Math.min(input.size(), offset + 1 + random.nextInt(MAX_SPAN_BYTES));

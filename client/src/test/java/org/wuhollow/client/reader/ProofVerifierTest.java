@@ -8,13 +8,21 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.TestConfigurations;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Event;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.NodeSignature;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.Statement;
@@ -86,6 +94,47 @@ class ProofVerifierTest {
     assertThat(refusalCount).isPositive();
   }
 
+  @Test
+  void mutatedStatementWithRightSignaturesIsRefusedOrDecoded() {
+    ByteString text = ByteString.copyFromUtf8("text");
+    var proposal =
+        new Proposal(1, "user", 0, 0, List.of(Optional.of(text), Optional.empty()), text, 1, 9);
+    var write = new KeyEntry(StateKeys.create(0, "client/1/a"), 0, new Change.Write(text, null));
+    var result =
+        new TransactionResult(
+            1,
+            0,
+            OrganizationSet.of(1),
+            List.of(write),
+            List.of(),
+            List.of(new Event(text, text)),
+            text);
+    Statement statement =
+        Statement.newBuilder()
+            .setConfigurationHash(UPDATED.getHash().toByteString())
+            .setBlockHash(GENESIS.getHash().toByteString())
+            .setTransaction(
+                Statement.ValidTransaction.newBuilder()
+                    .setSalt(ByteString.copyFrom(new byte[Proposal.SALT_BYTES]))
+                    .setProposal(proposal.encode())
+                    .setResult(result.encode()))
+            .build();
+
+    int refusalCount =
+        new ByteMutator(new Random(1))
+            .countRefusals(
+                statement.toByteString(),
+                300,
+                mutated ->
+                    assertThat(
+                            verify(signStatement(mutated, SignatureDomain.ATTESTATION, 12, 21, 31))
+                                .signers())
+                        .hasSize(3),
+                LedgerException.class);
+
+    assertThat(refusalCount).isStrictlyBetween(0, ByteMutator.scaleIterationCount(300));
+  }
+
   private static byte[] appendChecksum(ByteString content) {
     CRC32C checksum = new CRC32C();
     checksum.update(content.toByteArray());
@@ -104,6 +153,11 @@ class ProofVerifierTest {
             .setReport(Statement.ReportAnswer.newBuilder().setValue(ByteString.copyFromUtf8("{}")))
             .build()
             .toByteString();
+    return signStatement(statement, domain, nodeIds);
+  }
+
+  private static byte[] signStatement(
+      ByteString statement, SignatureDomain domain, int... nodeIds) {
     List<NodeSignature> signatures =
         Arrays.stream(nodeIds)
             .mapToObj(

@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.block.BlockVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.chain.LaneCursors;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
@@ -78,7 +79,11 @@ public final class BlockStore implements BlockSource, AutoCloseable {
                 .withSegmentBytes(
                     1 + environment.settings().segmentBytes() / HEADER_SEGMENT_DIVISOR)
                 .withDamagedTailTruncation());
-    recoverHead();
+    try {
+      recoverHead();
+    } catch (MalformedDataException | ConfigurationException e) {
+      throw headerLog.describeMalformedRecord(headerLog.getNextIndex() - 1, e);
+    }
   }
 
   private void recoverHead() {
@@ -87,6 +92,9 @@ public final class BlockStore implements BlockSource, AutoCloseable {
       head =
           new Head(
               ChainTip.ofHeader(record.getSignedHeader().getHeader()), record.getSignedHeader());
+      if (getHeight() != headerLog.getNextIndex() - 1) {
+        throw new MalformedDataException("its header has height " + getHeight());
+      }
       firstHeight = findFirstCompleteHeight();
       recoverConfigurationBlock();
     }
@@ -293,7 +301,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
 
   private @Nullable HeaderRecord findRecord(long height) {
     try {
-      return Records.read(headerLog, height, HeaderRecord.parser());
+      return headerLog.read(height, HeaderRecord::parseFrom);
     } catch (DamagedFileException | IndexOutOfBoundsException _) {
       return null;
     }
@@ -348,7 +356,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
   }
 
   private Block readStoredBlock(long height) {
-    HeaderRecord record = Records.read(headerLog, height, HeaderRecord.parser());
+    HeaderRecord record = headerLog.read(height, HeaderRecord::parseFrom);
     Block.Builder builder = Block.newBuilder().setSignedHeader(record.getSignedHeader());
     record
         .getPayloadIndexesList()

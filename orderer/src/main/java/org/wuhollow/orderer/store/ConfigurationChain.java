@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.BlockVerifier;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
@@ -31,8 +34,17 @@ public final class ConfigurationChain implements AutoCloseable {
             LogOptions.startingAt(1).withDamagedTailTruncation());
     configurations.add(environment.genesisConfiguration());
     for (long number = 1; number < log.getNextIndex(); number++) {
-      Block block = Records.read(log, number, Block.parser());
-      configurations.add(getCurrent().applyUpdate(block.getPayloads(0)));
+      Block block = log.read(number, Block::parseFrom);
+      try {
+        BlockHeader header = BlockHeader.decode(block.getSignedHeader().getHeader());
+        if (header.kind() != BlockHeader.Kind.CONFIGURATION) {
+          throw new MalformedDataException("it is not a configuration block");
+        }
+        BlockVerifier.verifyPayloads(header, block);
+        configurations.add(getCurrent().applyUpdate(block.getPayloads(0)));
+      } catch (MalformedDataException | ConfigurationException e) {
+        throw log.describeMalformedRecord(number, e);
+      }
       blocks.add(block);
     }
   }

@@ -58,7 +58,7 @@ public final class PayloadStore implements AutoCloseable {
         index < log.getNextIndex();
         index++) {
       try {
-        BatchPayload record = Records.read(log, index, BatchPayload.parser());
+        BatchPayload record = log.read(index, BatchPayload::parseFrom);
         BatchId id = BatchId.of(record.getBatch());
         if (record.hasBatch() && !cursors.hasPassed(id)) {
           liveBatches.put(id, new LiveBatch(record.getBatch(), record.getPayload(), index));
@@ -171,7 +171,7 @@ public final class PayloadStore implements AutoCloseable {
 
   /** Thread-safe. */
   ByteString readPayload(long index) {
-    return Records.read(log, index, BatchPayload.parser()).getPayload();
+    return log.read(index, BatchPayload::parseFrom).getPayload();
   }
 
   SegmentedLog getLog() {

@@ -1,9 +1,9 @@
 package org.wuhollow.peer.commit;
 
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -12,6 +12,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.function.LongConsumer;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.storage.AtomicFile;
@@ -92,16 +94,12 @@ public final class BlockLog implements AutoCloseable {
       if (height < firstHeight) {
         throw log.describeDamage(height);
       }
-      CodedInputStream input = UnsafeByteOperations.unsafeWrap(log.read(height)).newCodedInput();
-      input.enableAliasing(true);
-      return StoredBlock.parseFrom(input);
+      return log.read(height, BlockLog::decodeBlock);
     } catch (DamagedLogException e) {
       if (height >= firstHeight) {
         damageListener.accept(height);
       }
       throw e;
-    } catch (IOException e) {
-      throw new UncheckedIOException("stored block " + height + " is malformed", e);
     }
   }
 
@@ -216,6 +214,10 @@ public final class BlockLog implements AutoCloseable {
     }
   }
 
+  DamagedLogException describeMalformedBlock(long height, MalformedDataException cause) {
+    return log.describeMalformedRecord(height, cause);
+  }
+
   void sync() {
     log.sync();
   }
@@ -224,6 +226,17 @@ public final class BlockLog implements AutoCloseable {
   public void close() {
     evictionExecutor.close();
     log.close();
+  }
+
+  private static StoredBlock decodeBlock(byte[] payload) throws InvalidProtocolBufferException {
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(payload).newCodedInput();
+    input.enableAliasing(true);
+    StoredBlock block = StoredBlock.parser().parseFrom(input);
+    if (block.getCommitHash().size() != Hash.BYTES) {
+      throw new MalformedDataException(
+          "commit_hash has " + block.getCommitHash().size() + " bytes");
+    }
+    return block;
   }
 
   private void evictOldSegment() {
@@ -235,10 +248,9 @@ public final class BlockLog implements AutoCloseable {
 
   private long readBackfillHeight() {
     try {
-      Optional<byte[]> payload = backfillFile.read();
-      isBackfillPending = payload.isPresent();
-      long height = payload.map(bytes -> new ByteReader(bytes).readUvarint()).orElse(1L);
-      return Math.min(height, log.listSegmentFirstIndexes().getLast());
+      Optional<Long> height = backfillFile.read(bytes -> new ByteReader(bytes).readUvarint());
+      isBackfillPending = height.isPresent();
+      return Math.min(height.orElse(1L), log.listSegmentFirstIndexes().getLast());
     } catch (DamagedFileException e) {
       // The backfill finds the complete segments again, from the last one down.
       isBackfillPending = true;

@@ -95,7 +95,14 @@ public final class Ledger implements LedgerView, AutoCloseable {
 
   /** Replaces any state by one that is built from the genesis and the block log. */
   public static Ledger rebuild(LedgerEnvironment environment) throws IOException {
-    return recover(environment, true);
+    try {
+      return recover(environment, true);
+    } catch (StateDamagedException e) {
+      throw new StateDamagedException(
+          "The state cannot be rebuilt: %s. Move %s away to fetch the ledger again."
+              .formatted(e.getMessage(), environment.dataDirectory()),
+          e);
+    }
   }
 
   /** Opens a ledger at the end of its block log, unless its state is missing or damaged. */

@@ -106,8 +106,13 @@ final class StatusIndexReader implements Closeable {
     // The length is stored twice, so that a damaged offset cannot cause a huge allocation.
     ByteBuffer prefix = readBytes(startOffset, 2 * Integer.BYTES);
     requireIntact(length >= 0 && prefix.getInt() == length);
+    requireIntact(length <= handle.getSize() && length % StatusIndexFile.ENTRY_BYTES == 0);
     ByteBuffer entries = readBytes(startOffset + prefix.limit(), (int) length);
     requireIntact(prefix.getInt() == file.computeChecksum(splitBits, partition, entries));
+    for (int offset = Integer.BYTES; offset < length; offset += StatusIndexFile.ENTRY_BYTES) {
+      requireIntact(
+          Integer.toUnsignedLong(entries.getInt(offset)) <= file.lastHeight() - file.firstHeight());
+    }
     return entries;
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
 import org.wuhollow.core.block.Batches;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
@@ -27,6 +28,15 @@ final class StoredDecisions {
 
   /** Passes each decision at a selected index, and its expiry height, to {@code consumer}. */
   void readDecisions(long height, IntPredicate isSelected, ObjLongConsumer<Decision> consumer) {
+    try {
+      decodeDecisions(height, isSelected, consumer);
+    } catch (MalformedDataException e) {
+      throw blockLog.describeMalformedBlock(height, e);
+    }
+  }
+
+  private void decodeDecisions(
+      long height, IntPredicate isSelected, ObjLongConsumer<Decision> consumer) {
     StoredBlock block = blockLog.readBlock(height);
     if (block.getFlags().isEmpty()) {
       return;
@@ -71,9 +81,12 @@ final class StoredDecisions {
   }
 
   private static ValidityFlag getFlag(StoredBlock block, int index) {
-    ValidityFlag flag = ValidityFlag.forNumber(block.getFlags().byteAt(index));
+    ValidityFlag flag =
+        index < block.getFlags().size()
+            ? ValidityFlag.forNumber(block.getFlags().byteAt(index))
+            : null;
     if (flag == null) {
-      throw new IllegalStateException("a stored block has an unknown flag at index " + index);
+      throw new MalformedDataException("the flag at index " + index + " is missing or unknown");
     }
     return flag;
   }

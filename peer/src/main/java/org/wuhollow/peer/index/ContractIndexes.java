@@ -65,6 +65,19 @@ public final class ContractIndexes {
     if (height < generation.getMinHeight()) {
       return false;
     }
+    return terms.runSearch(
+        () -> {
+          visitTerms(generation, termPrefix, termFilter, start, visitor);
+          return true;
+        });
+  }
+
+  private static void visitTerms(
+      Generation generation,
+      String termPrefix,
+      Predicate<String> termFilter,
+      Candidate start,
+      Visitor visitor) {
     Iterator<PostingSource.Term> merged =
         Iterators.mergeSorted(
             generation.listSources().stream()
@@ -92,7 +105,6 @@ public final class ContractIndexes {
         break;
       }
     }
-    return true;
   }
 
   /** Sums the blocks up to exactly {@code height}, which must be the latest that was asked for. */
@@ -109,6 +121,11 @@ public final class ContractIndexes {
       throw new HistoryUnavailableException(
           "the peer holds no blocks before " + Instant.ofEpochMilli(generation.getMinTimeMs()));
     }
+    return totals.runSearch(() -> sumPostings(generation, namePrefix, startMs, endMs));
+  }
+
+  private static Map<String, BigInteger> sumPostings(
+      Generation generation, String namePrefix, long startMs, long endMs) {
     Map<String, BigInteger> sums = new TreeMap<>();
     for (PostingSource source : generation.listSources()) {
       for (Iterator<PostingSource.Term> names = source.iterateTerms(namePrefix);

@@ -84,6 +84,9 @@ final class Generation {
     var generation = new Generation(environment, definition, directory);
     generation.height = manifest.readUvarint();
     generation.minHeight = manifest.readUvarint();
+    if (Math.max(generation.height, generation.minHeight - 1) > environment.ledger().getHeight()) {
+      throw new IOException(directory + " includes blocks that the ledger does not have");
+    }
     generation.minTimeMs = manifest.readUvarint();
     generation.scannedPostingCount = manifest.readUvarint();
     generation.sealedPostingCount = manifest.readUvarint();

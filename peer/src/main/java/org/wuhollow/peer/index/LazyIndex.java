@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,6 +77,16 @@ final class LazyIndex {
       startBuild(() -> catchUp(createGeneration()));
     }
     return createNotReadyException();
+  }
+
+  /** Returns the result of {@code search}, or starts a rebuild if it finds a malformed run. */
+  <T> T runSearch(Supplier<T> search) {
+    try {
+      return search.get();
+    } catch (MalformedRunException e) {
+      LOG.warn("Rebuilding the index in {}: {}", directory, e.getMessage());
+      throw startRebuild();
+    }
   }
 
   IndexNotReadyException createNotReadyException() {

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.codec.MalformedDataException;
 
 /**
  * An immutable, memory-mapped file of postings.
@@ -39,7 +40,11 @@ final class Run implements PostingSource {
   }
 
   static Run open(Path path) throws IOException {
-    return new Run(ChecksummedFile.mapFile(path));
+    Run run = new Run(ChecksummedFile.mapFile(path));
+    if (run.termCount < 0 || run.termCount >= run.file.remaining() / Integer.BYTES) {
+      throw new IOException(path + " cannot hold its " + run.termCount + " terms");
+    }
+    return run;
   }
 
   static Run create(Path path, PostingSource source) throws IOException {
@@ -83,10 +88,23 @@ final class Run implements PostingSource {
   }
 
   private PostingSource.Term readTerm(int index) {
-    ByteReader reader =
-        new ByteReader(bytes.substring(file.getInt(tableOffset + Integer.BYTES * index)));
-    return new PostingSource.Term(
-        new String(reader.readBytes().toByteArray(), UTF_8), new Postings(reader.readBytes()));
+    int startOffset = getTermOffset(index);
+    int endOffset = getTermOffset(index + 1);
+    if (startOffset < 0 || startOffset > endOffset || endOffset > tableOffset) {
+      throw new MalformedRunException(
+          "term " + index + " has the offsets " + startOffset + " to " + endOffset);
+    }
+    ByteReader reader = new ByteReader(bytes.substring(startOffset, endOffset));
+    try {
+      return new PostingSource.Term(
+          new String(reader.readBytes().toByteArray(), UTF_8), new Postings(reader.readBytes()));
+    } catch (MalformedDataException e) {
+      throw new MalformedRunException("term " + index + " is malformed: " + e.getMessage());
+    }
+  }
+
+  private int getTermOffset(int index) {
+    return index == termCount ? tableOffset : file.getInt(tableOffset + Integer.BYTES * index);
   }
 
   private record Postings(ByteString encoded) implements Iterable<byte[]> {
@@ -101,12 +119,15 @@ final class Run implements PostingSource {
           if (reader.getRemaining() == 0) {
             return endOfData();
           }
-          int sharedLength = reader.readInt();
-          previous = Arrays.copyOf(previous, sharedLength + reader.readInt());
-          for (int i = sharedLength; i < previous.length; i++) {
-            previous[i] = (byte) reader.readByte();
+          try {
+            int sharedLength = reader.readInt("shared length", 0, previous.length);
+            int suffixLength = reader.readCount();
+            previous = Arrays.copyOf(previous, sharedLength + suffixLength);
+            reader.readRaw(previous, sharedLength, suffixLength);
+            return previous;
+          } catch (MalformedDataException e) {
+            throw new MalformedRunException("a posting is malformed: " + e.getMessage());
           }
-          return previous;
         }
       };
     }

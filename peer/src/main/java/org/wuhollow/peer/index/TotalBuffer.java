@@ -43,6 +43,9 @@ final class TotalBuffer implements IndexBuffer {
   }
 
   static long decodeTimeMs(byte[] posting) {
+    if (posting.length <= Long.BYTES) {
+      throw new MalformedRunException("a total's posting has " + posting.length + " bytes");
+    }
     return ByteBuffer.wrap(posting).getLong();
   }
 

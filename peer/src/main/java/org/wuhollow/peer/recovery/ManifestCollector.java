@@ -181,6 +181,7 @@ final class ManifestCollector {
       SnapshotManifest manifest = SnapshotManifest.parseFrom(bytes);
       if (manifest.getFormatVersion() != PinnedSnapshot.FORMAT_VERSION
           || manifest.getHeight() != height
+          || manifest.getWindowBlocksCount() > height
           || !isTrusted(ConfigurationChain.of(genesis, manifest).getLatest(), signers)) {
         throw new MalformedDataException("it has another version, height or set of signers");
       }

@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.storage.StateChunk;
 
 /**
  * Downloads numbered, verifiable parts from several sources at once, and hands them over in order.
@@ -35,6 +36,9 @@ final class ParallelDownload {
 
   /** Keeps two concurrent downloads below a source's limit of waiting requests. */
   private static final int MAX_CALLS_PER_SOURCE = 12;
+
+  /** The largest chunk with its framing. It also exceeds 1 MiB of blocks plus the largest block. */
+  private static final int MAX_PART_BYTES = StateChunk.MAX_BYTES + 16;
 
   private static final double INITIAL_LATENCY_NANOS = 50e6;
 
@@ -96,7 +100,11 @@ final class ParallelDownload {
       Optional<T> part;
       source.callPermits.acquire();
       try {
-        part = connections.tryCall(source.peer, TIMEOUT, call);
+        part =
+            connections.tryCall(
+                source.peer,
+                TIMEOUT,
+                stub -> call.callPeer(stub.withMaxInboundMessageSize(MAX_PART_BYTES)));
       } finally {
         source.callPermits.release();
       }

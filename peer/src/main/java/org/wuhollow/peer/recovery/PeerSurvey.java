@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.DescribeLedgerRequest;
 import org.wuhollow.protocol.LedgerDescription;
@@ -24,6 +25,9 @@ final class PeerSurvey {
 
   /** Organizations that are asked beyond the required count, in case some are down. */
   private static final int SPARE_ORGANIZATION_COUNT = 4;
+
+  /** A correct peer holds three at most. The choice among them takes quadratic time. */
+  private static final int MAX_SNAPSHOT_COUNT = 64;
 
   private final int nodeId;
   private final Supplier<NetworkConfiguration> configuration;
@@ -90,7 +94,8 @@ final class PeerSurvey {
             .setCommittedHeight(committedHeight)
             .build();
     Map<NodeDefinition, LedgerDescription> answers =
-        connections.callAll(peers, TIMEOUT, stub -> stub.describeLedger(request), _ -> false);
+        connections.callAll(
+            peers, TIMEOUT, stub -> checkDescription(stub.describeLedger(request)), _ -> false);
     Map<NodeDefinition, LedgerDescription> ordered = new LinkedHashMap<>();
     peers.stream()
         .filter(answers::containsKey)
@@ -135,6 +140,14 @@ final class PeerSurvey {
               byFailure.thenComparingInt(ledger -> ledger.getValue().getSnapshotHeightsCount())));
     }
     return entryByOrganization.values().stream().map(Map.Entry::getKey).toList();
+  }
+
+  private static LedgerDescription checkDescription(LedgerDescription ledger) {
+    if (ledger.getSnapshotHeightsCount() > MAX_SNAPSHOT_COUNT) {
+      throw new MalformedDataException(
+          "it lists " + ledger.getSnapshotHeightsCount() + " snapshots");
+    }
+    return ledger;
   }
 
   /** The highest ID relays blocks and the lowest takes most endorsements, so they come last. */

@@ -3,7 +3,6 @@ package org.wuhollow.peer.recovery;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -11,14 +10,21 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.ConfigurationException;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UnsupportedVersionException;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.commit.SnapshotInstaller;
 import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.peer.snapshot.BlockSummaries;
 import org.wuhollow.peer.snapshot.PinnedSnapshot;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateStoreFactory;
 import org.wuhollow.protocol.BlockSummary;
+import org.wuhollow.protocol.OrderedConfigurationUpdate;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.storage.AtomicFile;
@@ -56,12 +62,19 @@ final class StagedSnapshot implements AutoCloseable {
     this.directory = directory;
     this.manifest = manifest;
     this.chunks = chunks;
+    long firstHeight = manifest.getHeight() - manifest.getWindowBlocksCount() + 1;
+    if (manifest.getHeight() < 1 || firstHeight < 1) {
+      throw new DamagedFileException(directory, "its window starts at height " + firstHeight);
+    }
     window =
         SegmentedLog.open(
             fileSystem,
             directory.resolve(WINDOW_NAME),
-            LogOptions.startingAt(manifest.getHeight() - manifest.getWindowBlocksCount() + 1)
-                .withDamagedTailTruncation());
+            LogOptions.startingAt(firstHeight).withDamagedTailTruncation());
+    if (window.getFirstIndex() != firstHeight || window.getNextIndex() - 1 > manifest.getHeight()) {
+      window.close();
+      throw new DamagedFileException(directory, "its window has other heights than its manifest");
+    }
   }
 
   /** Prepares the directory for another snapshot. Chunk files stay, since some may belong to it. */
@@ -83,16 +96,15 @@ final class StagedSnapshot implements AutoCloseable {
 
   static Optional<StagedSnapshot> open(FileSystem fileSystem, Path directory) throws IOException {
     try {
-      byte[] bytes =
-          new AtomicFile(fileSystem, directory.resolve(MANIFEST_NAME)).read().orElse(null);
-      return bytes == null
+      SnapshotManifest manifest =
+          new AtomicFile(fileSystem, directory.resolve(MANIFEST_NAME))
+              .read(SnapshotManifest::parseFrom)
+              .orElse(null);
+      return manifest == null
           ? Optional.empty()
           : Optional.of(
               new StagedSnapshot(
-                  fileSystem,
-                  directory,
-                  SnapshotManifest.parseFrom(bytes),
-                  new ChunkFiles(fileSystem, directory)));
+                  fileSystem, directory, manifest, new ChunkFiles(fileSystem, directory)));
     } catch (DamagedFileException e) {
       delete(fileSystem, directory);
       return Optional.empty();
@@ -147,8 +159,13 @@ final class StagedSnapshot implements AutoCloseable {
 
   /** Throws {@link DamagedFileException} if a part is missing or damaged. */
   void install(LedgerEnvironment environment, RecoveryProgress progress) throws IOException {
-    SnapshotInstaller.installSnapshot(
-        environment, manifest, this::readWindowBlock, sink -> writeRows(sink, progress));
+    try {
+      checkManifest(environment.genesisConfiguration());
+      SnapshotInstaller.installSnapshot(
+          environment, manifest, this::readWindowBlock, sink -> writeRows(sink, progress));
+    } catch (MalformedDataException | ConfigurationException e) {
+      throw new DamagedFileException(directory, String.valueOf(e.getMessage()));
+    }
   }
 
   @Override
@@ -156,12 +173,38 @@ final class StagedSnapshot implements AutoCloseable {
     window.close();
   }
 
-  private StoredBlock readWindowBlock(long height) {
-    try {
-      return StoredBlock.parseFrom(window.read(height));
-    } catch (IOException e) {
-      throw new UncheckedIOException("staged block " + height + " is malformed", e);
+  /** Compares the manifest with its last block, before the installation changes any file. */
+  private void checkManifest(NetworkConfiguration genesis) {
+    if (manifest.getWindowBlocksCount() == 0) {
+      throw new MalformedDataException("window_blocks is empty");
     }
+    StoredBlock head = readWindowBlock(manifest.getHeight());
+    BlockHeader header = BlockHeader.decode(head.getBlock().getSignedHeader().getHeader());
+    long configurationNumber =
+        header.configurationNumber() + (header.kind() == BlockHeader.Kind.CONFIGURATION ? 1 : 0);
+    if (header.height() != manifest.getHeight()
+        || !Hash.fromBytes(manifest.getCommitHash()).equals(Hash.fromBytes(head.getCommitHash()))
+        || ConfigurationChain.of(genesis, manifest).getLatest().getNumber()
+            != configurationNumber) {
+      throw new MalformedDataException(
+          "height, commit_hash or configuration_updates does not match the last block");
+    }
+    long previousHeight = 0;
+    for (OrderedConfigurationUpdate update : manifest.getConfigurationUpdatesList()) {
+      if (update.getHeight() <= previousHeight || update.getHeight() > manifest.getHeight()) {
+        throw new MalformedDataException("a configuration update has height " + update.getHeight());
+      }
+      previousHeight = update.getHeight();
+    }
+  }
+
+  private StoredBlock readWindowBlock(long height) {
+    StoredBlock block = window.read(height, StoredBlock::parseFrom);
+    if (!BlockSummaries.summarize(block)
+        .equals(manifest.getWindowBlocks((int) (height - window.getFirstIndex())))) {
+      throw new MalformedDataException("block " + height + " differs from its summary");
+    }
+    return block;
   }
 
   /**
@@ -172,8 +215,11 @@ final class StagedSnapshot implements AutoCloseable {
     int count = manifest.getStateChunkHashesCount();
     try (ExecutorService decoder = Threads.createPool("snapshot-decoder", 1)) {
       Future<List<StateRecord>> next = decoder.submit(() -> decodeChunk(0));
+      ByteString lastKey = ByteString.EMPTY;
       for (int index = 0; index < count; index++) {
         List<StateRecord> records = next.get();
+        StateChunk.checkKeyOrder(lastKey, records.getFirst().key());
+        lastKey = records.getLast().key();
         int nextIndex = index + 1;
         next = decoder.submit(() -> decodeChunk(nextIndex));
         for (StateRecord row : records) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.state.RowScanner;
+import org.wuhollow.peer.state.StateDamagedException;
 import org.wuhollow.storage.StateChunk;
 
 /**
@@ -44,7 +45,7 @@ final class ChunkEncoder {
       nextStartKey = ByteString.copyFrom(key, 0, keyLength);
       return false;
     }
-    int valueOffset = findValueOffset(entry, entryOffset);
+    int valueOffset = findValueOffset(entry, entryOffset, entryOffset + entryLength);
     int valueLength = entryOffset + entryLength - valueOffset;
     records.writeUvarint(keyLength).writeRaw(key, 0, keyLength);
     records.writeRaw(entry, entryOffset, valueOffset - entryOffset);
@@ -53,24 +54,25 @@ final class ChunkEncoder {
   }
 
   /** Skips the entry's version, its guard count and its guards, which are all varints. */
-  private static int findValueOffset(byte[] entry, int entryOffset) {
-    int countOffset = skipVarint(entry, entryOffset);
-    int offset = skipVarint(entry, countOffset);
+  private static int findValueOffset(byte[] entry, int entryOffset, int endOffset) {
+    int countOffset = skipVarint(entry, entryOffset, endOffset);
+    int offset = skipVarint(entry, countOffset, endOffset);
     int guardCount = 0;
     for (int i = offset - 1; i >= countOffset; i--) {
       guardCount = (guardCount << 7) | (entry[i] & 0x7f);
     }
     for (int i = 0; i < guardCount; i++) {
-      offset = skipVarint(entry, offset);
+      offset = skipVarint(entry, offset, endOffset);
     }
     return offset;
   }
 
-  private static int skipVarint(byte[] bytes, int startOffset) {
-    int offset = startOffset;
-    while (bytes[offset] < 0) {
-      offset++;
+  private static int skipVarint(byte[] bytes, int startOffset, int endOffset) {
+    for (int offset = startOffset; offset < endOffset; offset++) {
+      if (bytes[offset] >= 0) {
+        return offset + 1;
+      }
     }
-    return offset + 1;
+    throw new StateDamagedException("the state store holds a malformed entry", null);
   }
 }

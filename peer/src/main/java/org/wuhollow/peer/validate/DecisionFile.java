@@ -54,17 +54,17 @@ final class DecisionFile {
             : ByteBuffer.wrap(
                 requireNonNull(file).readBytes((long) entryNumber * ENTRY_BYTES, ENTRY_BYTES));
     if (entry.getInt(CHECKED_BYTES) != computeChecksum(entry, 0, entryNumber)) {
-      throw new IOException("entry " + entryNumber + " of " + path + " is damaged");
+      throw describeDamage(entryNumber);
     }
     Hash id = new Hash(entry.getLong(), entry.getLong(), entry.getLong(), entry.getLong());
     long version = entry.getLong();
     int subject = entry.getInt();
+    ValidityFlag flag = ValidityFlag.forNumber(entry.get());
+    if (flag == null) {
+      throw describeDamage(entryNumber);
+    }
     return new Decision(
-        id,
-        Versions.getHeight(version),
-        Versions.getTransactionIndex(version),
-        requireNonNull(ValidityFlag.forNumber(entry.get())),
-        subject);
+        id, Versions.getHeight(version), Versions.getTransactionIndex(version), flag, subject);
   }
 
   void delete() throws IOException {
@@ -72,6 +72,10 @@ final class DecisionFile {
       file.close();
       fileSystem.deleteIfExists(path);
     }
+  }
+
+  private IOException describeDamage(int entryNumber) {
+    return new IOException("entry " + entryNumber + " of " + path + " is damaged");
   }
 
   private void extendOrWritePage() throws IOException {

@@ -29,6 +29,8 @@ import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.testsupport.ByteMutator;
 
 /** Compares the indexes with a model, across runs, rescans, restarts and damaged files. */
 class ContractIndexesTest {
@@ -106,6 +108,46 @@ class ContractIndexesTest {
   }
 
   @Test
+  void mutatedFileWithACorrectChecksumIsReadOrRebuilt() throws Exception {
+    for (int round = 0; round < 6; round++) {
+      commitRandomBlock();
+    }
+    var visitor =
+        new ContractIndexes.Visitor() {
+          @Override
+          public boolean visitTerm(String term) {
+            return true;
+          }
+
+          @Override
+          public boolean visitCandidate(ContractIndexes.Candidate candidate) {
+            return true;
+          }
+        };
+    Supplier<Boolean> search =
+        () ->
+            indexes.searchTerms(
+                chain.getHeight(),
+                "",
+                _ -> true,
+                new ContractIndexes.Candidate("", ByteString.EMPTY),
+                visitor);
+    int unchangedCount = 0;
+    for (int i = ByteMutator.scaleIterationCount(150); i > 0; i--) {
+      LocalFileSystem.INSTANCE.deleteRecursively(directory);
+      reopenIndexes();
+      runUntilReady(search);
+      runUntilReady(this::sumTotals);
+      mutateRandomFile();
+      reopenIndexes();
+
+      runUntilReady(search);
+      unchangedCount += runUntilReady(this::sumTotals).equals(expectedSums) ? 1 : 0;
+    }
+    assertThat(unchangedCount).isPositive();
+  }
+
+  @Test
   void doesNoWorkUntilFirstUse() throws Exception {
     commitRandomBlock();
     assertThat(builds).isEmpty();
@@ -171,6 +213,17 @@ class ContractIndexesTest {
       transactions.add(transaction);
     }
     ledger.commit(transactions.toArray(TestTransaction[]::new));
+  }
+
+  private void mutateRandomFile() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      List<Path> files = paths.filter(Files::isRegularFile).sorted().toList();
+      Path file = files.get(random.nextInt(files.size()));
+      ByteString content = ByteString.copyFrom(ChecksummedFile.mapFile(file));
+      ChecksummedFile.writeFile(
+          file,
+          ChecksummedFile.createWriter().writeRaw(new ByteMutator(random).mutateBytes(content)));
+    }
   }
 
   private void damageRandomFile() throws IOException {

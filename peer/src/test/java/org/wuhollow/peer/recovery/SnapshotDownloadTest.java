@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,7 @@ import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.protocol.BlockRange;
 import org.wuhollow.protocol.DescribeLedgerRequest;
 import org.wuhollow.protocol.HashedChunk;
 import org.wuhollow.protocol.HashedChunkList;
@@ -32,6 +34,8 @@ import org.wuhollow.protocol.ReadChunkRequest;
 import org.wuhollow.protocol.RecoveryServiceGrpc;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.StateChunkData;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.protocol.StoredBlockList;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.StateChunk;
 
@@ -43,6 +47,7 @@ class SnapshotDownloadTest {
   private final List<String> servedChunks = new CopyOnWriteArrayList<>();
   private volatile List<String> unsignedChunks = SIGNED_CHUNKS;
   private volatile boolean isSigning = true;
+  private volatile int snapshotCount = 1;
   private Path stagingDirectory;
   private NetworkConfiguration genesis;
   private NodeContext context;
@@ -93,6 +98,27 @@ class SnapshotDownloadTest {
     assertThat(servedChunks).containsExactlyInAnyOrderElementsOf(SIGNED_CHUNKS);
   }
 
+  @Test
+  void sourceThatListsTooManySnapshotsIsDropped() {
+    snapshotCount = 170_000;
+
+    assertThatThrownBy(() -> stageSnapshot(createDownload()))
+        .isInstanceOf(SourcesUnavailableException.class);
+
+    assertThat(connections.hasLied(genesis.getPeers().getFirst())).isTrue();
+  }
+
+  @Test
+  void oversizedPartIsRefusedBeforeItIsBuffered() {
+    var download = new ParallelDownload(connections, genesis.getPeers(), 1);
+
+    assertThatThrownBy(
+            () ->
+                download.downloadParts(
+                    1, _ -> stub -> stub.readBlocks(BlockRange.getDefaultInstance()), (_, _) -> {}))
+        .isInstanceOf(SourcesUnavailableException.class);
+  }
+
   private void assertSignedChunksAreStaged() {
     for (int i = 0; i < SIGNED_CHUNKS.size(); i++) {
       assertThat(stagingDirectory.resolve(i + ".chunk")).hasContent(SIGNED_CHUNKS.get(i));
@@ -124,7 +150,11 @@ class SnapshotDownloadTest {
         DescribeLedgerRequest request, StreamObserver<LedgerDescription> responses) {
       sendResponse(
           responses,
-          LedgerDescription.newBuilder().setIsReady(true).addSnapshotHeights(HEIGHT).build());
+          LedgerDescription.newBuilder()
+              .setIsReady(true)
+              .addAllSnapshotHeights(
+                  LongStream.range(HEIGHT, HEIGHT + snapshotCount).boxed().toList())
+              .build());
     }
 
     @Override
@@ -174,6 +204,12 @@ class SnapshotDownloadTest {
       sendResponse(
           responses,
           StateChunkData.newBuilder().setRecords(ByteString.copyFromUtf8(chunk)).build());
+    }
+
+    @Override
+    public void readBlocks(BlockRange range, StreamObserver<StoredBlockList> responses) {
+      var block = StoredBlock.newBuilder().setFlags(ByteString.copyFrom(new byte[17 << 20]));
+      sendResponse(responses, StoredBlockList.newBuilder().addBlocks(block).build());
     }
 
     private static ByteString computeHash(String chunk) {

@@ -31,6 +31,7 @@ import org.wuhollow.peer.state.StateRow;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.testsupport.ByteMutator;
+import org.wuhollow.testsupport.PayloadMutator;
 import org.wuhollow.transport.TlsCredential;
 import org.wuhollow.transport.UpdatesFile;
 
@@ -79,6 +80,27 @@ final class FileFuzzTest {
           assertThat(audit.failures().isEmpty()).isEqualTo(mutated.equals(original));
         },
         IOException.class);
+  }
+
+  @Test
+  void auditReportsMutatedBlocksWithCorrectChecksums() throws IOException {
+    Path blocks = fixture.createLedgerEnvironment(Fixture.SORTED_RUNS_PEER).getBlockDirectory();
+    Path original = directory.resolve("original-blocks");
+    Fixture.copyFiles(blocks, original);
+    var payloadMutator = new PayloadMutator(new Random(1));
+    int reportedCount = 0;
+    int iterationCount = ByteMutator.scaleIterationCount(10);
+
+    for (int i = 0; i < iterationCount; i++) {
+      payloadMutator.mutateLogRecord(LocalFileSystem.INSTANCE, blocks);
+      reportedCount +=
+          Auditor.audit(AuditOptions.of(fixture.getCluster().path())).failures().isEmpty() ? 0 : 1;
+      LocalFileSystem.INSTANCE.deleteRecursively(blocks);
+      Fixture.copyFiles(original, blocks);
+    }
+
+    // A few mutations give another encoding of the same block.
+    assertThat(reportedCount).isGreaterThanOrEqualTo(iterationCount * 9 / 10);
   }
 
   @Test

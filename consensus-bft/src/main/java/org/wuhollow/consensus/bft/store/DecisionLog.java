@@ -41,8 +41,7 @@ public final class DecisionLog {
       return null;
     }
     try {
-      ByteReader reader = new ByteReader(log.read(sequence));
-      return new Decision(Entry.decode(reader), Certificate.decode(reader));
+      return log.read(sequence, DecisionLog::decodeDecision);
     } catch (DamagedLogException e) {
       LOGGER.warn("{}; other orderers have this decision", e.getMessage());
       return null;
@@ -73,5 +72,10 @@ public final class DecisionLog {
 
   void close() {
     log.close();
+  }
+
+  private static Decision decodeDecision(byte[] payload) {
+    ByteReader reader = new ByteReader(payload);
+    return new Decision(Entry.decode(reader), Certificate.decode(reader));
   }
 }

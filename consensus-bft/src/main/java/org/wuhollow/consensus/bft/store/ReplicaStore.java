@@ -20,8 +20,8 @@ import org.wuhollow.consensus.bft.message.Message.Equivocation;
 import org.wuhollow.consensus.bft.message.SignedVote;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.orderer.consensus.Scheduler;
-import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.DamagedLogException;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LogOptions;
@@ -41,7 +41,6 @@ public final class ReplicaStore implements AutoCloseable {
   private static final int ENTRY_RECORD = 3;
   private static final int EQUIVOCATION_RECORD = 4;
 
-  private final Path directory;
   private final SegmentedLog writeAheadLog;
   private final DecisionLog decisionLog;
   private final GroupCommit groupCommit;
@@ -74,7 +73,6 @@ public final class ReplicaStore implements AutoCloseable {
       int checkpointIntervalRecords) {
     LogOptions options =
         LogOptions.startingAt(1).withSegmentBytes(segmentBytes).withDamagedTailTruncation();
-    this.directory = directory;
     this.writeAheadLog = SegmentedLog.open(fileSystem, directory.resolve("wal"), options);
     this.decisionLog =
         new DecisionLog(SegmentedLog.open(fileSystem, directory.resolve("decisions"), options));
@@ -235,13 +233,16 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   private void replayRecord(long index) {
-    ByteReader reader;
     try {
-      reader = new ByteReader(writeAheadLog.read(index));
+      applyRecord(new ByteReader(writeAheadLog.read(index)));
     } catch (DamagedLogException e) {
       LOGGER.warn("{}; the rejoin recovers its content from other orderers", e.getMessage());
-      return;
+    } catch (MalformedDataException e) {
+      throw writeAheadLog.describeMalformedRecord(index, e);
     }
+  }
+
+  private void applyRecord(ByteReader reader) {
     int type = reader.readByte();
     switch (type) {
       case VIEW_RECORD -> viewCertificate = Certificate.decode(reader);
@@ -254,7 +255,7 @@ public final class ReplicaStore implements AutoCloseable {
         Equivocation proof = new Equivocation(SignedVote.decode(reader), SignedVote.decode(reader));
         equivocations.put(proof.getOrdererId(), proof);
       }
-      default -> throw new DamagedFileException(directory, "unknown record type " + type);
+      default -> throw new MalformedDataException("unknown record type " + type);
     }
   }
 }

@@ -2,6 +2,7 @@ package org.wuhollow.peer.state.runs;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.peer.state.StateDamagedException;
 
 /** Decodes the prefix-compressed records of one block whose checksum has been verified. */
 final class BlockCursor extends Cursor {
@@ -25,6 +26,8 @@ final class BlockCursor extends Cursor {
     int sharedLength = readLength();
     int suffixLength = readLength();
     valueLength = readLength();
+    requireIntact(
+        sharedLength <= keyLength && suffixLength + valueLength <= blockLength - position);
     setKey(sharedLength, valueBuffer, position, suffixLength);
     valueOffset = position + suffixLength;
     position = valueOffset + valueLength;
@@ -39,6 +42,7 @@ final class BlockCursor extends Cursor {
       int suffixLength = readLength();
       int length = readLength();
       int suffixEnd = position + suffixLength;
+      requireIntact(suffixEnd + length <= blockLength);
       if (sharedLength < matchedLength) {
         return null;
       }
@@ -56,13 +60,22 @@ final class BlockCursor extends Cursor {
     return null;
   }
 
+  /** Returns less than 2^28, so that a sum of lengths cannot overflow. */
   private int readLength() {
+    requireIntact(position < blockLength);
     int group = valueBuffer[position++];
     int length = group & 0x7f;
     for (int shift = 7; group < 0; shift += 7) {
+      requireIntact(position < blockLength && shift < 28);
       group = valueBuffer[position++];
       length |= (group & 0x7f) << shift;
     }
     return length;
+  }
+
+  private static void requireIntact(boolean condition) {
+    if (!condition) {
+      throw new StateDamagedException("a state table holds a malformed block", null);
+    }
   }
 }

@@ -3,6 +3,7 @@ package org.wuhollow.peer.state.runs;
 import java.util.List;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.codec.MalformedDataException;
 
 /**
  * The durable description of a store. Replacing it is the only commit point.
@@ -25,6 +26,9 @@ record Manifest(KeyHasher hasher, byte[] savepoint, List<RunMetadata> runs) {
             reader.readList(
                 run -> new RunMetadata(run.readInt(), run.readList(TableMetadata::decode))));
     reader.requireEnd();
+    if (manifest.runs.isEmpty()) {
+      throw new MalformedDataException("it has no base run");
+    }
     return manifest;
   }
 

@@ -104,10 +104,8 @@ final class Table {
   /** Reads a block into {@code blockBuffer} if it fits, and otherwise into a new array. */
   byte @Nullable [] find(byte[] key, long hash, byte[] lineBuffer, byte[] blockBuffer) {
     int bucketCount = metadata.bucketCount();
-    // The writer leaves free entries, so some bucket ends the probe sequence.
-    for (int bucket = TableFormat.getBucket(hash, bucketCount);
-        ;
-        bucket = (bucket + 1) % bucketCount) {
+    int bucket = TableFormat.getBucket(hash, bucketCount);
+    for (int probeCount = 0; probeCount < bucketCount; probeCount++) {
       readVerified(metadata.getLineOffset(bucket), lineBuffer, LINE_BYTES);
       for (int position = Integer.BYTES; position < LINE_BYTES; position += Integer.BYTES) {
         int entry = (int) INT.get(lineBuffer, position);
@@ -125,7 +123,10 @@ final class Table {
           }
         }
       }
+      bucket = (bucket + 1) % bucketCount;
     }
+    // The writer leaves free entries, so some bucket ends the probe sequence.
+    throw describeDamage(metadata.getLineOffset(bucket));
   }
 
   int getBucketOffset(long hash) {
@@ -174,6 +175,9 @@ final class Table {
   }
 
   private int readBlockLength(int offset) {
+    if (offset < 0 || offset >= metadata.blocksEndOffset()) {
+      throw describeDamage(offset);
+    }
     int length = content.get(TableFormat.FILE_INT, offset + (long) Integer.BYTES);
     if (length < TableFormat.BLOCK_HEADER_BYTES || length > metadata.blocksEndOffset() - offset) {
       throw describeDamage(offset);

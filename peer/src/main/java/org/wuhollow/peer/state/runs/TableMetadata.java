@@ -12,12 +12,13 @@ import org.wuhollow.core.codec.ByteWriter;
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and searched without a wrapper.
 record TableMetadata(
     long number, int blocksEndOffset, int blockCount, int bucketCount, byte[] firstKey) {
+  /** The bounds keep every offset in the file below 2^31. */
   static TableMetadata decode(ByteReader reader) {
     return new TableMetadata(
         reader.readUvarint(),
-        reader.readInt(),
-        reader.readInt(),
-        reader.readInt(),
+        reader.readInt("blocksEndOffset", TableFormat.FIRST_BLOCK_OFFSET + 1, 1 << 30),
+        reader.readInt("blockCount", 1, TableFormat.OFFSET_MASK),
+        reader.readInt("bucketCount", 1, TableFormat.OFFSET_MASK),
         reader.readBytes().toByteArray());
   }
 

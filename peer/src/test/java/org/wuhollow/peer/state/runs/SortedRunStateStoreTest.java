@@ -11,8 +11,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.config.OrganizationSet;
@@ -25,6 +28,7 @@ import org.wuhollow.peer.state.StateModel;
 import org.wuhollow.peer.state.StateSnapshot;
 import org.wuhollow.peer.state.StateStore;
 import org.wuhollow.peer.state.StateStoreFactory;
+import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.FileHandle;
 import org.wuhollow.testsupport.ByteMutator;
 import org.wuhollow.testsupport.InMemoryFileSystem;
@@ -121,6 +125,88 @@ class SortedRunStateStoreTest {
       }
     }
     assertThat(damageCount).isPositive();
+  }
+
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void mutatedTableWithCorrectChecksumsIsReadOrDamaged() throws IOException {
+    Random random = new Random(1);
+    int damageCount = 0;
+    for (int i = ByteMutator.scaleIterationCount(200); i > 0; i--) {
+      TableMetadata table = createTable(5);
+      int lineNumber = random.nextInt(4);
+      int offset =
+          lineNumber < 2 ? table.getLineOffset(lineNumber) : TableFormat.FIRST_BLOCK_OFFSET;
+      changeTable(
+          table, offset, bytes -> new ByteMutator(random).mutateRange(bytes, 4, bytes.length - 4));
+      try {
+        readTable();
+      } catch (StateDamagedException e) {
+        damageCount++;
+      }
+    }
+    assertThat(damageCount).isPositive();
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void hashIndexWithoutAFreeEntryIsDamaged() throws IOException {
+    TableMetadata table = createTable(1);
+    changeTable(
+        table,
+        table.getLineOffset(0),
+        line -> {
+          for (int offset = 0; offset < line.length; offset += Integer.BYTES) {
+            ByteBuffer.wrap(line).putInt(offset, 1);
+          }
+        });
+
+    assertThatThrownBy(this::readTable).isInstanceOf(StateDamagedException.class);
+  }
+
+  private TableMetadata createTable(int rowCount) throws IOException {
+    var entry = new StateEntry(1, OrganizationSet.of(1), ByteString.copyFromUtf8("v"));
+    factory
+        .create(
+            sink ->
+                IntStream.range(0, rowCount)
+                    .forEach(i -> sink.addRow(ByteString.copyFrom(createKey(i).getBytes()), entry)),
+            encodeSavepoint(0))
+        .close();
+    return Manifest.decode(
+            new AtomicFile(fileSystem, DIRECTORY.resolve("manifest")).read().orElseThrow())
+        .runs()
+        .getFirst()
+        .tables()
+        .getFirst();
+  }
+
+  /** Changes the block or line at {@code offset}, and gives it a correct checksum. */
+  private void changeTable(TableMetadata table, int offset, Consumer<byte[]> change)
+      throws IOException {
+    try (FileHandle file = fileSystem.openForWriting(DIRECTORY.resolve("1.table"))) {
+      int length =
+          offset < table.blocksEndOffset()
+              ? ByteBuffer.wrap(file.readBytes(offset, 8)).getInt(4)
+              : TableFormat.LINE_BYTES;
+      byte[] bytes = file.readBytes(offset, length);
+      change.accept(bytes);
+      file.write(
+          offset,
+          ByteBuffer.wrap(bytes)
+              .putInt(0, TableFormat.computeChecksum(table.number(), offset, bytes, 0, length)));
+    }
+  }
+
+  private void readTable() throws IOException {
+    try (StateStore store = factory.open().orElseThrow();
+        StateSnapshot snapshot = store.createSnapshot()) {
+      List<StateKey> keys =
+          IntStream.range(0, 6).mapToObj(SortedRunStateStoreTest::createKey).toList();
+      var _ = snapshot.scan(ByteString.fromHex("00"), ByteString.fromHex("ffff"), 100);
+      keys.forEach(snapshot::get);
+      var _ = snapshot.getAll(keys);
+    }
   }
 
   private static void applyUntilFailure(StateStore store, List<StateModel> modelBySavepoint)
