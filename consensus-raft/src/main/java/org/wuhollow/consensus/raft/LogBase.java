@@ -31,6 +31,9 @@ final class LogBase {
       throw new IOException("The Raft log base file is not of version " + VERSION);
     }
     position = new LogPosition(input.getLong(), input.getLong());
+    if (position.term() < 1 || position.index() < 0) {
+      throw new IOException("The Raft log base file holds the impossible position " + position);
+    }
     isLogObsolete = input.get() != 0;
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.orderer.consensus.DecisionPosition;
 
 /** The term and index of a log entry, ordered as Raft compares the ends of two logs. */
@@ -19,6 +20,10 @@ record LogPosition(long term, long index) implements Comparable<LogPosition> {
   static LogPosition fromDecision(DecisionPosition position) {
     if (position.sequence() == 0) {
       return EMPTY;
+    }
+    if (position.resumeToken().size() != Long.BYTES) {
+      throw new MalformedDataException(
+          "the resume token of decision " + position.sequence() + " is not a Raft term");
     }
     return new LogPosition(
         position.resumeToken().asReadOnlyByteBuffer().getLong(), position.sequence());

@@ -13,6 +13,7 @@ final class RatisDirectory {
   private final FileSystem fileSystem;
   private final Path root;
   private final Path segmentDirectory;
+  private final VoteFile voteFile;
 
   /** Only Ratis's log writer uses it while a server runs. */
   private volatile @Nullable Path syncedOpenSegment;
@@ -21,10 +22,15 @@ final class RatisDirectory {
     this.fileSystem = fileSystem;
     this.root = root;
     this.segmentDirectory = root.resolve(RatisServer.GROUP_ID.getUuid().toString(), "current");
+    this.voteFile = new VoteFile(fileSystem, segmentDirectory);
   }
 
   Path getRoot() {
     return root;
+  }
+
+  VoteFile getVoteFile() {
+    return voteFile;
   }
 
   /** Deletes the log of a stopped server, and keeps its term and vote. */
@@ -40,11 +46,11 @@ final class RatisDirectory {
   /** Leaves a stopped server with a durable log that has no gap after {@code baseIndex}. */
   void prepareStart(long baseIndex) throws IOException {
     syncedOpenSegment = null;
-    if (fileSystem.exists(segmentDirectory)) {
-      // This copy of the epoch's membership has no checksum, and would override the configuration.
-      fileSystem.deleteIfExists(segmentDirectory.resolve("raft-meta.conf"));
-      SegmentRepair.repairLog(fileSystem, segmentDirectory, baseIndex);
-    }
+    fileSystem.createDirectories(segmentDirectory);
+    voteFile.restoreRatisMetadata();
+    // This copy of the epoch's membership has no checksum, and would override the configuration.
+    fileSystem.deleteIfExists(segmentDirectory.resolve("raft-meta.conf"));
+    SegmentRepair.repairLog(fileSystem, segmentDirectory, baseIndex);
   }
 
   /** Makes the directories durable that a starting server has created. */

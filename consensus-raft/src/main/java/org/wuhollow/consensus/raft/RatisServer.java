@@ -109,7 +109,7 @@ final class RatisServer implements AutoCloseable {
       if (getLog().loadMetadata().getTerm() != term) {
         getLog().persistMetadata(RaftStorageMetadata.valueOf(term, null));
       }
-      directory.syncEntries();
+      directory.getVoteFile().saveTerm(term);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write term " + term, e);
     }
@@ -119,6 +119,8 @@ final class RatisServer implements AutoCloseable {
   void becomeCandidateAfter(long term) throws IOException {
     synchronized (division) {
       if (getInfo().isFollower() && getInfo().getCurrentTerm() == term) {
+        // Ratis votes for this replica on a thread of its own.
+        directory.getVoteFile().saveVote(term + 1, Membership.toOrdererId(division.getId()));
         roleChanges.becomeCandidate();
       }
     }
@@ -138,7 +140,7 @@ final class RatisServer implements AutoCloseable {
     }
     boolean isGranted = server.requestVote(proto.build()).getServerReply().getSuccess();
     if (isGranted) {
-      directory.syncEntries();
+      directory.getVoteFile().saveVote(request.term(), candidateId);
       durableTerm = request.term();
     }
     return isGranted;

@@ -169,6 +169,40 @@ final class RaftConformanceTest extends ConformanceSuite {
     assertThat(cluster.getOrderer(1).getAppliedValues()).containsAll(values);
   }
 
+  /** A single orderer trusts its disk, as one does for which an operator has vouched. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "term=0\nvotedFor=", "term=-7\nvotedFor=", "term=90000\nvotedFor=2"})
+  void damagedRaftMetaChangesNoTerm(String content) throws IOException {
+    List<Integer> allIds = startCluster(1);
+    cluster.decideValues(allIds, 1);
+    long previousTerm = cluster.getOrderer(1).getStatus().view();
+    cluster.stopOrderers(allIds);
+    Files.writeString(getSegmentDirectory(1).resolve("raft-meta"), content);
+
+    cluster.startOrderers(allIds);
+    cluster.decideValues(allIds, 1);
+
+    assertThat(cluster.getOrderer(1).getStatus().view()).isBetween(previousTerm + 1, 1_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void missingOrDamagedVoteFileStopsTheOrderer(boolean isMissing) throws IOException {
+    List<Integer> allIds = startCluster(1);
+    cluster.decideValues(allIds, 1);
+    cluster.stopOrderers(allIds);
+    Path file = getSegmentDirectory(1).resolve("vote");
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 13));
+    if (isMissing) {
+      Files.delete(file);
+    }
+
+    cluster.startOrderers(allIds);
+
+    assertThat(FailureText.describeNodeFailure(cluster.waitForFailure()))
+        .contains(file + " is damaged", "rejoins as one that has lost its disk");
+  }
+
   @Test
   void failedWriteOfTheLogNamesPathCauseAndRemedy() throws IOException {
     List<Integer> allIds = startCluster(1);
