@@ -2,8 +2,9 @@
 
 The code was read against the source of Ratis 3.3.0, ACCP 2.5.0 and RocksDB's Java binding 11.8.1,
 against RocksDB's wiki and pull requests, and against gRPC's source. The gRPC source was a later
-snapshot; its keepalive limits were confirmed in the bytecode of 1.85.1. The C++ of RocksDB, AWS-LC
-and Netty's own source were not read.
+snapshot; its keepalive limits were confirmed in the bytecode of 1.85.1. A second pass read the
+functions named below in RocksDB's C++ and JNI code (11.8.1), Netty (4.2.17) and gRPC (1.85.1), each at
+the tag that the product uses. AWS-LC, BoringSSL, Netty's C code and its HTTP/2 codec were not read.
 
 ## A full disk without a cause
 
@@ -51,19 +52,43 @@ stops and asks the operator to copy the file.
 | Failed creation of a segment | Reported with the next entry. | None. Tested. |
 | Sizes | A value has at most 1 MiB, within the entry and buffer limits that we set. | None. |
 
-Two gaps remain. `raft-meta` has no checksum, so a changed digit gives another term. A failed
-truncation is ignored by Ratis, which then closes itself at the next append; the node stops and names
-the directory, but not the root cause.
+One gap remains. A failed truncation is ignored by Ratis, which then closes itself at the next append;
+the node stops and names the directory, but not the root cause.
+
+### A damaged `raft-meta`
+
+The file holds the term and the vote as text, without a checksum. With one orderer that had led term 1:
+
+| Content | Result before the change |
+|---|---|
+| Empty | The start failed with the remedy. |
+| Term 0 or -7, and no vote | The orderer was elected in term 1 again. |
+| Term 90,000 | Accepted, although the rejoin rule requires that a quorum held the term before. |
+
+In a larger network the rejoin rule fences a lowered term like an old disk, unless an operator vouches.
+
+| Option | Result |
+|---|---|
+| Compare the term with the last entry of the log | Misses a vote in a term without entries. Not built. |
+| Keep a checksum of `raft-meta` | Ratis writes it on its own threads, so a crash would look like damage. Not built. |
+| Keep term and vote in an atomic file, and write `raft-meta` from it at each start | Chosen. It adds one fsync per term or vote, and two for a candidate. Not timed. |
+
+A damaged or missing `vote` file stops the orderer with the remedy. The Raft fixture was regenerated.
 
 ## RocksDB
 
 | Checked | Finding |
 |---|---|
 | Recovery without the write-ahead log | Pull request 9338 says that a prefix of the writes is promised only with `atomic_flush`. It is now set. No failure was seen without it, and no test covers it. |
-| Background errors | They make the store read-only, so the next write stops the peer. |
+| Background errors (`ErrorSeverityMap`, `DelayWrite`) | The first pass concluded that each makes the store read-only. That was wrong: a compaction without space is a soft error, writes continue, and at 36 files they wait without a limit. `RocksErrorListener` now fails the next write. `RocksStateStoreTest` reproduces the unreported error, but not the stall. |
 | `close` | Ignores errors. The flush before it reports them. |
 | Iterators | `status` is checked, and the upper bound's slice outlives the iterator. |
 | Snapshots | Use after release is undefined. `PublishedState` counts references, and the store stays open while a reader remains. |
+| Paths (`rocksdb_open_helper`) | JNI passes modified UTF-8, so a character above U+FFFF gave "No such file or directory". Such a path is now refused by name. Tested. |
+| Close order (`closeDatabase`, `releaseSnapshot`, `~SstFileWriter`) | The JNI code checks no handle. We close iterators, snapshots, database and options in that order. An unfinished table is abandoned safely. |
+| Buffers (`WriteBatch`, `Slice`, `get`, `key`) | All copy, and a failed `get` throws. |
+| Syncs (flush, compaction, ingestion, manifest) | Each syncs its file, and the first three their directory. |
+| Bulk load (`SstFileWriter`) | `Finish` syncs. Keys out of order gave a generic error; a snapshot's chunks are now checked for order. |
 
 ## ACCP
 
@@ -80,6 +105,25 @@ the directory, but not the root cause.
 | Server keepalive | Raised to at least 10 s, so the earlier 2 s never applied. The present 30 s does. |
 | Retries, proxies, service configuration | All disabled, so gRPC repeats no request. |
 | Flow control | A fixed window turns automatic tuning off, as intended. `StreamWriter` bounds what gRPC would buffer without limit, and serializes calls. |
+
+## Netty
+
+The project holds no `ByteBuf` itself.
+
+| Checked | Finding | Change |
+|---|---|---|
+| Compression (`MessageDeframer`) | gRPC accepts gzip by default. The quota counted the compressed bytes, and an event loop expanded up to 16 MiB. | Refused in both directions. The server's side is tested. |
+| Buffered frames (`NettyServerStream`, `CompositeReadableBuffer`) | Up to 1,000 small frames of a stream each retain the buffer that they arrived in. The quota counted only their payload. | From the third on, a fragment counts as at least 16 KiB. Tested at the quota, not on a connection. |
+| Response size | One lying source could answer 12 parallel requests of a catch-up with 64 MiB each. | At most 16 MiB each. Tested. |
+| An `Error` in a loop (`EpollIoHandler`, `SingleThreadEventExecutor`) | Netty logs it and ends the loop, whose connections then hang. | The node stops. The test ends a loop by a shutdown. |
+| TLS lifetimes (`SslHandler`, `OpenSslContext`) | A handler releases its engine, an engine retains its context, and a finalizer releases the context. | None. An explicit release could race with a connection attempt. |
+| Key material | Not cached, so a renewed certificate is used. | None. |
+
+One gap remains. Netty limits direct memory to the heap size, and at that limit fails whichever
+connection allocates next. The quotas apply per organization, and their sum can exceed that limit.
+They also omit handshakes in progress and messages that a handler has not requested. On a small heap,
+hostile members can therefore disturb others' connections, and 12 responses of 16 MiB can still exhaust
+a recovering peer. This follows from the source and was not reproduced.
 
 ## Decoders
 
@@ -104,6 +148,35 @@ coverage guidance.
 | Status index, RocksDB directory, the audit's log and state readers | `FileFuzzTest` | |
 | `node.yaml`, keys, certificates, approval, `updates.bin` | `FileFuzzTest` | Bad text gave "Input length = 1" and no file name. A certificate name with invalid UTF-8 threw an unchecked exception. Both fixed. |
 
+### Behind correct checksums and signatures
+
+These tests mutate content and then compute its checksum, hash or signatures again. The long campaign
+used `-Dfuzz.scale=30 -Dtest.heap=256m`. Every finding is fixed.
+
+| Content | Test | Finding |
+|---|---|---|
+| bft messages of one signer, in a running cluster | `ReplicaFuzzTest` | |
+| Batches and proposed values | `MessageFuzzTest` | |
+| Signed blocks through their commit, approved configurations with their policies | `DecoderFuzzTest` | |
+| A proof's signed statement | `ProofVerifierTest` | |
+| Snapshot manifest, chunks and window | `SnapshotFuzzTest` | Each threw an exception that the start does not handle. The snapshot is now discarded. |
+| Peer's block log, configuration history, backfill file, state manifest and savepoint | `LedgerFuzzTest` | A block and the backfill file threw without a file name or a repair, and a failed rebuild without a remedy. |
+| Status index, three chosen heights only | `LedgerFuzzTest` | An index error, or `UNKNOWN` without a rebuild. |
+| State tables | `SortedRunStateStoreTest` | An index error. A hash index without a free entry caused an endless loop. |
+| Report index runs and manifests | `ContractIndexesTest` | An index error. Reading a term also copied the rest of its run. |
+| Decision file | `DecoderFuzzTest` | An unknown flag threw an undocumented exception. |
+| Orderer's headers with ordering metadata, payloads, configurations and equivocations | `StoreFuzzTest` | Each stopped the start without a file name. |
+| bft write-ahead log and decisions | `ReplicaFuzzTest` | An exception without a file name. |
+| Raft vote file | `VoteFileTest` | |
+| Blocks as the audit reads them | `FileFuzzTest` | |
+
+Reading the code found one more: a source could list 170,000 snapshot heights, among which a
+recovering peer chose in quadratic time. Such a source is now dropped (`SnapshotDownloadTest`).
+
+Well-formed but wrong content behind a correct checksum is accepted, such as another value in a state
+table. The tests do not claim otherwise.
+
 Not fuzzed: the grain contract's records, which only the contract writes; the gateway's requests and
-token files; and content behind a correct checksum or a quorum's signatures (index runs, savepoints,
-ordering metadata, the fields of a manifest).
+token files; the recovery service's responses on a connection; a compaction of mutated tables; an
+orderer's ordering after it started from mutated records; and, behind their checksums, the Raft log
+base and the formats of Ratis and RocksDB.
