@@ -104,7 +104,7 @@ public final class Benchmark {
       var localOrganizations = new BitSet();
       organizations.keySet().forEach(localOrganizations::set);
       LoadModel model = LoadModel.createModel(workload, records, localOrganizations, height);
-      follower.replayBlocks(height, model);
+      follower.replayBlocks(height, model, options.timeout());
       try (HistoryWriter _ = openHistory(clients)) {
         return measureLoad(model, clients, follower);
       }

@@ -2,6 +2,7 @@ package org.wuhollow.bench.load;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -40,21 +41,37 @@ final class LedgerFollower implements AutoCloseable {
     this.progress = progress;
   }
 
-  /** Applies the blocks up to endHeight to the model. */
-  void replayBlocks(long endHeight, LoadModel model) throws IOException, InterruptedException {
+  /** Applies the blocks up to endHeight to the model, and waits up to blockTimeout for each. */
+  void replayBlocks(long endHeight, LoadModel model, Duration blockTimeout)
+      throws IOException, InterruptedException {
     long progressNanos = System.nanoTime();
     while (height < endHeight) {
       if (System.nanoTime() - progressNanos >= 0) {
         progress.accept("reading the blocks of earlier runs: " + height + " of " + endHeight);
         progressNanos = System.nanoTime() + PROGRESS_INTERVAL_NANOS;
       }
-      for (RecordChange change : takeChanges()) {
+      for (RecordChange change : awaitChanges(blockTimeout)) {
         switch (change) {
           case RecordChange.Receipt(int slot, var state) ->
               model.table().applyChange(slot, state, height);
           case RecordChange.Inflow(int balance, long quantity) ->
               model.stocks().recordIssue(balance, quantity);
         }
+      }
+    }
+  }
+
+  private List<RecordChange> awaitChanges(Duration timeout)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return takeChanges();
+      } catch (IOException e) {
+        if (System.nanoTime() - startNanos >= timeout.toNanos()) {
+          throw e;
+        }
+        progress.accept("retrying: " + e.getMessage());
       }
     }
   }
