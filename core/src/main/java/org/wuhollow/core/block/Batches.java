@@ -33,6 +33,11 @@ public final class Batches {
     return bundles;
   }
 
+  /** Returns the declared count, and checks nothing after it. */
+  public static int readBundleCount(ByteString batch) {
+    return new ByteReader(batch).readInt("bundle count", 1, Bundle.MAX_TRANSACTIONS);
+  }
+
   /** Checks the framing and returns the sum of the bundles' declared counts. */
   public static int countTransactions(ByteString batch) {
     int count = 0;

@@ -37,7 +37,7 @@ final class BundlingAdvisor {
       return 0;
     }
     return block.storedBlock().getBlock().getPayloadsList().stream()
-        .mapToInt(batch -> Batches.decode(batch).size())
+        .mapToInt(Batches::readBundleCount)
         .sum();
   }
 
