@@ -28,6 +28,8 @@ public interface OperationTrace {
   enum Event {
     /** An endorsement request went to a further peer, because one was slow or had failed. */
     HEDGE,
+    /** The verdict was later than usual, so a second peer was asked for it. */
+    WATCH_HEDGE,
     /** The bundle went to a further orderer. */
     RESUBMISSION,
     /** The operation ran again after a conflict or a busy key. */

@@ -52,12 +52,12 @@ final class FakeNetwork implements Connector {
   }
 
   LedgerClient openClient(int organizationId) {
+    return openClient(TestConfigurations.GENESIS, organizationId, organizationId);
+  }
+
+  LedgerClient openClient(NetworkConfiguration genesis, int organizationId, long seed) {
     return new DefaultLedgerClient(
-        loop,
-        this,
-        TestConfigurations.GENESIS,
-        "member" + organizationId,
-        new SplittableRandom(organizationId));
+        loop, this, genesis, "member" + organizationId, new SplittableRandom(seed));
   }
 
   FakePeer getPeer(int peerId) {

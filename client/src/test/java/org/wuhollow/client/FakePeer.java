@@ -35,7 +35,7 @@ import org.wuhollow.protocol.TransactionLocator;
 import org.wuhollow.protocol.TransactionStatus;
 
 /** A peer that runs the counter contract on the fake ledger, with scripted faults. */
-final class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
+class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   private record Watch(TransactionLocator locator, Session session) {}
 
   final List<ByteString> executedNonces = new ArrayList<>();
@@ -128,6 +128,10 @@ final class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
     if (bundlingWindowMs != 0) {
       response.getLoadBuilder().setBundlingWindowMs(bundlingWindowMs);
     }
+    sendResponse(response, session);
+  }
+
+  void sendResponse(SessionResponse.Builder response, Session session) {
     session.respond(response.build());
   }
 

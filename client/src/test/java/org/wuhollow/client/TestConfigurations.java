@@ -32,7 +32,7 @@ public final class TestConfigurations {
   static final int ORGANIZATION_COUNT = 6;
   static final int CONTRACT_ID = 1;
 
-  public static final NetworkConfiguration GENESIS = createGenesis();
+  public static final NetworkConfiguration GENESIS = createGenesis(ORGANIZATION_COUNT, 2, 100);
 
   private TestConfigurations() {}
 
@@ -112,18 +112,20 @@ public final class TestConfigurations {
         .build();
   }
 
-  private static NetworkConfiguration createGenesis() {
+  static NetworkConfiguration createGenesis(
+      int organizationCount, int peersPerOrganization, int ordererIdBase) {
     Configuration.Builder builder =
         ConfigurationDefaults.createBuilder(NetworkConfiguration.BFT)
-            .setNextOrganizationId(ORGANIZATION_COUNT + 1)
-            .setNextNodeId(105)
+            .setNextOrganizationId(organizationCount + 1)
+            .setNextNodeId(ordererIdBase + 5)
             .addContracts(
                 ContractDefinition.newBuilder()
                     .setId(CONTRACT_ID)
                     .setName("counter")
                     .setVersion(1)
                     .setPolicy(Policies.requireAny(3))
-                    .addGuardRules(GuardRule.newBuilder().setKeyType("counter"))
+                    .addGuardRules(
+                        GuardRule.newBuilder().setKeyType("counter").addOrganizationSegments(1))
                     .addFunctions(
                         FunctionDefinition.newBuilder()
                             .setName("increment")
@@ -134,11 +136,13 @@ public final class TestConfigurations {
                             .setName("get")
                             .addParameterNames("key")
                             .setIsQuery(true)));
-    for (int id = 1; id <= ORGANIZATION_COUNT; id++) {
+    for (int id = 1; id <= organizationCount; id++) {
       builder.addOrganizations(createOrganization(id));
-      builder.addPeers(createNode(10 * id + 1, id)).addPeers(createNode(10 * id + 2, id));
+      for (int number = 1; number <= peersPerOrganization; number++) {
+        builder.addPeers(createNode(10 * id + number, id));
+      }
       if (id <= 4) {
-        builder.addOrderers(createNode(100 + id, id));
+        builder.addOrderers(createNode(ordererIdBase + id, id));
       }
     }
     return NetworkConfiguration.fromGenesis(

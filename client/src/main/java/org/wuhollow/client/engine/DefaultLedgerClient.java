@@ -66,7 +66,7 @@ public final class DefaultLedgerClient implements LedgerClient {
     inbox.setInterval(INBOX_INTERVAL);
     this.loop = new StoppableEventLoop(sharedLoop);
     this.connector = connector;
-    this.topology = new Topology(loop, connector, configuration, organizationName);
+    this.topology = new Topology(loop, connector, configuration, organizationName, random);
     this.follower = new ConfigurationFollower(topology);
     this.heightWaiter = new HeightWaiter(topology);
     this.coordinator = new OperationCoordinator(topology, follower, random);

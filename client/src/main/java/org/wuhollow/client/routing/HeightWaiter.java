@@ -57,7 +57,7 @@ public final class HeightWaiter implements Peer.Listener {
       waitersByHeight.remove(height);
       return;
     }
-    Peer peer = topology.getOwnGroup().selectPeer(pollCount, /* isPinned= */ false);
+    Peer peer = topology.getOwnGroup().selectPeer(pollCount, Affinity.NONE);
     if (peer != null) {
       peer.requestHeight(height, topology.getConfiguration().getNumber(), _ -> {});
     }

@@ -27,6 +27,7 @@ public final class Peer {
   private long lastMessageTimeMs = -1;
   private long lastSuccessMs = -1;
   private boolean isProbeOpen;
+  private boolean isConnected;
 
   Peer(EventLoop loop, Connector connector, NodeDefinition definition, Listener listener) {
     this.loop = loop;
@@ -38,9 +39,11 @@ public final class Peer {
             definition,
             response -> {
               lastMessageTimeMs = loop.getTimeMs();
+              isConnected = true;
               listener.onMessage(this, response);
             },
             () -> {
+              isConnected = false;
               suspend();
               slowStart.recordDisconnect(loop.getTimeMs());
               listener.onDisconnect(this);
@@ -88,6 +91,11 @@ public final class Peer {
 
   long getDelayMs() {
     return delay.getDelayMs(loop.getTimeMs());
+  }
+
+  /** Returns whether the peer has answered on the current stream. */
+  boolean isConnected() {
+    return isConnected;
   }
 
   long getOldestRequestAgeMs() {

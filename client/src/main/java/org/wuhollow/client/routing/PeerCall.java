@@ -20,14 +20,12 @@ import org.wuhollow.protocol.SessionResponse;
 public final class PeerCall {
   private static final long MIN_HEDGE_DELAY_MS = 250;
   private static final long MAX_HEDGE_DELAY_MS = 2_000;
-  // The first request to a further peer takes four round trips.
-  private static final long MIN_HANDSHAKE_HEDGE_DELAY_MS = 500;
+  // The first request to a peer takes four round trips. Counts from the start of the call.
+  private static final long HANDSHAKE_HEDGE_DELAY_MS = 750;
   // A call of an installed contract is slow by its own doing as long as the peer answers pings.
   // The connection's request timeout bounds that wait.
   private static final long PING_INTERVAL_MS = 1_000;
   private static final long MAX_SILENCE_MS = 2_500;
-  // Allows for a TLS handshake.
-  private static final long FIRST_HEDGE_DELAY_MS = 750;
 
   /** Gets one call of onSuccess or onFailure, unless the call is cancelled. */
   public interface Listener {
@@ -50,7 +48,6 @@ public final class PeerCall {
    *
    * @param latency the history of this kind of request, which sets the hedge delay
    * @param startIndex where to start in the group's order; taken modulo the peer count
-   * @param isPinned true if the request should go there even if another peer is faster
    * @param allowsFailover false confines the request to one peer
    * @param callsInstalledContract true if the latency depends on the contract more than on the peer
    */
@@ -58,17 +55,17 @@ public final class PeerCall {
       PeerGroup group,
       LatencyEstimator latency,
       int startIndex,
-      boolean isPinned,
+      Affinity affinity,
       boolean allowsFailover,
       boolean callsInstalledContract) {
 
     public Route(
         PeerGroup group, LatencyEstimator latency, int startIndex, boolean allowsFailover) {
-      this(group, latency, startIndex, false, allowsFailover, false);
+      this(group, latency, startIndex, Affinity.NONE, allowsFailover, false);
     }
 
     public Route withInstalledContract(boolean isInstalled) {
-      return new Route(group, latency, startIndex, isPinned, allowsFailover, isInstalled);
+      return new Route(group, latency, startIndex, affinity, allowsFailover, isInstalled);
     }
   }
 
@@ -76,6 +73,7 @@ public final class PeerCall {
   private final Route route;
   private final SessionRequest request;
   private final Listener listener;
+  private final long startTimeMs;
   private final Set<Peer> askedPeers = new HashSet<>();
   private final List<Peer> awaitedPeers = new ArrayList<>(2);
   private EventLoop.Timer hedgeTimer = EventLoop.Timer.NONE;
@@ -89,13 +87,14 @@ public final class PeerCall {
     this.route = route;
     this.request = request;
     this.listener = listener;
+    this.startTimeMs = loop.getTimeMs();
   }
 
   /** Never calls {@code listener} before it returns. */
   public static PeerCall start(
       EventLoop loop, Route route, SessionRequest request, Listener listener) {
     PeerCall call = new PeerCall(loop, route, request, listener);
-    Peer peer = route.group().selectPeer(route.startIndex(), route.isPinned());
+    Peer peer = route.group().selectPeer(route.startIndex(), route.affinity());
     if (peer == null) {
       loop.execute(() -> call.fail(createUnavailable("the configuration lists no peer of it")));
     } else {
@@ -119,9 +118,6 @@ public final class PeerCall {
   }
 
   private void sendTo(Peer peer) {
-    if (sendCount++ == 0) {
-      firstPeerName = peer.getDefinition().getName();
-    }
     askedPeers.add(peer);
     awaitedPeers.add(peer);
     long sendTimeMs = loop.getTimeMs();
@@ -130,22 +126,26 @@ public final class PeerCall {
         request,
         !route.callsInstalledContract(),
         response -> onResponse(peer, sendTimeMs, response));
+    if (sendCount++ == 0) {
+      firstPeerName = peer.getDefinition().getName();
+    }
     scheduleHedge();
   }
 
-  private void scheduleHedge() {
+  private long computeHedgeDelayMs() {
     LatencyEstimator latency = route.latency();
-    long delayMs =
-        latency.hasSample()
-            ? Math.clamp(latency.getUpperBoundMs(), MIN_HEDGE_DELAY_MS, MAX_HEDGE_DELAY_MS)
-            : FIRST_HEDGE_DELAY_MS;
-    if (awaitedPeers.getLast().getLastMessageTimeMs() < 0) {
-      delayMs = Math.max(delayMs, MIN_HANDSHAKE_HEDGE_DELAY_MS);
-    }
+    long delayMs = Math.clamp(latency.getUpperBoundMs(), MIN_HEDGE_DELAY_MS, MAX_HEDGE_DELAY_MS);
+    return latency.hasSample() && awaitedPeers.getLast().isConnected()
+        ? delayMs
+        : Math.max(delayMs, startTimeMs + HANDSHAKE_HEDGE_DELAY_MS - loop.getTimeMs());
+  }
+
+  private void scheduleHedge() {
     hedgeTimer.cancel();
     hedgeTimer =
         loop.schedule(
-            route.callsInstalledContract() ? PING_INTERVAL_MS : delayMs, this::onHedgeDelay);
+            route.callsInstalledContract() ? PING_INTERVAL_MS : computeHedgeDelayMs(),
+            this::onHedgeDelay);
   }
 
   private void onHedgeDelay() {
@@ -177,12 +177,16 @@ public final class PeerCall {
 
   /** A copy to another busy peer would take capacity just when it is short. */
   private void bypassQueue(Peer busyPeer) {
-    Peer promptPeer = route.group().findPromptPeer(awaitedPeers);
+    // Without failover the listener starts a new call, which would skip an unconnected peer.
+    Peer promptPeer =
+        route.allowsFailover()
+            ? route.group().findPromptPeer(awaitedPeers)
+            : route.group().findConnectedPromptPeer(awaitedPeers);
     if (promptPeer == null) {
       hedgeTimer = loop.schedule(MIN_HEDGE_DELAY_MS, this::onHedgeDelay);
       return;
     }
-    if (route.isPinned()) {
+    if (route.affinity() == Affinity.PINNED) {
       // Only a suspension moves pinned requests.
       busyPeer.suspend();
     }
@@ -217,7 +221,7 @@ public final class PeerCall {
 
   private void onPeerFailure(Peer peer, Failure failure) {
     Peer nextPeer;
-    if (failure.getCode() == Failure.Code.OVERLOADED && !route.isPinned()) {
+    if (failure.getCode() == Failure.Code.OVERLOADED && route.affinity() == Affinity.NONE) {
       // A suspension would move all load to the other peers, and overload them in turn.
       peer.recordOverload();
       nextPeer = route.allowsFailover() ? route.group().findPromptPeer(askedPeers) : null;

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import org.wuhollow.client.connection.Connector;
 import org.wuhollow.client.runtime.EventLoop;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -20,11 +21,14 @@ import org.wuhollow.protocol.SessionResponse;
  * client's own organization move the height, since another's could report any number.
  */
 public final class Topology {
+  private static final long OVERLOAD_MEMORY_MS = 2_000;
+
   private final EventLoop loop;
   private final Connector connector;
   private final String organizationName;
   private final OrdererRouter ordererRouter;
   private final LatencyEstimator readLatency = new LatencyEstimator();
+  private final HandshakePacer handshakePacer;
   private final List<Peer.Listener> ownPeerListeners = new ArrayList<>();
   private final Map<NodeDefinition, Peer> peers = new LinkedHashMap<>();
   private final Map<Integer, PeerGroup> groups = new HashMap<>();
@@ -32,13 +36,16 @@ public final class Topology {
   private volatile NetworkConfiguration configuration;
   private volatile int organizationId;
   private volatile long height;
+  private long overloadEndMs;
   private long heightAdvanceTimeMs;
 
   public Topology(
       EventLoop loop,
       Connector connector,
       NetworkConfiguration configuration,
-      String organizationName) {
+      String organizationName,
+      RandomGenerator random) {
+    this.handshakePacer = new HandshakePacer(random, loop.getTimeMs());
     this.loop = loop;
     this.connector = connector;
     this.organizationName = organizationName;
@@ -70,6 +77,15 @@ public final class Topology {
 
   public OrdererRouter getOrdererRouter() {
     return ordererRouter;
+  }
+
+  /** Records that an operation was refused for overload. */
+  public void recordOverload() {
+    overloadEndMs = loop.getTimeMs() + OVERLOAD_MEMORY_MS;
+  }
+
+  public boolean isOverloaded() {
+    return loop.getTimeMs() < overloadEndMs;
   }
 
   public void addOwnPeerListener(Peer.Listener listener) {
@@ -133,6 +149,7 @@ public final class Topology {
         configuration.getOrganizationName(id),
         members,
         RootWindows.computeMaxWindowMs(configuration),
+        handshakePacer,
         peer -> peer.sendProbe(height, configuration.getNumber()));
   }
 

@@ -66,6 +66,7 @@ final class AdmissionController implements Peer.Listener {
     if (inFlightCount == 0) {
       limit.recordIdle(nowMs);
     }
+    limit.recordArrival(nowMs);
     recentOperations.add(operation);
     waiters.add(new Waiter(operation, nowMs + MAX_QUEUE_WAIT_MS));
     refuseStragglers(nowMs);
@@ -142,10 +143,16 @@ final class AdmissionController implements Peer.Listener {
         && nowMs - recentOperations.element().startTimeMs >= MAX_UNSUBMITTED_AGE_MS) {
       OpenOperation operation = recentOperations.remove();
       // One that has conflicted waits for its turn on a key, and would otherwise never get it.
-      if (isShedding(nowMs)
-          && !operation.isDone
-          && operation.orderedAttemptCount == 0
-          && !operation.hasConflicted) {
+      if (operation.isDone || operation.orderedAttemptCount > 0 || operation.hasConflicted) {
+        continue;
+      }
+      if (operation.isAdmitted) {
+        limit.recordLateEndorsement(nowMs);
+      }
+      // A refusal frees capacity while the request is still queued at its peer. At the minimum
+      // limit,
+      // many clients would thus send at a fixed rate, however slow the peers are.
+      if (isShedding(nowMs) && !limit.isSmallClient()) {
         refuser.accept(operation);
       }
     }

@@ -46,7 +46,7 @@ final class BundleSubmitter {
     }
     PendingBundle bundle = new PendingBundle(this, bytes, attempts, configurationNumber);
     bundle.submit();
-    tracker.track(attempts);
+    tracker.track(attempts, bundle::scheduleWatchHedge);
     if (attempts.stream().anyMatch(attempt -> attempt.operation.request.isDuplicated())) {
       bundle.submitDuplicate(keepOnlyDuplicated(bytes, attempts));
     }
@@ -94,6 +94,7 @@ final class BundleSubmitter {
     resubmittingSinceMs = wasResubmitted ? Math.min(resubmittingSinceMs, nowMs) : Long.MAX_VALUE;
     if (!wasResubmitted || nowMs - resubmittingSinceMs > MAX_COMMIT_TIMEOUT_MS) {
       commitLatency.recordSample(latencyMs);
+      tracker.hedgePolicy.recordCommitLatency(latencyMs);
     }
   }
 

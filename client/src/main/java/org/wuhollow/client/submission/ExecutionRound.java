@@ -75,11 +75,17 @@ final class ExecutionRound implements PeerCall.Listener {
     proposals = signedProposals;
     EndorseRequest.Builder request = EndorseRequest.newBuilder();
     proposals.forEach(proposal -> request.addProposals(proposal.message()));
+    // Under overload every peer is soon busy, so leaving the first would only lose its claims.
+    boolean needsClaims =
+        group.prefersFirstPeer()
+            && (group.hasExactReaders()
+                || topology.isOverloaded()
+                || operations.stream().anyMatch(operation -> operation.hasConflicted));
     call =
         PeerCall.start(
             topology.getLoop(),
             group
-                .createEndorsementRoute(false, false)
+                .createEndorsementRoute(needsClaims, false)
                 .withInstalledContract(operations.getFirst().call.isInstalled(configuration)),
             topology.createRequest().setEndorse(request).build(),
             this);
@@ -148,7 +154,7 @@ final class ExecutionRound implements PeerCall.Listener {
             attempt ->
                 attempt.hasArbitratedKey(
                     configuration, topology.getOrganizationId(), entry -> true))) {
-      group.pinFirstPeer();
+      group.preferFirstPeer();
     }
     if (endorsement != null) {
       EndorsedSet endorsedSet = new EndorsedSet(attempts, endorsement);

@@ -1,6 +1,7 @@
 package org.wuhollow.client.submission;
 
 import java.util.function.LongSupplier;
+import org.wuhollow.core.rate.DecayingRate;
 import org.wuhollow.protocol.LoadReport;
 
 /**
@@ -10,6 +11,9 @@ import org.wuhollow.protocol.LoadReport;
  * rate times a target latency (Little's law). The target is lowest for the organization that
  * commits the most, so that one yields first and the shares converge to max-min fairness. A stall
  * produces no verdicts, and so does not lower the limit.
+ *
+ * <p>Late verdicts without a rise in load usually mean that one node is slow for a moment. So while
+ * the client offers little more than it has lately committed in time, it keeps a higher limit.
  */
 final class InFlightLimit {
   private static final int BURST_ALLOWANCE = 4_096;
@@ -18,7 +22,9 @@ final class InFlightLimit {
   private static final int MAX_LIMIT = 65_536;
   // Divided among the organization's clients, or a thousand of them would fill the network.
   private static final int MIN_ORGANIZATION_LIMIT = 256;
-  private static final int MIN_CLIENT_LIMIT = 8;
+  private static final int MIN_CLIENT_LIMIT = 2;
+  // From this many sessions on, their burst allowances add up to more than a peer can queue.
+  private static final int MANY_CLIENTS_SESSION_COUNT = 16;
   // At 2.5 times the capacity, latency peaks at about 2.5 times this value.
   private static final long CONGESTED_LATENCY_MS = 750;
 
@@ -35,11 +41,19 @@ final class InFlightLimit {
   private static final long RATE_TIME_CONSTANT_MS = 1_000;
   // A longer gap between verdicts is a stall or idleness, and says nothing about capacity.
   private static final long MAX_VERDICT_GAP_MS = 400;
+  // If all verdicts are late, the offered rate stops counting as sustainable after 4 s.
+  private static final long TIMELY_RATE_TIME_CONSTANT_MS = 10_000;
+  private static final double MAX_SUSTAINABLE_RATE_FACTOR = 1.5;
+  private static final double SUSTAINABLE_LATENCY_BUDGET_S = 2;
 
+  private final DecayingRate arrivalRate = new DecayingRate(RATE_TIME_CONSTANT_MS);
+  // Leaves out the verdicts during saturation, so that it falls to 0 under overload.
+  private final DecayingRate timelyVerdictRate = new DecayingRate(TIMELY_RATE_TIME_CONSTANT_MS);
   private final LongSupplier blockTimeoutMs;
   private LoadReport report = LoadReport.getDefaultInstance();
   private double verdictsPerMs;
   private double lateVerdictsPerMs;
+  private double sustainableLimit;
   private long minLatencyMs = MAX_BASE_TARGET_MS;
   private long lastVerdictMs;
   private long lastSaturationMs = -CONGESTION_MEMORY_MS;
@@ -53,7 +67,7 @@ final class InFlightLimit {
   int getLimit() {
     long cutMs = blockTimeoutMs.getAsLong();
     double limit;
-    if (isCongested && !report.getIsWarmingUp()) {
+    if (isCongested && (!report.getIsWarmingUp() || hasManyClients())) {
       int sessionCount = Math.max(1, report.getSessionCount());
       int minLimit = Math.max(MIN_CLIENT_LIMIT, MIN_ORGANIZATION_LIMIT / sessionCount);
       limit = Math.max(minLimit, verdictsPerMs * (getTargetLatencyMs() + cutMs));
@@ -61,11 +75,19 @@ final class InFlightLimit {
       limit =
           Math.max(BURST_ALLOWANCE, verdictsPerMs * (UNCONGESTED_LATENCY_BUDGET_MS + 2 * cutMs));
     }
-    return (int) Math.min(MAX_LIMIT, limit);
+    return (int) Math.min(MAX_LIMIT, Math.max(limit, sustainableLimit));
   }
 
   void setReport(LoadReport newReport) {
     report = newReport;
+  }
+
+  void recordArrival(long nowMs) {
+    arrivalRate.add(1, nowMs);
+    double timelyPerSecond = timelyVerdictRate.getPerSecond(nowMs);
+    boolean isSustainable =
+        arrivalRate.getPerSecond(nowMs) <= MAX_SUSTAINABLE_RATE_FACTOR * timelyPerSecond;
+    sustainableLimit = isSustainable ? timelyPerSecond * SUSTAINABLE_LATENCY_BUDGET_S : 0;
   }
 
   /** Records the verdict of an attempt that began at {@code startTimeMs}. */
@@ -83,6 +105,8 @@ final class InFlightLimit {
     minLatencyMs = Math.min(minLatencyMs, nowMs - startTimeMs);
     if (nowMs - startTimeMs > CONGESTED_LATENCY_MS + cutMs) {
       lateVerdictsPerMs += 1 / timeConstantMs;
+    } else if (nowMs - lastSaturationMs >= CONGESTION_MEMORY_MS) {
+      timelyVerdictRate.add(1, nowMs);
     }
     isCongested =
         lateVerdictsPerMs > CONGESTED_LATE_FRACTION * verdictsPerMs
@@ -100,12 +124,31 @@ final class InFlightLimit {
     lastSaturationMs = nowMs;
   }
 
+  /**
+   * Records that an admitted operation is overdue at its endorsers. Many clients can keep these so
+   * busy that nothing commits, and then no verdict shows the congestion.
+   */
+  void recordLateEndorsement(long nowMs) {
+    if (hasManyClients() && nowMs - lastVerdictMs >= CONGESTION_MEMORY_MS) {
+      recordOverload(nowMs);
+    }
+  }
+
   /** Forgets old congestion. Expects that no operation is in flight. */
   void recordIdle(long nowMs) {
     if (nowMs - Math.max(lastVerdictMs, lastSaturationMs) >= CONGESTION_MEMORY_MS) {
       isCongested = false;
       lateVerdictsPerMs = 0;
     }
+  }
+
+  /** Returns whether this is one of many clients, each with only a few operations in flight. */
+  boolean isSmallClient() {
+    return hasManyClients() && getLimit() < MIN_ORGANIZATION_LIMIT;
+  }
+
+  private boolean hasManyClients() {
+    return report.getSessionCount() >= MANY_CLIENTS_SESSION_COUNT;
   }
 
   private long getTargetLatencyMs() {

@@ -39,6 +39,7 @@ public final class OperationCoordinator {
   private final StatusTracker tracker;
   private final BundleSubmitter submitter;
   private final BatchingWindow<OpenOperation> executionWindow;
+  private final BatchingWindow<OpenOperation> retryWindow;
   private final BatchingWindow<Attempt> cancellationWindow;
   private final BundlingPolicy bundling = new BundlingPolicy();
   private final EndorsementListener roundListener = new RoundListener();
@@ -50,6 +51,7 @@ public final class OperationCoordinator {
     this.topology = topology;
     this.follower = follower;
     this.executionWindow = loop.createWindow(MAX_WINDOW_SIZE, this::startRounds);
+    this.retryWindow = loop.createWindow(MAX_WINDOW_SIZE, this::startRounds);
     this.cancellationWindow = loop.createWindow(MAX_WINDOW_SIZE, this::startCancellations);
     InFlightLimit limit =
         new InFlightLimit(
@@ -61,6 +63,7 @@ public final class OperationCoordinator {
     this.retryScheduler = new RetryScheduler(topology, admission, random, this::addToWindow);
     this.tracker = new StatusTracker(topology, this::handleFinalStatus);
     this.submitter = new BundleSubmitter(topology, tracker, admission, random);
+    retryWindow.setInterval(Duration.ofMillis(BundlingPolicy.MAX_UNADVISED_WINDOW_MS));
     cancellationWindow.setInterval(Duration.ofMillis(BundlingPolicy.MAX_UNADVISED_WINDOW_MS));
     topology.addOwnPeerListener(admission);
     topology.addOwnPeerListener(tracker);
@@ -101,7 +104,9 @@ public final class OperationCoordinator {
     executionWindow.setInterval(Duration.ofMillis(windowMs));
     operation.attemptStartTimeMs = loop.getTimeMs();
     operation.trace.enterStage(Stage.BUNDLING, operation.attemptStartTimeMs);
-    executionWindow.add(operation);
+    // A first retry is rare, and would otherwise wait for a second advised window.
+    boolean isFirstRetry = operation.retryCount + operation.keyBusyCount == 1;
+    (isFirstRetry && bundling.getExtensionMs() > 0 ? retryWindow : executionWindow).add(operation);
   }
 
   private void startRounds(List<OpenOperation> operations) {
@@ -236,6 +241,9 @@ public final class OperationCoordinator {
       operation.timeoutTimer.cancel();
       openOperations.remove(operation);
       admission.release(operation);
+      if (outcome instanceof Outcome.Refused refused && refused.code() == ErrorCode.OVERLOADED) {
+        topology.recordOverload();
+      }
       operation.trace.finish(loop.getTimeMs());
       operation.notifyListener(listener -> listener.onFinish(operation.trace));
       operation.outcomeConsumer.accept(outcome);

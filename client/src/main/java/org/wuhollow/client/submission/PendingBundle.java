@@ -8,6 +8,7 @@ import org.wuhollow.client.OperationTrace.Event;
 import org.wuhollow.client.OperationTrace.Stage;
 import org.wuhollow.client.routing.Orderer;
 import org.wuhollow.client.routing.OrdererRouter;
+import org.wuhollow.client.routing.Peer;
 import org.wuhollow.client.routing.Topology;
 import org.wuhollow.client.runtime.Backoff;
 import org.wuhollow.client.runtime.EventLoop;
@@ -35,6 +36,7 @@ final class PendingBundle {
   private final long firstSendTimeMs;
   private Orderer orderer;
   private EventLoop.Timer timer = EventLoop.Timer.NONE;
+  private EventLoop.Timer watchHedgeTimer = EventLoop.Timer.NONE;
   private String lastResponse = "has not answered";
   private long sendTimeMs;
   // Identifies the latest copy, so that an answer about an earlier one starts no second timer.
@@ -88,6 +90,18 @@ final class PendingBundle {
     attempts.remove(attempt);
     if (attempts.isEmpty()) {
       timer.cancel();
+      watchHedgeTimer.cancel();
+    }
+  }
+
+  void scheduleWatchHedge(Peer watchingPeer) {
+    if (!attempts.isEmpty()) {
+      long delayMs =
+          firstSendTimeMs + submitter.tracker.hedgePolicy.getDelayMs() - loop.getTimeMs();
+      watchHedgeTimer =
+          loop.schedule(
+              Math.max(0, delayMs),
+              () -> submitter.tracker.hedgeWatch(List.copyOf(attempts), watchingPeer));
     }
   }
 
@@ -154,7 +168,7 @@ final class PendingBundle {
     submitter.tracker.watch(
         List.copyOf(attempts),
         ++checkCount,
-        () -> {
+        _ -> {
           isCheckingStatus = false;
           if (sendNumber == sendCount && !attempts.isEmpty()) {
             handleTimeout();

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.OperationTrace.Event;
 import org.wuhollow.client.routing.Peer;
 import org.wuhollow.client.routing.PeerCall;
 import org.wuhollow.client.routing.RetryingCall;
@@ -23,6 +25,7 @@ import org.wuhollow.protocol.TransactionStatus;
 final class StatusTracker implements Peer.Listener {
   private static final int MAX_LOCATORS_PER_REQUEST = 250;
 
+  final WatchHedgePolicy hedgePolicy;
   private final Topology topology;
   private final BiConsumer<Attempt, TransactionStatus> finalStatusConsumer;
   private final Map<Hash, Attempt> pendingAttempts = new LinkedHashMap<>();
@@ -30,6 +33,7 @@ final class StatusTracker implements Peer.Listener {
 
   StatusTracker(Topology topology, BiConsumer<Attempt, TransactionStatus> finalStatusConsumer) {
     this.topology = topology;
+    this.hedgePolicy = new WatchHedgePolicy(topology);
     this.finalStatusConsumer = finalStatusConsumer;
   }
 
@@ -37,9 +41,19 @@ final class StatusTracker implements Peer.Listener {
     return pendingAttempts.size();
   }
 
-  void track(List<Attempt> attempts) {
+  void track(List<Attempt> attempts, Consumer<Peer> callback) {
     attempts.forEach(attempt -> pendingAttempts.put(attempt.proposal.transactionId(), attempt));
-    watch(attempts, 0, () -> {});
+    hedgePolicy.recordWatch(attempts.size());
+    watch(attempts, 0, callback);
+  }
+
+  /** Also watches at a peer other than {@code watchingPeer}, if the budget allows. */
+  void hedgeWatch(List<Attempt> attempts, Peer watchingPeer) {
+    int peerIndex = topology.getOwnGroup().findAlternativeIndex(watchingPeer);
+    if (peerIndex >= 0 && hedgePolicy.tryHedge(attempts.size())) {
+      attempts.forEach(attempt -> attempt.operation.trace.countEvents(Event.WATCH_HEDGE, 1));
+      watch(attempts, peerIndex, _ -> {});
+    }
   }
 
   /** Stops watching {@code attempt}, and resubmitting for it. */
@@ -51,7 +65,7 @@ final class StatusTracker implements Peer.Listener {
   }
 
   /** Runs {@code callback} once a peer has answered, unless no attempt is pending before that. */
-  void watch(List<Attempt> attempts, int peerIndex, Runnable callback) {
+  void watch(List<Attempt> attempts, int peerIndex, Consumer<Peer> callback) {
     new RetryingCall(topology.getLoop()) {
       @Override
       protected @Nullable SessionRequest createRequest() {
@@ -77,7 +91,7 @@ final class StatusTracker implements Peer.Listener {
       @Override
       public void onSuccess(Peer peer, SessionResponse response) {
         watchingPeers.add(peer);
-        callback.run();
+        callback.accept(peer);
       }
     }.start();
   }
@@ -100,7 +114,7 @@ final class StatusTracker implements Peer.Listener {
       List<Attempt> attempts = List.copyOf(pendingAttempts.values());
       for (int start = 0; start < attempts.size(); start += MAX_LOCATORS_PER_REQUEST) {
         int end = Math.min(start + MAX_LOCATORS_PER_REQUEST, attempts.size());
-        watch(attempts.subList(start, end), 0, () -> {});
+        watch(attempts.subList(start, end), 0, _ -> {});
       }
     }
   }

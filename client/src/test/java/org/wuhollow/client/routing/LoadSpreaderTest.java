@@ -2,6 +2,7 @@ package org.wuhollow.client.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LoadSpreaderTest {
@@ -28,10 +29,18 @@ class LoadSpreaderTest {
     assertThat(countSelections(0, 0)).containsExactly(1000, 0, 0, 0);
   }
 
+  @Test
+  void adaptsWithinSecondsAtOneResponsePerSecond() {
+    for (int second = 1; second <= 10; second++) {
+      spreader.recordLoad(0, 90, areDeltasPinned, 1_000L * second);
+    }
+    assertThat(IntStream.range(0, 100).map(_ -> spreader.selectIndex()).sum()).isBetween(45, 55);
+  }
+
   private int[] countSelections(int firstLoadPercent, int secondLoadPercent) {
     for (int i = 0; i < 200; i++) {
-      spreader.recordLoad(0, firstLoadPercent, areDeltasPinned);
-      spreader.recordLoad(1, secondLoadPercent, areDeltasPinned);
+      spreader.recordLoad(0, firstLoadPercent, areDeltasPinned, /* nowMs= */ 0);
+      spreader.recordLoad(1, secondLoadPercent, areDeltasPinned, /* nowMs= */ 0);
     }
     int[] counts = new int[4];
     for (int i = 0; i < 1000; i++) {

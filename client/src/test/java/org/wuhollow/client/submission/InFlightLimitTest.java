@@ -50,11 +50,34 @@ class InFlightLimitTest {
     assertThat(limit.getLimit()).isGreaterThan(4_000);
   }
 
-  /** Records 1,000 verdicts a second. */
-  private void recordVerdicts(int durationS, long latencyMs) {
+  @Test
+  void toleratesBriefLatenessAtUnchangedLoad() {
+    runLoad(30, 1, 300);
+    runLoad(2, 1, 1_500);
+    assertThat(limit.getLimit()).isGreaterThan(1_500);
+    runLoad(3, 1, 1_500);
+    assertThat(limit.getLimit()).isLessThan(750);
+  }
+
+  @Test
+  void toleratesNoLatenessAfterLoadHasRisen() {
+    runLoad(30, 1, 300);
+    runLoad(1, 2, 1_500);
+    assertThat(limit.getLimit()).isLessThan(750);
+  }
+
+  private void runLoad(int durationS, int arrivalsPerVerdict, long latencyMs) {
     for (int index = 0; index < durationS * 1_000; index++) {
       nowMs++;
+      for (int count = 0; count < arrivalsPerVerdict; count++) {
+        limit.recordArrival(nowMs);
+      }
       limit.recordVerdict(nowMs - latencyMs, nowMs);
     }
+  }
+
+  /** Records 1,000 verdicts a second. */
+  private void recordVerdicts(int durationS, long latencyMs) {
+    runLoad(durationS, 0, latencyMs);
   }
 }
