@@ -11,6 +11,7 @@ import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.channel.socket.SocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.shaded.io.netty.util.ResourceLeakDetector;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import java.util.function.Consumer;
@@ -38,6 +39,11 @@ final class EventLoops {
             Thread.currentThread()
                 .getUncaughtExceptionHandler()
                 .uncaughtException(Thread.currentThread(), failure));
+  }
+
+  static {
+    // By default, Netty records a stack trace for every 128th buffer and wraps it in another class.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
   }
 
   private EventLoops() {}

@@ -70,6 +70,8 @@ final class NodeChannel extends ManagedChannel {
             .withOption(
                 ChannelOption.CONNECT_TIMEOUT_MILLIS,
                 (int) TransportLimits.CONNECT_TIMEOUT.toMillis())
+            .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, TransportLimits.WRITE_WATER_MARK)
+            .withOption(ChannelOption.RECVBUF_ALLOCATOR, TransportLimits.READ_BUFFER_ALLOCATOR)
             .addTransportFilter(tracing.createClientFilter())
             .directExecutor()
             .decompressorRegistry(TransportLimits.DECOMPRESSORS)

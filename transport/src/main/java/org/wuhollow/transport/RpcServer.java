@@ -39,6 +39,9 @@ public final class RpcServer implements AutoCloseable {
             .bossEventLoopGroup(EventLoops.GROUP)
             .workerEventLoopGroup(EventLoops.GROUP)
             .withOption(ChannelOption.SO_REUSEADDR, true)
+            .withChildOption(
+                ChannelOption.WRITE_BUFFER_WATER_MARK, TransportLimits.WRITE_WATER_MARK)
+            .withChildOption(ChannelOption.RECVBUF_ALLOCATOR, TransportLimits.READ_BUFFER_ALLOCATOR)
             .directExecutor()
             .decompressorRegistry(TransportLimits.DECOMPRESSORS)
             .handshakeTimeout(TIMEOUT_SECONDS, SECONDS)

@@ -2,6 +2,9 @@ package org.wuhollow.transport;
 
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
+import io.grpc.netty.shaded.io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.channel.RecvByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.channel.WriteBufferWaterMark;
 import java.time.Duration;
 
 /** The sizes and timeouts of every connection. */
@@ -28,6 +31,17 @@ public final class TransportLimits {
 
   /** Covers 1 Gbit/s over a round trip of 60 ms. */
   static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+
+  /** Holds a block at peak load, which Netty's default of 64 KiB splits over several calls. */
+  private static final int SOCKET_TRANSFER_BYTES = 256 << 10;
+
+  /** HTTP/2 passes at most the high mark to the socket per flush. */
+  static final WriteBufferWaterMark WRITE_WATER_MARK =
+      new WriteBufferWaterMark(SOCKET_TRANSFER_BYTES / 2, SOCKET_TRANSFER_BYTES);
+
+  /** Has Netty's defaults, except for the largest buffer. */
+  static final RecvByteBufAllocator READ_BUFFER_ALLOCATOR =
+      new AdaptiveRecvByteBufAllocator(64, 2_048, SOCKET_TRANSFER_BYTES).maxMessagesPerRead(16);
 
   /** A stream is ready while fewer bytes than this wait for the socket. */
   static final int READY_THRESHOLD_BYTES = 512 << 10;
