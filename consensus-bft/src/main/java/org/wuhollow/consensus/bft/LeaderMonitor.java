@@ -19,6 +19,7 @@ final class LeaderMonitor {
   enum Suspicion {
     EQUIVOCATED,
     DOWN_OR_REJOINING,
+    TIMED_OUT_BEFORE,
     VIEW_NOT_STARTED,
     WORK_NOT_DECIDED,
     PERSISTENTLY_SLOW
@@ -26,6 +27,7 @@ final class LeaderMonitor {
 
   private final Environment environment;
   private final Heartbeats heartbeats;
+  private final TimedOutLeaders timedOutLeaders;
 
   /** Outlives the view, so that a slow leader gains nothing by becoming the leader again. */
   private final Map<Integer, Long> slownessMsByLeader = new TreeMap<>();
@@ -35,6 +37,7 @@ final class LeaderMonitor {
 
   private long healthyMs;
   private boolean hasTimedOut;
+  private boolean isViewSkipped;
   private long viewAgeMs;
   private long undecidedMs;
   private long lastDecidedSequence;
@@ -42,12 +45,15 @@ final class LeaderMonitor {
   LeaderMonitor(Environment environment, Heartbeats heartbeats) {
     this.environment = environment;
     this.heartbeats = heartbeats;
+    this.timedOutLeaders = new TimedOutLeaders(environment.membership().getMaxFaultyCount());
   }
 
-  void onViewEntered() {
+  void onViewEntered(int previousLeaderId, int leaderId) {
     if (hasTimedOut) {
       timedOutViewCount++;
+      timedOutLeaders.addLeader(previousLeaderId);
     }
+    isViewSkipped = timedOutLeaders.trySkip(leaderId);
     hasTimedOut = false;
     viewAgeMs = 0;
     undecidedMs = 0;
@@ -65,11 +71,15 @@ final class LeaderMonitor {
             || proof.first().statement().view() == viewState.getView())) {
       return Suspicion.EQUIVOCATED;
     }
+    if (isViewSkipped) {
+      return Suspicion.TIMED_OUT_BEFORE;
+    }
     return heartbeats.isUnableToLead(viewState.getLeaderId()) ? Suspicion.DOWN_OR_REJOINING : null;
   }
 
   /** Advances the timeouts by one tick, and returns the one that has expired, if any. */
   @Nullable Suspicion checkTimeouts(ViewState viewState) {
+    timedOutLeaders.onTick();
     viewAgeMs += Timeouts.TICK_MS;
     slownessMsByLeader.replaceAll(
         (_, slownessMs) -> Math.max(0, slownessMs - Timeouts.TICK_MS / SLOWNESS_DECAY_DIVISOR));

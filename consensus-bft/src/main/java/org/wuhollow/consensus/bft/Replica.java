@@ -214,8 +214,9 @@ final class Replica {
   }
 
   private void enterView() {
+    int previousLeaderId = viewState.getLeaderId();
     viewState = new ViewState(environment, store.getView(), this::onOwnVote);
-    monitor.onViewEntered();
+    monitor.onViewEntered(previousLeaderId, viewState.getLeaderId());
     rejoinResponder.onViewEntered();
     // On an ordered link, the certificate then precedes this replica's messages of the view.
     environment.outbox().broadcast(new Certified(store.getViewCertificate()));

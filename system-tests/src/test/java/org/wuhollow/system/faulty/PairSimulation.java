@@ -15,8 +15,6 @@ import org.wuhollow.simulation.WideAreaCluster.Load;
 public final class PairSimulation {
   private static final int ORDERER_COUNT = 7;
   private static final int BUNDLES_PER_SECOND_PER_LANE = 86;
-  private static final int SETTLING_S = 4;
-  private static final int MEASUREMENT_S = 12;
   private static final int DRAIN_S = 4;
 
   /** The behaviors that change messages between orderers, and two combinations of them. */
@@ -67,13 +65,16 @@ public final class PairSimulation {
 
   /**
    * Prints each pair's worst result over all seeds. The arguments are the seed count, the longest
-   * pause of an orderer in ms, and pairs of the form {@code leader/successor}, by default all.
+   * pause of an orderer in ms, the seconds to skip and to measure, and pairs of the form {@code
+   * leader/successor}, by default all.
    */
   public static void main(String[] arguments) {
     int seedCount = Integer.parseInt(arguments[0]);
     int maxPauseMs = Integer.parseInt(arguments[1]);
+    int settlingS = Integer.parseInt(arguments[2]);
+    int measurementS = Integer.parseInt(arguments[3]);
     List<String> pairs =
-        arguments.length > 2 ? List.of(arguments).subList(2, arguments.length) : listAllPairs();
+        arguments.length > 4 ? List.of(arguments).subList(4, arguments.length) : listAllPairs();
     pairs.parallelStream()
         .map(
             pair ->
@@ -83,7 +84,7 @@ public final class PairSimulation {
                         .mapToObj(
                             seed ->
                                 new PairSimulation(seed, maxPauseMs)
-                                    .measurePair(pair, SETTLING_S, MEASUREMENT_S))
+                                    .measurePair(pair, settlingS, measurementS))
                         .reduce(new Result(0, 0), Result::mergeWorst))
         .forEachOrdered(System.out::println);
   }

@@ -2,6 +2,7 @@ package org.wuhollow.system.faulty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,6 +22,14 @@ final class PairSimulationTest {
     PairSimulation.Result result = new PairSimulation(seed, 0).measurePair(pair, 1, 3);
 
     assertThat(result.spreadMs()).isLessThanOrEqualTo(2 * LONGEST_ROUND_TRIP_MS);
+    assertThat(result.p99Ms()).isLessThanOrEqualTo(FAULT_FREE_P99_MS + 2 * LONGEST_ROUND_TRIP_MS);
+  }
+
+  @Test
+  void falseRejoinsDoNotMakeAStallingLeaderCostAnotherTimeout() {
+    PairSimulation.Result result =
+        new PairSimulation(1, 0).measurePair("force_view_changes/stall", 15, 35);
+
     assertThat(result.p99Ms()).isLessThanOrEqualTo(FAULT_FREE_P99_MS + 2 * LONGEST_ROUND_TRIP_MS);
   }
 }
