@@ -64,6 +64,7 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
   private @Nullable Consensus consensus;
   private @Nullable ConsensusStatus consensusStatus;
   private long deliveredSequence;
+  private boolean hasResigned;
 
   /** The highest block that was decided when the plugin completed its rejoin. */
   private long rejoinHeight = Long.MAX_VALUE;
@@ -228,6 +229,17 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
     }
     return new DecisionProgress(
         progress.acceptedSequence(), tip.metadata().completedPosition().sequence());
+  }
+
+  /** Resigns once, and returns whether a stop would now lose no bundle and no leader. */
+  boolean prepareStop() {
+    boolean hasSuccessor = context.getOrdererIds().size() > 1;
+    if (hasSuccessor && !hasResigned) {
+      hasResigned = true;
+      getConsensus().resign();
+    }
+    return ownLane.isDrained()
+        && !(hasSuccessor && getConsensus().getStatus().leaderId() == context.getSelfId());
   }
 
   OwnLane getOwnLane() {

@@ -44,6 +44,7 @@ import org.wuhollow.protocol.replication.OrdererMessage;
 public final class Orderer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Orderer.class);
   private static final long TICK_MS = 250;
+  private static final long STOP_CHECK_INTERVAL_MS = 10;
   private static final long PRUNING_INTERVAL_MS = 5_000;
 
   /** Bounds the verification and hashing that an orderer can cause with invalid messages. */
@@ -79,6 +80,7 @@ public final class Orderer implements AutoCloseable {
   private NetworkConfiguration latestKnownConfiguration;
 
   private boolean isContinuation;
+  private boolean isStopping;
 
   /** From then on bundles are admitted, and wait in the queue during a change of epoch. */
   private boolean hasBeenCurrent;
@@ -109,6 +111,19 @@ public final class Orderer implements AutoCloseable {
     tick();
   }
 
+  /**
+   * Refuses further bundles and gives up the leadership. Runs {@code onReady} once the admitted
+   * bundles are final and this orderer does not lead, which can be never without a quorum.
+   */
+  public void prepareStop(Runnable onReady) {
+    isStopping = true;
+    if (epoch == null || epoch.prepareStop()) {
+      onReady.run();
+    } else {
+      environment.scheduler().schedule(STOP_CHECK_INTERVAL_MS, () -> prepareStop(onReady));
+    }
+  }
+
   /** Lets an orderer catch up although all orderers of its stored chain have been replaced. */
   public void setLatestKnownConfiguration(NetworkConfiguration configuration) {
     latestKnownConfiguration = configuration;
@@ -133,7 +148,9 @@ public final class Orderer implements AutoCloseable {
 
   /** Returns the answer to a client of {@code organizationId}, without a request ID. */
   public SubmitResponse submitBundle(int organizationId, ByteString bundle) {
-    if (!hasBeenCurrent || getConfiguration().findOrderer(environment.selfId()) == null) {
+    if (isStopping
+        || !hasBeenCurrent
+        || getConfiguration().findOrderer(environment.selfId()) == null) {
       environment.metrics().countEvent("bundle_unavailable");
       return Admission.createRefusal(SubmitResponse.Status.UNAVAILABLE, describeUnavailability());
     }
@@ -376,6 +393,9 @@ public final class Orderer implements AutoCloseable {
   }
 
   private String describeUnavailability() {
+    if (isStopping) {
+      return "this orderer is stopping";
+    }
     return getConfiguration().findOrderer(environment.selfId()) == null
         ? "this node is not an orderer of configuration " + getConfiguration().getNumber()
         : "this orderer is rejoining or catching up; it waits for orderers "

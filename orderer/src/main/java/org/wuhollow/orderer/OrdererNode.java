@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,8 @@ public final class OrdererNode implements AutoCloseable {
             UnaryOperator.identity(),
             UnaryOperator.identity());
   }
+
+  private static final long STOP_PREPARATION_TIMEOUT_MS = 1_000;
 
   private final NodeContext context;
   private final EventLoop loop;
@@ -233,6 +237,7 @@ public final class OrdererNode implements AutoCloseable {
       return;
     }
     if (server != null) {
+      waitUntilReadyToStop();
       server.close();
     }
     delivery.close();
@@ -240,6 +245,12 @@ public final class OrdererNode implements AutoCloseable {
     try (loop) {
       loop.runAndWait(orderer::close);
     }
+  }
+
+  private void waitUntilReadyToStop() {
+    CompletableFuture<Boolean> readiness = new CompletableFuture<>();
+    loop.execute(() -> orderer.prepareStop(() -> readiness.complete(true)));
+    readiness.completeOnTimeout(false, STOP_PREPARATION_TIMEOUT_MS, TimeUnit.MILLISECONDS).join();
   }
 
   private final class Listener implements OrdererListener {

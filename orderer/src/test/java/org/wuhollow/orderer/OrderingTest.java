@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +61,20 @@ class OrderingTest {
         .containsExactly(1, 2_000, 2_000);
     assertThat(cluster.agreement.instances.get(3).application.getOldestPendingAgeMs()).isZero();
     cluster.events.runFor(5_000);
+    cluster.assertAllAcceptedBundlesOrdered();
+  }
+
+  @Test
+  void stoppingOrdererRefusesNewBundlesAndOrdersTheAcceptedOnes() {
+    SimulatedCluster cluster = SimulatedCluster.startByzantine();
+    AtomicBoolean isReady = new AtomicBoolean();
+    assertThat(cluster.submit(3, 1, 0)).isEqualTo(SubmitResponse.Status.ACCEPTED);
+    cluster.orderers.get(3).prepareStop(() -> isReady.set(true));
+
+    assertThat(isReady).isFalse();
+    assertThat(cluster.submit(3, 1, 0)).isEqualTo(SubmitResponse.Status.UNAVAILABLE);
+    cluster.waitUntil(isReady::get);
+    cluster.crash(3);
     cluster.assertAllAcceptedBundlesOrdered();
   }
 

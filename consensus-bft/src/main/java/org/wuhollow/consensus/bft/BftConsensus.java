@@ -108,6 +108,11 @@ final class BftConsensus implements Consensus {
   }
 
   @Override
+  public void resign() {
+    getRunning().replica().getHeartbeats().resign();
+  }
+
+  @Override
   public void close() {
     if (running != null) {
       running.store().close();

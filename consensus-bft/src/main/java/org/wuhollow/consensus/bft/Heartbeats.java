@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import org.wuhollow.consensus.bft.message.Certificate;
 import org.wuhollow.consensus.bft.message.Message.Certified;
 import org.wuhollow.consensus.bft.message.Message.Heartbeat;
+import org.wuhollow.consensus.bft.message.Message.Resignation;
 import org.wuhollow.consensus.bft.message.Rank;
 import org.wuhollow.orderer.consensus.Scheduler;
 
@@ -32,6 +33,7 @@ final class Heartbeats {
 
   private Rank lastCommitRank = Certificate.ORIGIN.getRank();
   private long quorumRoundTripMs;
+  private boolean hasResigned;
 
   Heartbeats(Environment environment, Scheduler scheduler) {
     this.environment = environment;
@@ -45,10 +47,24 @@ final class Heartbeats {
     return contact != null && contact.silentMs >= Timeouts.SILENCE_TIMEOUT_MS;
   }
 
-  /** Returns whether the orderer has been down or rejoining for the whole silence timeout. */
+  /**
+   * Returns whether the orderer has resigned, or been down or rejoining for the silence timeout.
+   */
   boolean isUnableToLead(int ordererId) {
     Contact contact = contacts.get(ordererId);
     return contact != null && contact.notVotingMs >= Timeouts.SILENCE_TIMEOUT_MS;
+  }
+
+  void resign() {
+    hasResigned = true;
+    environment.outbox().broadcast(new Resignation());
+  }
+
+  void onResignation(int senderId) {
+    Contact contact = contacts.get(senderId);
+    if (contact != null) {
+      contact.notVotingMs = Timeouts.SILENCE_TIMEOUT_MS;
+    }
   }
 
   /** Gives orderers that rejoined along with this one the time to finish. */
@@ -87,7 +103,9 @@ final class Heartbeats {
           contact.isAnswered = false;
           environment
               .outbox()
-              .send(ordererId, new Heartbeat(view, lastCommitRank, isVoting, nowMs, echoMs));
+              .send(
+                  ordererId,
+                  new Heartbeat(view, lastCommitRank, isVoting && !hasResigned, nowMs, echoMs));
         });
     quorumRoundTripMs =
         contacts.values().stream()

@@ -17,6 +17,7 @@ import org.wuhollow.consensus.bft.message.Message.NewView;
 import org.wuhollow.consensus.bft.message.Message.PrePrepare;
 import org.wuhollow.consensus.bft.message.Message.RejoinRequest;
 import org.wuhollow.consensus.bft.message.Message.RejoinResponse;
+import org.wuhollow.consensus.bft.message.Message.Resignation;
 import org.wuhollow.consensus.bft.message.Message.Subscribe;
 import org.wuhollow.consensus.bft.message.Message.ViewChange;
 import org.wuhollow.consensus.bft.message.Message.Vote;
@@ -93,6 +94,7 @@ final class MessageRouter {
       case ViewChange viewChange -> routeViewChange(senderId, viewChange);
       case NewView newView -> routeNewView(senderId, newView);
       case Heartbeat heartbeat -> replica.getHeartbeats().onHeartbeat(senderId, heartbeat);
+      case Resignation _ -> replica.getHeartbeats().onResignation(senderId);
       case FetchRequest request -> {
         if (budget.requestCount++ < MAX_REQUESTS_PER_TICK) {
           environment.outbox().send(senderId, fetchResponder.createResponse(request));

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.wuhollow.consensus.raft.RaftMessage.PreVoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.PreVoteRequest;
+import org.wuhollow.consensus.raft.RaftMessage.Resignation;
 import org.wuhollow.consensus.raft.RaftMessage.VoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
 
@@ -42,6 +43,7 @@ final class Election {
   private long lastLeaderTerm = -1;
   private long lastLeaderContactMs;
   private long suspectedTerm = -1;
+  private boolean hasResigned;
 
   Election(
       Membership membership,
@@ -83,10 +85,27 @@ final class Election {
     suspectedTerm = isSuspected ? term : -1;
   }
 
+  /** From the next {@link #checkDeadline} on, this replica only follows and votes. */
+  void resign() {
+    hasResigned = true;
+  }
+
+  /** The successor of {@code leaderId} stands at once, and the others in their usual order. */
+  void onResignation(int leaderId, long term) {
+    if (term == state.getTerm() && getLeaderId(term) == leaderId) {
+      lastLeaderTerm = -1;
+      deadlineMs = ReplicaThread.getTimeMs() + getRankDelayMs() - RANK_STEP_MS;
+    }
+  }
+
   /** Starts a pre-vote if one is due, and returns the time of the next one. */
   long checkDeadline() throws IOException {
     long nowMs = ReplicaThread.getTimeMs();
     long term = state.getTerm();
+    if (hasResigned) {
+      stepDownIfLeader(term);
+      return Long.MAX_VALUE;
+    }
     if (state.isLeader()) {
       onLeaderContact(membership.selfId(), term);
     } else if (term != observedTerm || !gate.isEstablished()) {
@@ -146,6 +165,13 @@ final class Election {
       awaitElection(request.term());
     }
     messenger.sendMessage(candidateId, new VoteReply(request.term(), state.getTerm(), isGranted));
+  }
+
+  private void stepDownIfLeader(long term) throws IOException {
+    if (state.isLeader()) {
+      messenger.sendMessage(membership.getOtherIds(), new Resignation(term));
+      state.becomeFollower(term);
+    }
   }
 
   private void startPreVote(long term) throws IOException {

@@ -131,6 +131,11 @@ final class RaftConsensus implements Consensus {
   }
 
   @Override
+  public void resign() {
+    thread.executeTask(() -> getReplica().resign());
+  }
+
+  @Override
   public void close() throws IOException {
     try {
       closeAsync().join();

@@ -30,6 +30,9 @@ sealed interface RaftMessage {
 
   record VoteReply(long requestTerm, long term, boolean isGranted) implements RaftMessage {}
 
+  /** The sender has ceased to lead in {@code term}, and does not stand again. */
+  record Resignation(long term) implements RaftMessage {}
+
   record AppendRequest(AppendEntriesRequestProto request) implements RaftMessage {}
 
   /** On success, the reply's match index is set for heartbeats too, and is durable. */

@@ -15,6 +15,7 @@ import org.wuhollow.consensus.raft.RaftMessage.PreVoteRequest;
 import org.wuhollow.consensus.raft.RaftMessage.RejoinPhase;
 import org.wuhollow.consensus.raft.RaftMessage.RejoinQuestion;
 import org.wuhollow.consensus.raft.RaftMessage.RejoinReply;
+import org.wuhollow.consensus.raft.RaftMessage.Resignation;
 import org.wuhollow.consensus.raft.RaftMessage.VoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -31,6 +32,7 @@ final class RaftMessageCodec {
   private static final byte APPEND_REQUEST = 7;
   private static final byte APPEND_REPLY = 8;
   private static final byte CATCH_UP_REQUIRED = 9;
+  private static final byte RESIGNATION = 10;
 
   private static final int MAX_FIXED_BYTES = 40;
   // Leaves room to add to any term without overflow.
@@ -79,6 +81,7 @@ final class RaftMessageCodec {
               startMessage(APPEND_REPLY, reply.getSerializedSize())
                   .putLong(requestTerm)
                   .put(reply.toByteArray());
+          case Resignation(long term) -> startMessage(RESIGNATION).putLong(term);
           case CatchUpRequired(long purgedIndex) ->
               startMessage(CATCH_UP_REQUIRED).putLong(purgedIndex);
         };
@@ -121,6 +124,7 @@ final class RaftMessageCodec {
       case APPEND_REPLY ->
           new AppendReply(readTerm(input), AppendEntriesReplyProto.parseFrom(readRemainder(input)));
       case CATCH_UP_REQUIRED -> new CatchUpRequired(input.getLong());
+      case RESIGNATION -> new Resignation(readTerm(input));
       default -> throw new MalformedDataException("unknown message type " + type);
     };
   }

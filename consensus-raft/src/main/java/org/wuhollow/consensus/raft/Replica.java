@@ -22,6 +22,7 @@ import org.wuhollow.consensus.raft.RaftMessage.PreVoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.PreVoteRequest;
 import org.wuhollow.consensus.raft.RaftMessage.RejoinQuestion;
 import org.wuhollow.consensus.raft.RaftMessage.RejoinReply;
+import org.wuhollow.consensus.raft.RaftMessage.Resignation;
 import org.wuhollow.consensus.raft.RaftMessage.VoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -128,6 +129,7 @@ final class Replica {
       case PreVoteReply reply -> election.onPreVoteReply(senderId, reply);
       case VoteRequest request -> election.onVoteRequest(senderId, request);
       case VoteReply reply -> voteCalls.onReply(senderId, reply);
+      case Resignation(long term) -> election.onResignation(senderId, term);
       case RejoinQuestion question -> gate.onQuestion(senderId, question);
       case RejoinReply reply -> gate.onReply(senderId, reply);
       case CatchUpRequired(long purgedIndex) -> onCatchUpRequired(purgedIndex);
@@ -156,6 +158,10 @@ final class Replica {
 
   void setLeaderSuspected(long term, boolean isSuspected) {
     election.setLeaderSuspected(term, isSuspected);
+  }
+
+  void resign() {
+    election.resign();
   }
 
   void purgeLog(long finalIndex) {

@@ -20,6 +20,7 @@ import org.wuhollow.consensus.raft.RaftMessage.PreVoteRequest;
 import org.wuhollow.consensus.raft.RaftMessage.RejoinPhase;
 import org.wuhollow.consensus.raft.RaftMessage.RejoinQuestion;
 import org.wuhollow.consensus.raft.RaftMessage.RejoinReply;
+import org.wuhollow.consensus.raft.RaftMessage.Resignation;
 import org.wuhollow.consensus.raft.RaftMessage.VoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -36,6 +37,7 @@ final class RaftMessageCodecTest {
           new PreVoteReply(8, 9, false),
           new VoteRequest(9, POSITION),
           new VoteReply(9, 10, true),
+          new Resignation(3),
           new CatchUpRequired(12));
 
   @Test

@@ -124,6 +124,21 @@ abstract class ConformanceSuite {
   }
 
   @Test
+  void leaderThatResignsIsReplacedAndKeepsVoting() {
+    List<Integer> allIds = startCluster(4);
+    cluster.decideValues(allIds, 1);
+    int resignedId = cluster.waitForLeader();
+    List<String> inFlightValues = cluster.submitValues(allIds, 20);
+    cluster.getOrderer(resignedId).resign();
+
+    cluster.waitUntil("another orderer leads", () -> cluster.waitForLeader() != resignedId);
+    cluster.waitUntilApplied(allIds, inFlightValues);
+    cluster.stopOrderers(
+        cluster.getIdsExcept(List.of(resignedId, cluster.waitForLeader())).subList(0, 1));
+    cluster.decideValues(cluster.getRunningIds(), 3);
+  }
+
+  @Test
   void replacesALeaderThatProposesNothing() {
     List<Integer> allIds = startCluster(4);
     cluster.decideValues(allIds, 1);

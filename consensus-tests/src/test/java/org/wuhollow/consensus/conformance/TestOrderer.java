@@ -120,6 +120,10 @@ final class TestOrderer implements ConsensusApplication {
     scheduler.execute(consensus::vouchForDisk);
   }
 
+  void resign() {
+    scheduler.execute(consensus::resign);
+  }
+
   ConsensusStatus getStatus() {
     return scheduler.call(consensus::getStatus);
   }

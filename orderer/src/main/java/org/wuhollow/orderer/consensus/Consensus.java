@@ -55,6 +55,12 @@ public interface Consensus extends AutoCloseable {
   /** Records the operator's statement that this node's disk is not older than its last run. */
   void vouchForDisk();
 
+  /**
+   * Signals that this node is about to stop. It should keep voting, and have another orderer lead
+   * without waiting for a timeout. Not called in an epoch with one orderer.
+   */
+  default void resign() {}
+
   /** Releases files and threads. Timers and completions of its scheduler no longer run. */
   @Override
   void close() throws IOException;

@@ -166,6 +166,11 @@ public final class OwnLane {
     scheduleCut();
   }
 
+  /** Returns whether every admitted bundle is in a final block. */
+  public boolean isDrained() {
+    return !hasBundles() && batchesBySequence.isEmpty();
+  }
+
   private boolean hasBundles() {
     return !carriedBundles.isEmpty() || !queue.isEmpty();
   }

@@ -43,6 +43,9 @@ public sealed interface Message {
   record Heartbeat(long view, Rank commitRank, boolean isVoting, long sentAtMs, long echoMs)
       implements Message {}
 
+  /** The sender is about to stop, so no replica should wait for it to lead. */
+  record Resignation() implements Message {}
+
   /**
    * Asks for entries above {@code decidedSequence}.
    *

@@ -12,6 +12,7 @@ import org.wuhollow.consensus.bft.message.Message.NewView;
 import org.wuhollow.consensus.bft.message.Message.PrePrepare;
 import org.wuhollow.consensus.bft.message.Message.RejoinRequest;
 import org.wuhollow.consensus.bft.message.Message.RejoinResponse;
+import org.wuhollow.consensus.bft.message.Message.Resignation;
 import org.wuhollow.consensus.bft.message.Message.Subscribe;
 import org.wuhollow.consensus.bft.message.Message.ViewChange;
 import org.wuhollow.consensus.bft.message.Message.Vote;
@@ -35,6 +36,7 @@ public final class MessageCodec {
   private static final int REJOIN_RESPONSE = 10;
   private static final int EQUIVOCATION = 11;
   private static final int SUBSCRIBE = 12;
+  private static final int RESIGNATION = 13;
 
   /** A standing's index is its code. */
   private static final List<Standing> STANDINGS =
@@ -76,6 +78,7 @@ public final class MessageCodec {
       }
       case Subscribe(long decidedSequence) ->
           writer.writeByte(SUBSCRIBE).writeUvarint(decidedSequence);
+      case Resignation _ -> writer.writeByte(RESIGNATION);
       case RejoinRequest(long nonce, long minView) ->
           writer.writeByte(REJOIN_REQUEST).writeSvarint(nonce).writeUvarint(minView);
       case RejoinResponse response -> {
@@ -136,6 +139,7 @@ public final class MessageCodec {
           new FetchResponse(
               readBoolean(reader), Certificate.decode(reader), reader.readList(Entry::decode));
       case SUBSCRIBE -> new Subscribe(reader.readUvarint());
+      case RESIGNATION -> new Resignation();
       case REJOIN_REQUEST -> new RejoinRequest(reader.readSvarint(), reader.readUvarint());
       case REJOIN_RESPONSE ->
           new RejoinResponse(

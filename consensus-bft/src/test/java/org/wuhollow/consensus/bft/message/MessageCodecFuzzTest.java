@@ -67,6 +67,7 @@ class MessageCodecFuzzTest {
         new Message.NewView(3, List.of(REPORT, REPORT), certificate),
         new Message.Heartbeat(3, RANK, true, 1_000, -1),
         new Message.Subscribe(1),
+        new Message.Resignation(),
         new Message.FetchRequest(1, ENTRY.id()),
         new Message.FetchResponse(false, certificate, List.of(ENTRY, ENTRY)),
         new Message.RejoinRequest(-7, 3),
