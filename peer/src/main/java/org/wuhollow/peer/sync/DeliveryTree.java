@@ -24,7 +24,8 @@ import org.wuhollow.protocol.NodeDefinition;
  *
  * <p>Organizations at the same depth of different branches are paired, and their peers are each
  * other's standbys. A peer and its standby thus share no ancestor below the roots of their site,
- * and a stalled branch adds one stream to each peer of the other.
+ * and a stalled branch adds one stream to each peer of the other. Organizations that have no
+ * partner in their site are paired across sites.
  */
 final class DeliveryTree {
   /** Local children per orderer. Sending blocks competes with ordering for an orderer's CPU. */
@@ -53,6 +54,7 @@ final class DeliveryTree {
           .add(peer);
     }
     List<NodeDefinition> remoteSiteRoots = new ArrayList<>();
+    List<List<NodeDefinition>> unpairedOrganizations = new ArrayList<>();
     peersBySiteAndOrganization.forEach(
         (site, peersByOrganization) -> {
           List<List<NodeDefinition>> organizations =
@@ -67,11 +69,15 @@ final class DeliveryTree {
             attachRelays(localOrderers, ORDERER_FAN_OUT, organizations);
           }
           organizations.forEach(this::attachMembers);
+          organizations.stream()
+              .filter(members -> findStandby(members.getFirst().getId()).isEmpty())
+              .forEach(unpairedOrganizations::add);
         });
     attachHeap(this.orderers, 1, remoteSiteRoots, RELAY_FAN_OUT);
+    pairOrganizations(unpairedOrganizations);
   }
 
-  /** Returns nothing if no other branch exists in the peer's site. */
+  /** Returns nothing if no organization was left to pair the peer's with. */
   Optional<NodeDefinition> findStandby(int peerId) {
     return Optional.ofNullable(standbyByPeerId.get(peerId));
   }
@@ -124,6 +130,10 @@ final class DeliveryTree {
       List<NodeDefinition> roots, int rootFanOut, List<List<NodeDefinition>> organizations) {
     List<NodeDefinition> relays = organizations.stream().map(List::getFirst).toList();
     attachHeap(roots, rootFanOut, relays, RELAY_FAN_OUT);
+    pairOrganizations(organizations);
+  }
+
+  private void pairOrganizations(List<List<NodeDefinition>> organizations) {
     for (int i = 0; organizations.size() > 1 && i < organizations.size(); i++) {
       int partnerIndex = i % 2 == 0 && i + 1 < organizations.size() ? i + 1 : i - 1;
       List<NodeDefinition> members = organizations.get(i);

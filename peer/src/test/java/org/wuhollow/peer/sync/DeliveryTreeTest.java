@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.protocol.NodeDefinition;
@@ -95,5 +96,20 @@ class DeliveryTreeTest {
       assertThat(bothPaths).doesNotHaveDuplicates();
     }
     assertThat(peerCountByStandby.values()).allMatch(peerCount -> peerCount <= 2);
+  }
+
+  @Test
+  void organizationsWithTheirOwnSitesArePairedAcrossSites() {
+    List<NodeDefinition> orderers =
+        IntStream.range(0, 7).mapToObj(i -> createNode(i + 1, i + 1, 10 + i)).toList();
+    List<NodeDefinition> peers =
+        IntStream.range(0, 56).mapToObj(i -> createNode(100 + i, i / 4 + 1, 10 + i / 4)).toList();
+    var tree = new DeliveryTree(orderers, peers);
+
+    for (NodeDefinition peer : peers) {
+      NodeDefinition standby = tree.findStandby(peer.getId()).orElseThrow();
+      assertThat(tree.getAncestors(standby.getId()))
+          .doesNotContainAnyElementsOf(tree.getAncestors(peer.getId()));
+    }
   }
 }
