@@ -108,7 +108,8 @@ A damaged or missing `vote` file stops the orderer with the remedy. The Raft fix
 
 ## Netty
 
-The project holds no `ByteBuf` itself.
+The project holds no `ByteBuf` itself. One run of the transport and peer tests with paranoid leak
+detection logged no leak.
 
 | Checked | Finding | Change |
 |---|---|---|
@@ -161,13 +162,13 @@ used `-Dfuzz.scale=30 -Dtest.heap=256m`. Every finding is fixed.
 | A proof's signed statement | `ProofVerifierTest` | |
 | Snapshot manifest, chunks and window | `SnapshotFuzzTest` | Each threw an exception that the start does not handle. The snapshot is now discarded. |
 | Peer's block log, configuration history, backfill file, state manifest and savepoint | `LedgerFuzzTest` | A block and the backfill file threw without a file name or a repair, and a failed rebuild without a remedy. |
-| Status index, three chosen heights only | `LedgerFuzzTest` | An index error, or `UNKNOWN` without a rebuild. |
+| Status index | `LedgerFuzzTest` | An index error, or `UNKNOWN` without a rebuild. |
 | State tables | `SortedRunStateStoreTest` | An index error. A hash index without a free entry caused an endless loop. |
 | Report index runs and manifests | `ContractIndexesTest` | An index error. Reading a term also copied the rest of its run. |
 | Decision file | `DecoderFuzzTest` | An unknown flag threw an undocumented exception. |
 | Orderer's headers with ordering metadata, payloads, configurations and equivocations | `StoreFuzzTest` | Each stopped the start without a file name. |
 | bft write-ahead log and decisions | `ReplicaFuzzTest` | An exception without a file name. |
-| Raft vote file | `VoteFileTest` | |
+| Raft vote file and log base | `VoteFileTest`, `LogBaseTest` | A negative base was accepted, which reading the code showed. |
 | Blocks as the audit reads them | `FileFuzzTest` | |
 
 Reading the code found one more: a source could list 170,000 snapshot heights, among which a
@@ -177,6 +178,7 @@ Well-formed but wrong content behind a correct checksum is accepted, such as ano
 table. The tests do not claim otherwise.
 
 Not fuzzed: the grain contract's records, which only the contract writes; the gateway's requests and
-token files; the recovery service's responses on a connection; a compaction of mutated tables; an
-orderer's ordering after it started from mutated records; and, behind their checksums, the Raft log
-base and the formats of Ratis and RocksDB.
+token files; the recovery service's responses on a connection; the backup command's read of the
+configuration history; a compaction of mutated tables; an
+orderer's ordering after it started from mutated records; and, behind their checksums, the formats
+of Ratis and RocksDB.

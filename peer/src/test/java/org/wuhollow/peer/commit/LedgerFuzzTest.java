@@ -1,6 +1,7 @@
 package org.wuhollow.peer.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -9,8 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.fixture.Conditions;
 import org.wuhollow.peer.fixture.TestChain;
@@ -19,7 +22,10 @@ import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.state.StateDamagedException;
 import org.wuhollow.peer.state.runs.SortedRunStateStoreFactory;
+import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.storage.AtomicFile;
+import org.wuhollow.storage.LogOptions;
+import org.wuhollow.storage.SegmentedLog;
 import org.wuhollow.testsupport.ByteMutator;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 import org.wuhollow.testsupport.PayloadMutator;
@@ -78,6 +84,45 @@ class LedgerFuzzTest {
       Conditions.waitUntil(
           "the rebuilt index", () -> ledger.getStatus(transactions.getFirst()).getHeight() == 1);
     }
+  }
+
+  @Test
+  void mutatedStatusIndexGivesPositionsInItsSpanOrIsDamaged() throws IOException {
+    var disk = new InMemoryFileSystem();
+    disk.createDirectories(DIRECTORY);
+    var file = new StatusIndexFile(1, 8);
+    int damageCount = 0;
+
+    for (int i = ByteMutator.scaleIterationCount(100); i > 0; i--) {
+      byte[] entries = new byte[2 * StatusIndexFile.ENTRY_BYTES];
+      new ByteMutator(random).mutateRange(entries, 0, entries.length);
+      new StatusIndexWriter(disk, DIRECTORY, file)
+          .writeFile(0, group -> group == 0 ? List.of(ByteBuffer.wrap(entries)) : List.of());
+      try (var reader = new StatusIndexReader(disk, DIRECTORY, file)) {
+        assertThat(reader.findCandidates(new Hash(0, 0, 0, 0)))
+            .allSatisfy(position -> assertThat(position.height()).isBetween(1L, 8L));
+      } catch (StatusIndexReader.DamagedIndexException e) {
+        damageCount++;
+      }
+    }
+    assertThat(damageCount).isPositive();
+  }
+
+  @Test
+  void blockWithAnotherCommitHashStopsTheStartWithARemedy() throws Exception {
+    InMemoryFileSystem disk = createDisk();
+    try (var log = SegmentedLog.open(disk, DIRECTORY.resolve("blocks"), LogOptions.startingAt(1))) {
+      StoredBlock block = log.read(chain.getHeight(), StoredBlock::parseFrom);
+      log.truncateSuffix(chain.getHeight());
+      log.append(
+          block.toBuilder()
+              .setCommitHash(new Hash(0, 0, 0, 0).toByteString())
+              .build()
+              .toByteArray());
+    }
+
+    assertThatThrownBy(() -> openLedger(disk))
+        .hasMessageContainingAll("block 11", "Move /peer away");
   }
 
   private InMemoryFileSystem createDisk() throws Exception {
