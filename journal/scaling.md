@@ -63,7 +63,8 @@ So did the full target, with `many-clients.yaml` on 14 peers and 4 orderers that
 together with the two generators. It fell behind during the first handshakes and never recovered: the
 peers endorsed 9,500 proposals a second, blocks held 157 transactions a second, and the rest timed out.
 The audit passed. The advice follows ordered bundles, so it was 0, and each client's own limit admits
-4,096 operations. **Overload from very many clients is therefore not controlled.**
+4,096 operations. Overload from very many clients was therefore not controlled; a later change
+[controls it in simulation](one-slow-peer.md#overload-from-many-clients).
 
 ## Model at 12,000 tx/s
 
