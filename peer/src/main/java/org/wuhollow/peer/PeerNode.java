@@ -26,6 +26,7 @@ import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.commit.LedgerSettings;
 import org.wuhollow.peer.commit.MeterScope;
+import org.wuhollow.peer.concurrent.ThreadPriorities;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.index.BlockSource;
@@ -36,6 +37,7 @@ import org.wuhollow.peer.snapshot.RecoveryService;
 import org.wuhollow.peer.sync.GrpcDeliveryClient;
 import org.wuhollow.peer.sync.Synchronizer;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.transport.Transport;
 
 /** A running peer. */
 public final class PeerNode implements AutoCloseable {
@@ -83,6 +85,8 @@ public final class PeerNode implements AutoCloseable {
       throw new InterruptedIOException("interrupted while recovering the ledger");
     }
     try {
+      Transport.runOnEventLoops(ThreadPriorities::raiseCurrentThread);
+      ThreadPriorities.raisePauseThreads();
       node.startServices();
       node.recoveryThread.start();
       return node;

@@ -68,6 +68,11 @@ public final class Transport implements AutoCloseable {
     this.verifier = new CertificateVerifier(configurationSupplier, clock);
   }
 
+  /** Queues {@code task} once on each event loop of the process. */
+  public static void runOnEventLoops(Runnable task) {
+    EventLoops.GROUP.forEach(eventLoop -> eventLoop.execute(task));
+  }
+
   public synchronized RpcServer startServer(
       String host, int port, List<? extends BindableService> services) throws IOException {
     SslContext sslContext =

@@ -17,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.peer.concurrent.ThreadPriorities;
 import org.wuhollow.peer.sync.SourceSelector.Failure;
 import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.peer.validate.InvalidBlockException;
@@ -159,6 +160,9 @@ final class BlockReceiver {
 
   /** Runs until the thread is interrupted. */
   void receiveBlocks() throws InterruptedException {
+    if (!ThreadPriorities.raiseCurrentThread()) {
+      LOG.info("Relaying blocks at normal priority; a higher one needs an RLIMIT_NICE of 30");
+    }
     OptionalInt standbyId = OptionalInt.empty();
     while (true) {
       replayHistory();
