@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.storage.DamagedFileException;
@@ -29,6 +31,46 @@ final class VoteFileTest {
 
     file.saveTerm(6);
     assertThat(restoreMetadata(disk)).isEqualTo("term=6\nvotedFor=\n");
+  }
+
+  @Test
+  void powerLossAtAnyOperationKeepsTheConfirmedVoteOrTheNext() throws IOException {
+    List<String> expectedStates =
+        List.of(
+            "term=0\nvotedFor=\n",
+            "term=5\nvotedFor=\n",
+            "term=5\nvotedFor=" + Membership.toPeerId(2) + "\n",
+            "term=6\nvotedFor=" + Membership.toPeerId(3) + "\n");
+    for (int seed = 0; seed < 20; seed++) {
+      var random = new Random(seed);
+      int confirmedCount = 0;
+      for (int operationCount = 0; confirmedCount < 3; operationCount++) {
+        var failingDisk = new InMemoryFileSystem();
+        failingDisk.createDirectories(DIRECTORY);
+        failingDisk.failAfterOperations(operationCount);
+        confirmedCount = saveVotesUntilFailure(new VoteFile(failingDisk, DIRECTORY));
+        failingDisk.crash(random);
+
+        assertThat(restoreMetadata(failingDisk))
+            .isIn(expectedStates.stream().skip(confirmedCount).limit(2).toList());
+      }
+    }
+  }
+
+  private static int saveVotesUntilFailure(VoteFile file) {
+    int confirmedCount = 0;
+    try {
+      file.restoreRatisMetadata();
+      file.saveTerm(5);
+      confirmedCount++;
+      file.saveVote(5, 2);
+      confirmedCount++;
+      file.restoreRatisMetadata();
+      file.saveVote(6, 3);
+      return confirmedCount + 1;
+    } catch (IOException | UncheckedIOException e) {
+      return confirmedCount;
+    }
   }
 
   @Test
