@@ -254,8 +254,9 @@ final class BlockReceiver {
   }
 
   private Ended describeLag() {
+    Failure failure = isOnStandby ? Failure.LAGGING_STANDBY : Failure.LAGGING;
     return new Ended(
-        isNearHead() ? Failure.LAGGING : Failure.UNAVAILABLE,
+        isNearHead() ? failure : Failure.UNAVAILABLE,
         "it is slow, and height " + knownHeight.get() + " is final");
   }
 

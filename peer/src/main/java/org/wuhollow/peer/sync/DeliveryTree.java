@@ -137,11 +137,25 @@ final class DeliveryTree {
     for (int i = 0; organizations.size() > 1 && i < organizations.size(); i++) {
       int partnerIndex = i % 2 == 0 && i + 1 < organizations.size() ? i + 1 : i - 1;
       List<NodeDefinition> members = organizations.get(i);
-      List<NodeDefinition> standbys = organizations.get(partnerIndex);
       for (int j = 0; j < members.size(); j++) {
-        standbyByPeerId.put(members.get(j).getId(), standbys.get(j % standbys.size()));
+        for (int offset = 0; offset < organizations.size(); offset++) {
+          List<NodeDefinition> standbys =
+              organizations.get((partnerIndex + offset) % organizations.size());
+          NodeDefinition standby = standbys.get(j % standbys.size());
+          if (!areOnOnePath(members.get(j), standby)) {
+            standbyByPeerId.put(members.get(j).getId(), standby);
+            break;
+          }
+        }
       }
     }
+  }
+
+  /** Such peers stall together, and as standbys they could stream from each other. */
+  private boolean areOnOnePath(NodeDefinition first, NodeDefinition second) {
+    return first.equals(second)
+        || getAncestors(first.getId()).contains(second)
+        || getAncestors(second.getId()).contains(first);
   }
 
   private void attachMembers(List<NodeDefinition> members) {

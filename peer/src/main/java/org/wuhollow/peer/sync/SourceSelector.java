@@ -20,6 +20,8 @@ final class SourceSelector {
     BEHIND_STANDBY(Duration.ofSeconds(2), Duration.ofSeconds(60)),
     /** It delayed live blocks, and no standby had them. Each return risks another long stall. */
     LAGGING(Duration.ofSeconds(15), Duration.ofMinutes(30)),
+    /** It proved to be ahead and then delayed live blocks, so its head is no reason to switch. */
+    LAGGING_STANDBY(Duration.ofSeconds(15), Duration.ofMinutes(30)),
     INVALID_BLOCK(Duration.ofMinutes(30), Duration.ofMinutes(30));
 
     private final long minPenaltyNanos;
@@ -82,12 +84,13 @@ final class SourceSelector {
         .findFirst();
   }
 
-  /** A candidate that is proven to be ahead is used despite any penalty but an invalid block's. */
+  /** A proven head overrides a penalty, unless that is for an invalid block or a standby's lag. */
   synchronized boolean isUsableStandby(int nodeId) {
     Penalty penalty = penaltyByNodeId.get(nodeId);
     return sourceIds.contains(nodeId)
         && (penalty == null
-            || penalty.failure() != Failure.INVALID_BLOCK
+            || (penalty.failure() != Failure.INVALID_BLOCK
+                && penalty.failure() != Failure.LAGGING_STANDBY)
             || !penalty.isInForce(nanoClock.getAsLong()));
   }
 

@@ -98,6 +98,29 @@ class DeliveryTreeTest {
     assertThat(peerCountByStandby.values()).allMatch(peerCount -> peerCount <= 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 1, 2", "6, 1, 3", "8, 1, 4", "8, 3, 4", "14, 4, 7", "5, 1, 5", "6, 1, 5"})
+  void standbyIsNeitherAncestorNorDescendant(
+      int organizationCount, int ordererCount, int siteCount) {
+    List<NodeDefinition> orderers =
+        IntStream.range(0, ordererCount).mapToObj(i -> createNode(i + 1, i + 1, i)).toList();
+    List<NodeDefinition> peers =
+        IntStream.range(0, organizationCount * 2)
+            .mapToObj(i -> createNode(100 + i, i / 2 + 1, i / 2 % siteCount))
+            .toList();
+    var tree = new DeliveryTree(orderers, peers);
+
+    // The root of a site without orderers and its child can be each other's only candidates.
+    List<NodeDefinition> pairedPeers =
+        peers.stream().filter(peer -> tree.findStandby(peer.getId()).isPresent()).toList();
+    assertThat(pairedPeers).hasSizeGreaterThanOrEqualTo(peers.size() - 2);
+    for (NodeDefinition peer : pairedPeers) {
+      NodeDefinition standby = tree.findStandby(peer.getId()).orElseThrow();
+      assertThat(tree.getAncestors(peer.getId())).doesNotContain(standby);
+      assertThat(tree.getAncestors(standby.getId())).doesNotContain(peer);
+    }
+  }
+
   @Test
   void organizationsWithTheirOwnSitesArePairedAcrossSites() {
     List<NodeDefinition> orderers =

@@ -24,6 +24,7 @@ final class ScriptedNetwork implements DeliveryClient {
     volatile UnaryOperator<HeadResponse.Builder> headFilter = UnaryOperator.identity();
     volatile long reportedHeight = -1;
     final AtomicInteger headRequestCount = new AtomicInteger();
+    final AtomicInteger openedStreamCount = new AtomicInteger();
   }
 
   private final TestChain chain;
@@ -47,6 +48,7 @@ final class ScriptedNetwork implements DeliveryClient {
   public BlockStream openStream(int nodeId, long startHeight, BlockObserver observer) {
     var stream = new Stream(getNode(nodeId), startHeight, observer);
     streams.add(stream);
+    stream.node.openedStreamCount.incrementAndGet();
     return stream;
   }
 

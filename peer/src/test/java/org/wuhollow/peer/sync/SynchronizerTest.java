@@ -149,6 +149,55 @@ class SynchronizerTest {
     assertThat(getSourceChangeCount("behind_standby")).isZero();
   }
 
+  @Test
+  void standbyThatWithholdsItsProvenBlocksDoesNotDisplaceTheNextSource() throws Exception {
+    network.getNode(PARENT_ID).isDown = true;
+    var standby = network.getNode(STANDBY_ID);
+    standby.maxDeliveredHeight = 0;
+    var orderers = Stream.of(12, 13, 14).map(network::getNode).toList();
+    for (var orderer : orderers) {
+      // As for a peer deeper in the tree, no orderer serves as a standby.
+      orderer.headFilter = head -> head.setIsCurrent(false);
+      orderer.maxDeliveredHeight = 0;
+    }
+    appendBlocks(3);
+    synchronizer.start();
+    waitUntil("the standby is tried", () -> standby.openedStreamCount.get() > 0);
+    waitUntil("the standby is left", () -> synchronizer.getStatus().sourceId() != STANDBY_ID);
+
+    int requestCount = standby.headRequestCount.get();
+    waitUntil("the standby answers again", () -> standby.headRequestCount.get() > requestCount + 7);
+
+    assertThat(standby.openedStreamCount).hasValue(1);
+    for (var orderer : orderers) {
+      orderer.headFilter = UnaryOperator.identity();
+      orderer.maxDeliveredHeight = Long.MAX_VALUE;
+    }
+    network.deliverBlocks();
+    waitUntilCurrent();
+  }
+
+  @Test
+  void configurationThatRemovesTheStandbyEndsItsStream() throws Exception {
+    network.getNode(PARENT_ID).maxDeliveredHeight = 0;
+    List.of(11, 12, 13, 14)
+        .forEach(id -> network.getNode(id).headFilter = head -> head.setIsCurrent(false));
+    appendBlocks(2);
+    synchronizer.start();
+    waitUntil("the standby is the source", () -> synchronizer.getStatus().sourceId() == STANDBY_ID);
+
+    chain.appendUpdate(
+        next ->
+            next.removePeers(next.getPeersList().indexOf(chain.getGenesis().findPeer(STANDBY_ID))));
+    network.getNode(STANDBY_ID).maxDeliveredHeight = chain.getHeight();
+    List.of(12, 13, 14).forEach(id -> network.getNode(id).headFilter = UnaryOperator.identity());
+    chain.appendEmptyBlocks(2);
+    network.deliverBlocks();
+
+    waitUntilCurrent();
+    assertThat(synchronizer.getStatus().sourceId()).isNotEqualTo(STANDBY_ID);
+  }
+
   private double getSourceChangeCount(String reason) {
     return meters.counter("wuhollow.delivery.source.changes", "reason", reason).count();
   }
