@@ -35,6 +35,7 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
 
   private final CertificateVerifier verifier;
   private final Map<QuotaKey, CallerQuota> quotas = new ConcurrentHashMap<>();
+  private final RequestMemory memory = new RequestMemory(TransportLimits.SHARED_PARTIAL_BYTES);
 
   AuthenticationInterceptor(CertificateVerifier verifier) {
     this.verifier = verifier;
@@ -101,7 +102,7 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
       CallerIdentity caller = Objects.requireNonNullElse(getIdentity(), new CallerIdentity(0, 0));
       quota =
           quotas.computeIfAbsent(
-              new QuotaKey(caller.organizationId(), caller.isNode()), _ -> new CallerQuota());
+              new QuotaKey(caller.organizationId(), caller.isNode()), _ -> new CallerQuota(memory));
     }
 
     @Nullable CallerIdentity getIdentity() {

@@ -13,6 +13,11 @@ final class CallerQuota {
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final AtomicInteger callCount = new AtomicInteger();
   private final AtomicLong partialBytes = new AtomicLong();
+  private final RequestMemory serverMemory;
+
+  CallerQuota(RequestMemory serverMemory) {
+    this.serverMemory = serverMemory;
+  }
 
   void addConnection() {
     if (connectionCount.incrementAndGet() > TransportLimits.MAX_CONNECTIONS_PER_ORGANIZATION) {
@@ -44,6 +49,7 @@ final class CallerQuota {
     private @Nullable CallerQuota quota;
     private int fragmentCount;
     private long chargedBytes;
+    private long reservedBytes;
     private boolean isClosed;
 
     @Override
@@ -75,12 +81,19 @@ final class CallerQuota {
       chargedBytes += retainedBytes;
       long totalBytes = quota.partialBytes.addAndGet(retainedBytes);
       // Small requests go on while large ones of the same organization are refused.
-      if (totalBytes > TransportLimits.MAX_PARTIAL_BYTES_PER_ORGANIZATION
-          && chargedBytes > TransportLimits.SMALL_REQUEST_BYTES) {
+      if (chargedBytes <= TransportLimits.SMALL_REQUEST_BYTES) {
+        return;
+      }
+      if (totalBytes > TransportLimits.MAX_PARTIAL_BYTES_PER_ORGANIZATION) {
         releaseBytes();
         throw createRefusal(
             TransportLimits.MAX_PARTIAL_BYTES_PER_ORGANIZATION + " bytes of incomplete requests");
       }
+      if (!quota.serverMemory.tryReserveBytes(quota, chargedBytes - reservedBytes)) {
+        releaseBytes();
+        throw createRefusal("an equal share of the memory for incomplete requests");
+      }
+      reservedBytes = chargedBytes;
     }
 
     @Override
@@ -100,7 +113,11 @@ final class CallerQuota {
     private synchronized void releaseBytes() {
       if (quota != null) {
         quota.partialBytes.addAndGet(-chargedBytes);
+        if (reservedBytes > 0) {
+          quota.serverMemory.releaseBytes(quota, reservedBytes);
+        }
       }
+      reservedBytes = 0;
       chargedBytes = 0;
       fragmentCount = 0;
     }

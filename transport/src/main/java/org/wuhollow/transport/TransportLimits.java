@@ -26,6 +26,10 @@ public final class TransportLimits {
   static final int MAX_CALLS_PER_ORGANIZATION = 4_096;
   static final int MAX_PARTIAL_BYTES_PER_ORGANIZATION = 2 * MAX_REQUEST_BYTES;
 
+  /** The threshold of {@link RequestMemory}. The JVM limits direct memory to the heap's size. */
+  static final long SHARED_PARTIAL_BYTES =
+      Math.max(Runtime.getRuntime().maxMemory() / 8, MAX_PARTIAL_BYTES_PER_ORGANIZATION);
+
   /** A request of at most this size is exempt from the limit on partial bytes. */
   static final int SMALL_REQUEST_BYTES = 4 << 10;
 

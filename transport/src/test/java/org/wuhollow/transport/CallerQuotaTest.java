@@ -4,11 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CallerQuotaTest {
-  private final CallerQuota quota = new CallerQuota();
+  private final RequestMemory memory = new RequestMemory(64 << 20);
+  private final CallerQuota quota = new CallerQuota(memory);
+
+  @Test
+  void callersTogetherAreBoundedAndLeaveAnotherItsShare() {
+    List<CallerQuota.CallTracer> calls = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      calls.addAll(fillQuota(new CallerQuota(memory)));
+    }
+    assertThat(calls).hasSizeBetween(64, (int) (64 * (1 + Math.log(30))));
+
+    assertThat(fillQuota(quota)).hasSize(2);
+    openCall().inboundWireSize(TransportLimits.SMALL_REQUEST_BYTES);
+
+    calls.forEach(call -> call.streamClosed(Status.CANCELLED));
+    assertThat(fillQuota(new CallerQuota(memory))).hasSize(32);
+  }
 
   @Test
   void incompleteRequestsAreBoundedUntilACallEnds() {
@@ -45,7 +64,27 @@ class CallerQuotaTest {
     openCall();
   }
 
+  /** Returns the calls, each with 1 MiB of a request, that precede the first refusal. */
+  private static List<CallerQuota.CallTracer> fillQuota(CallerQuota quota) {
+    List<CallerQuota.CallTracer> calls = new ArrayList<>();
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 100; i++) {
+                CallerQuota.CallTracer call = openCall(quota);
+                call.inboundWireSize(1 << 20);
+                calls.add(call);
+              }
+            })
+        .isInstanceOf(StatusRuntimeException.class)
+        .hasMessageContaining("incomplete requests");
+    return calls;
+  }
+
   private CallerQuota.CallTracer openCall() {
+    return openCall(quota);
+  }
+
+  private static CallerQuota.CallTracer openCall(CallerQuota quota) {
     var tracer = new CallerQuota.CallTracer();
     assertThat(tracer.chargeCall(quota).isOk()).isTrue();
     return tracer;
