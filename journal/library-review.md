@@ -120,11 +120,31 @@ detection logged no leak.
 | TLS lifetimes (`SslHandler`, `OpenSslContext`) | A handler releases its engine, an engine retains its context, and a finalizer releases the context. | None. An explicit release could race with a connection attempt. |
 | Key material | Not cached, so a renewed certificate is used. | None. |
 
-One gap remains. Netty limits direct memory to the heap size, and at that limit fails whichever
-connection allocates next. The quotas apply per organization, and their sum can exceed that limit.
-They also omit handshakes in progress and messages that a handler has not requested. On a small heap,
-hostile members can therefore disturb others' connections, and 12 responses of 16 MiB can still exhaust
-a recovering peer. This follows from the source and was not reproduced.
+### Direct memory
+
+Direct memory is limited to the heap's size, and at that limit whichever connection allocates next
+fails. Each figure below is one run on loopback with one event loop, read from the JVM's buffer pool.
+
+| Case | Heap | Before | After |
+|---|---|---|---|
+| 10 organizations each leave 10 requests incomplete at 3 MiB; another then sends 5 of 2 MiB | 256 MiB | `OutOfMemoryError`, and no end within 35 s | 114 MiB, and all 5 answered |
+| The same | 1 GiB | 402 MiB | 298 MiB |
+| A source in another process answers 8 parallel requests with 16 MiB each | 128 MiB | `OutOfMemoryError`, and no end within 35 s | 18 MiB, and the source is dropped |
+| The same, with just under 4 MiB each | 128 MiB | 28 MiB | 46 MiB, on an unchanged path |
+
+| Option for requests | Result |
+|---|---|
+| One limit for the server | Two organizations could fill it and exclude the orderers. Not built. |
+| A fixed share for each organization | Below one batch in a large network. Not built. |
+| Past a threshold, an equal share among the callers that hold bytes | Chosen. Requests of up to 4 KiB bypass it; larger ones take one lock per frame, which was not timed. |
+
+The threshold is at least 32 MiB, and the pool retains about a third more than is counted. With a heap
+of 88 MiB and 8 event loops, three callers therefore still exhausted it. The quotas also omit requests
+of up to 4 KiB, handshakes in progress and messages that a handler has not requested.
+
+A download now accepts 4 MiB per part, and requests a larger part again, at most two at a time. Fewer
+calls per source would have slowed every catch-up. This slows only those with parts above 4 MiB, and
+was not timed. Descriptions, manifests and summaries can still have 64 MiB, one per source at a time.
 
 ## Decoders
 

@@ -1,5 +1,7 @@
 package org.wuhollow.peer.recovery;
 
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -40,6 +42,14 @@ final class ParallelDownload {
   /** The largest chunk with its framing. It also exceeds 1 MiB of blocks plus the largest block. */
   private static final int MAX_PART_BYTES = StateChunk.MAX_BYTES + 16;
 
+  /** Parts above this size are requested again, with fewer concurrent calls. */
+  private static final int MAX_NORMAL_PART_BYTES = 4 << 20;
+
+  /**
+   * A part cannot be verified until it is complete, so this bounds what liars can have buffered.
+   */
+  private static final int MAX_LARGE_CALLS = 2;
+
   private static final double INITIAL_LATENCY_NANOS = 50e6;
 
   /** Receives each part on the caller's thread. */
@@ -62,6 +72,7 @@ final class ParallelDownload {
   private final PeerConnections connections;
   private final int maxWindowParts;
   private final List<Source> sources = new ArrayList<>();
+  private final Semaphore largeCallPermits = new Semaphore(MAX_LARGE_CALLS, true);
 
   ParallelDownload(
       PeerConnections connections, Collection<NodeDefinition> peers, int maxWindowParts) {
@@ -100,11 +111,7 @@ final class ParallelDownload {
       Optional<T> part;
       source.callPermits.acquire();
       try {
-        part =
-            connections.tryCall(
-                source.peer,
-                TIMEOUT,
-                stub -> call.callPeer(stub.withMaxInboundMessageSize(MAX_PART_BYTES)));
+        part = requestPart(source, call);
       } finally {
         source.callPermits.release();
       }
@@ -116,6 +123,56 @@ final class ParallelDownload {
         return part.get();
       }
     }
+  }
+
+  private <T> Optional<T> requestPart(Source source, PeerConnections.Call<T> call)
+      throws InterruptedException {
+    Optional<Optional<T>> response =
+        connections.tryCall(source.peer, TIMEOUT, limitToNormalSize(call));
+    if (response.isEmpty() || response.get().isPresent()) {
+      return response.flatMap(part -> part);
+    }
+    largeCallPermits.acquire();
+    try {
+      if (isDropped(source)) {
+        return Optional.empty();
+      }
+      Optional<T> part =
+          connections.tryCall(
+              source.peer,
+              TIMEOUT,
+              stub -> call.callPeer(stub.withMaxInboundMessageSize(MAX_PART_BYTES)));
+      if (part.isEmpty()) {
+        // Before the permit passes to the same source's next call, which could stall too.
+        dropSource(source);
+      }
+      return part;
+    } finally {
+      largeCallPermits.release();
+    }
+  }
+
+  /** The result is empty if the part is larger, which gRPC detects from its length prefix. */
+  private static <T> PeerConnections.Call<Optional<T>> limitToNormalSize(
+      PeerConnections.Call<T> call) {
+    return stub -> {
+      try {
+        return Optional.of(call.callPeer(stub.withMaxInboundMessageSize(MAX_NORMAL_PART_BYTES)));
+      } catch (StatusRuntimeException e) {
+        if (e.getStatus().getCode() != Status.Code.RESOURCE_EXHAUSTED) {
+          throw e;
+        }
+        return Optional.empty();
+      }
+    };
+  }
+
+  private synchronized boolean isDropped(Source source) {
+    return !sources.contains(source);
+  }
+
+  private synchronized void dropSource(Source source) {
+    sources.remove(source);
   }
 
   private synchronized int getWindowParts() {

@@ -8,14 +8,18 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.node.ClusterDirectory;
@@ -48,6 +52,7 @@ class SnapshotDownloadTest {
   private volatile List<String> unsignedChunks = SIGNED_CHUNKS;
   private volatile boolean isSigning = true;
   private volatile int snapshotCount = 1;
+  private volatile int blockBytes = 17 << 20;
   private Path stagingDirectory;
   private NetworkConfiguration genesis;
   private NodeContext context;
@@ -117,6 +122,47 @@ class SnapshotDownloadTest {
                 download.downloadParts(
                     1, _ -> stub -> stub.readBlocks(BlockRange.getDefaultInstance()), (_, _) -> {}))
         .isInstanceOf(SourcesUnavailableException.class);
+  }
+
+  @Test
+  void liarGetsAtMostTwoLargePartsBuffered() {
+    blockBytes = 15 << 20;
+    var bufferedCount = new AtomicInteger();
+    PeerConnections.Call<StoredBlockList> call =
+        stub -> {
+          var _ = stub.readBlocks(BlockRange.getDefaultInstance());
+          throw new MalformedDataException("part " + bufferedCount.incrementAndGet() + " is wrong");
+        };
+    var largeCallCount = new AtomicInteger();
+    PeerConnections.Call<StoredBlockList> countedCall =
+        stub -> {
+          if (Objects.requireNonNull(stub.getCallOptions().getMaxInboundMessageSize())
+              > blockBytes) {
+            largeCallCount.incrementAndGet();
+          }
+          return call.callPeer(stub);
+        };
+    var download = new ParallelDownload(connections, genesis.getPeers(), 8);
+
+    assertThatThrownBy(() -> download.downloadParts(8, _ -> countedCall, (_, _) -> {}))
+        .isInstanceOf(SourcesUnavailableException.class);
+
+    assertThat(bufferedCount).hasPositiveValue();
+    assertThat(largeCallCount).hasValueBetween(1, 2);
+  }
+
+  @Test
+  void largePartsOfACorrectSourceAreDelivered() throws Exception {
+    blockBytes = 5 << 20;
+    List<Integer> sizesBytes = new ArrayList<>();
+
+    new ParallelDownload(connections, genesis.getPeers(), 8)
+        .<StoredBlockList>downloadParts(
+            10,
+            _ -> stub -> stub.readBlocks(BlockRange.getDefaultInstance()),
+            (_, part) -> sizesBytes.add(part.getBlocks(0).getFlags().size()));
+
+    assertThat(sizesBytes).hasSize(10).containsOnly(blockBytes);
   }
 
   private void assertSignedChunksAreStaged() {
@@ -208,7 +254,7 @@ class SnapshotDownloadTest {
 
     @Override
     public void readBlocks(BlockRange range, StreamObserver<StoredBlockList> responses) {
-      var block = StoredBlock.newBuilder().setFlags(ByteString.copyFrom(new byte[17 << 20]));
+      var block = StoredBlock.newBuilder().setFlags(ByteString.copyFrom(new byte[blockBytes]));
       sendResponse(responses, StoredBlockList.newBuilder().addBlocks(block).build());
     }
 
