@@ -78,11 +78,32 @@ One run each, on relays of a live network of 14 organizations at 12,000 tx/s, be
 | Serial | 198 | 1.8 | 206; 134 |
 | ZGC | 16 | 1.8 | 205; 66 |
 
-The serial collector's long pauses were those that promoted into untouched memory. In another run,
+The serial collector's long pauses came when the heap's contents grew, presumably from page faults. In another run,
 `AlwaysPreTouch` took 3.7 s at the start, and G1's longest pause was 47 ms instead of 59. Neither was adopted.
+
+## Endorsers and two cores
+
+All adopted changes together. The endorsers were two traders' peers on slow cores, in a live network of 5
+organizations whose offered rate rose to 4,000 tx/s in 20 s. That saturated them until they had compiled, and the
+network's p99 exceeded 10 s with either build. The relay had two cores, 60% of one taken, and replayed 32,000 tx/s.
+
+| | Before | After |
+|---|---|---|
+| Endorser's commit p99, second 18 to 38, side by side, ms | 137; 197; 123; 139 | 61; 68; 65; 45 |
+| The same, second 38 to 58 | 104; 75; 69; 84 | 34; 48; 40; 28 |
+| Both on one build, second 38 to 58, one run: committed tx/s | 3,000 | 4,010; 3,690 at nice 0 |
+| The same: each one's commit p99, ms | 87, 65 | 171, 199; 65, 61 at nice 0 |
+| Two-core relay, second 10 to 18: forwarding p99, ms | 21; 15; 21 | 9; 9; 10 |
+| Second 18 to 25 | 19; 13; 18 | 16; 21; 8 |
+| Second 18 to 25: commit p99, ms | 51; 27; 32 | 38; 38; 39 |
+| Second 18 to 25: process, % of a core | 86; 81; 87 | 83; 77; 81 |
+
+In the worse run of the fourth row, both peers had a longest delay of 0.4 s, whose cause was not found.
 
 ## What is left
 
+- The priorities were not measured on more than two cores, or under a flood of requests, in which an event
+  loop can take nine tenths of a core from validation. They were set as root; `RLIMIT_NICE` was not tested.
 - A relay stops forwarding while 4 MiB of blocks wait for their commit.
 - `nproc` may not see a container's CPU quota, and the launcher then omits the inlining limits.
 - A scrape of `/metrics` still [allocates 12 MB](peer-cpu.md#what-is-left). At one a second, that copying was 0.3% of
