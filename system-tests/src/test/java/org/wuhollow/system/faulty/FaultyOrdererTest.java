@@ -18,6 +18,7 @@ final class FaultyOrdererTest {
     try (var cluster = new FaultyCluster(directory)) {
       cluster.start(4, 40);
       runPair(cluster, "withhold_batches+forge_blocks+bad_bundles", "false_heights+flood_messages");
+      runPair(cluster, "withhold_batches+withhold_votes", "withhold_commits+delay_messages");
       cluster.waitUntilLeaderIsNotIn(
           runPair(cluster, "stall+withhold_blocks", "slow_leader+censor_organization"));
       runPair(cluster, "censor_lane+force_view_changes", "delay_proposals+flood_lane");
