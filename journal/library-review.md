@@ -189,6 +189,10 @@ used `-Dfuzz.scale=30 -Dtest.heap=256m`. Every finding is fixed.
 | Orderer's headers with ordering metadata, payloads, configurations and equivocations | `StoreFuzzTest` | Each stopped the start without a file name. |
 | bft write-ahead log and decisions | `ReplicaFuzzTest` | An exception without a file name. |
 | Raft vote file and log base | `VoteFileTest`, `LogBaseTest` | A negative base was accepted, which reading the code showed. |
+| A replay's stripes; a snapshot source's responses on a connection (scale 10) | `RecoveryFuzzTest`, `SnapshotDownloadTest` | |
+| The backup's read of the configuration history (scale 10) | `RecoveryFuzzTest` | An exception that named no directory and no remedy. |
+| The gateway's bodies, queries and token files (scale 10) | `RequestParsingTest`, `AuthenticatorTest` | A damaged expiry threw an exception without a file name. |
+| Grain records, from 10,000 random values each | `RecordFuzzTest` | |
 | Blocks as the audit reads them | `FileFuzzTest` | |
 
 Reading the code found one more: a source could list 170,000 snapshot heights, among which a
@@ -197,8 +201,8 @@ recovering peer chose in quadratic time. Such a source is now dropped (`Snapshot
 Well-formed but wrong content behind a correct checksum is accepted, such as another value in a state
 table. The tests do not claim otherwise.
 
-Not fuzzed: the grain contract's records, which only the contract writes; the gateway's requests and
-token files; the recovery service's responses on a connection; the backup command's read of the
-configuration history; a compaction of mutated tables; an
-orderer's ordering after it started from mutated records; and, behind their checksums, the formats
-of Ratis and RocksDB.
+The rows at scale 10 ran with the default heap.
+
+Not fuzzed: the gateway's paths and headers; block summaries and the initial state's hash list on a
+connection; a compaction of mutated tables; an orderer's ordering after it started from mutated
+records; and, behind their checksums, the formats of Ratis and RocksDB.

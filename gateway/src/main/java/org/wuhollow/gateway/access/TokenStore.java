@@ -16,6 +16,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -129,11 +130,15 @@ public final class TokenStore {
             "%s does not have format_version %d; delete it, or use the release that wrote it"
                 .formatted(file, TokenRecord.FORMAT_VERSION));
       }
-      return Json.MAPPER
-          .readerFor(TokenRecord.class)
-          .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-          .readValue(json);
-    } catch (JsonProcessingException e) {
+      TokenRecord stored =
+          Json.MAPPER
+              .readerFor(TokenRecord.class)
+              .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+              .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+              .readValue(json);
+      var _ = Instant.parse(stored.expires());
+      return stored;
+    } catch (JsonProcessingException | DateTimeParseException e) {
       throw new IOException(file + " is damaged; delete it and create another token", e);
     }
   }

@@ -3,17 +3,20 @@ package org.wuhollow.gateway.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.http.Problem;
+import org.wuhollow.testsupport.ByteMutator;
 
 class AuthenticatorTest {
   @TempDir private Path directory;
@@ -52,6 +55,25 @@ class AuthenticatorTest {
     assertThat(Files.readString(getTokenFile()))
         .doesNotContain(token.text().substring(token.text().lastIndexOf('_') + 1));
     assertRefused("whl_" + token.stored().id() + "_" + token.stored().sha256(), "unknown");
+  }
+
+  @Test
+  void mutatedTokenFileIsAcceptedRefusedOrReportedAsDamaged() throws IOException {
+    var key = SigningKey.generate();
+    int refusalCount =
+        new ByteMutator(new Random(1))
+            .countRefusals(
+                ByteString.copyFrom(Files.readAllBytes(getTokenFile())),
+                2_000,
+                bytes -> {
+                  Files.write(getTokenFile(), bytes.toByteArray());
+                  assertThat(store.listTokens()).hasSize(1);
+                  new Authenticator(store, _ -> new ClientIdentity("clerk", key), () -> now)
+                      .authenticateCaller("Bearer " + token.text());
+                },
+                IOException.class,
+                Problem.class);
+    assertThat(refusalCount).isPositive();
   }
 
   @Test

@@ -3,11 +3,14 @@ package org.wuhollow.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.testsupport.ByteMutator;
 
 class RequestParsingTest {
   @ParameterizedTest
@@ -37,6 +40,31 @@ class RequestParsingTest {
     assertThatThrownBy(() -> Parameters.parseAll(query))
         .isInstanceOf(Problem.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void mutatedBodyOrQueryIsParsedOrRefused() {
+    var mutator = new ByteMutator(new Random(1));
+    assertThat(
+            mutator.countRefusals(
+                ByteString.copyFromUtf8(
+                    "{\"owner\": \"é\\ud83c\\udf3d\\n\", \"amount\": \"1e30\"}"),
+                3_000,
+                bytes -> RequestBodies.parseArguments(bytes.toByteArray()),
+                Problem.class))
+        .isPositive();
+    assertThat(
+            mutator.countRefusals(
+                ByteString.copyFromUtf8("a=%C3%A9+%F0%9F%8C%BD,x&b=&limit=30"),
+                3_000,
+                bytes -> {
+                  Parameters parameters = Parameters.parseAll(bytes.toStringUtf8());
+                  var _ = parameters.getSet("a");
+                  assertThat(parameters.findInteger("limit", 1, 100).orElse(1L))
+                      .isBetween(1L, 100L);
+                },
+                Problem.class))
+        .isPositive();
   }
 
   @Test

@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.node.DirectoryLock;
@@ -97,15 +99,27 @@ public final class PeerBackup {
     for (String name : listSegments(source)) {
       copyFile(source.resolve(name), scratchDirectory.resolve(name));
     }
-    NetworkConfiguration configuration = peer.loadGenesisConfiguration();
     try (var log = SegmentedLog.open(FILE_SYSTEM, scratchDirectory, LogOptions.startingAt(1))) {
-      for (long number = 1; number < log.getNextIndex(); number++) {
-        ByteReader reader = new ByteReader(log.read(number));
-        reader.readUvarint();
-        configuration = configuration.applyUpdate(reader.readBytes());
-      }
+      return applyUpdates(peer.loadGenesisConfiguration(), log);
     } finally {
       FILE_SYSTEM.deleteRecursively(scratchDirectory);
+    }
+  }
+
+  static NetworkConfiguration applyUpdates(NetworkConfiguration genesis, SegmentedLog log)
+      throws IOException {
+    NetworkConfiguration configuration = genesis;
+    for (long number = 1; number < log.getNextIndex(); number++) {
+      ByteReader reader = new ByteReader(log.read(number));
+      try {
+        reader.readUvarint();
+        configuration = configuration.applyUpdate(reader.readBytes());
+      } catch (MalformedDataException | ConfigurationException e) {
+        throw new IOException(
+            "update %d in the peer's configurations directory is damaged; back up another peer"
+                .formatted(number),
+            e);
+      }
     }
     return configuration;
   }

@@ -93,7 +93,7 @@ final class StripedReplay implements HistorySource {
   }
 
   /** The acceptor verifies each block again. This check tells which source sent a wrong one. */
-  private static List<Block> verifyStripe(
+  static List<Block> verifyStripe(
       NetworkConfiguration configuration, BlockRange range, List<StoredBlock> stripe) {
     long height = range.getFirstHeight();
     long sizeBytes = 0;

@@ -4,16 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +47,7 @@ import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.StoredBlockList;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.StateChunk;
+import org.wuhollow.testsupport.ByteMutator;
 
 /** Downloads from one scripted source, which signs only after its last chunk was prefetched. */
 class SnapshotDownloadTest {
@@ -53,6 +59,7 @@ class SnapshotDownloadTest {
   private volatile boolean isSigning = true;
   private volatile int snapshotCount = 1;
   private volatile int blockBytes = 17 << 20;
+  private volatile UnaryOperator<ByteString> responseFilter = UnaryOperator.identity();
   private Path stagingDirectory;
   private NetworkConfiguration genesis;
   private NodeContext context;
@@ -165,6 +172,30 @@ class SnapshotDownloadTest {
     assertThat(sizesBytes).hasSize(10).containsOnly(blockBytes);
   }
 
+  @Test
+  void mutatedResponseFailsTheDownloadOrChangesNoChunk(@TempDir Path directory) throws Exception {
+    int responseCount = 10;
+    for (int seed = 0; seed < ByteMutator.scaleIterationCount(responseCount); seed++) {
+      var mutator = new ByteMutator(new SplittableRandom(seed));
+      var remainingCount = new AtomicInteger(seed % responseCount);
+      responseFilter =
+          bytes -> remainingCount.getAndDecrement() == 0 ? mutator.mutateBytes(bytes) : bytes;
+      stagingDirectory = directory.resolve("snapshot" + seed);
+      connections.close();
+      connections = new PeerConnections(context.getTransport());
+      SnapshotDownload download = createDownload();
+      // The source never signs after a failed prefetch.
+      long deadlineNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+      download.setCancellationCondition(() -> System.nanoTime() - deadlineNanos > 0);
+      try {
+        assertThat(stageSnapshot(download)).isEqualTo(HEIGHT);
+        assertSignedChunksAreStaged();
+      } catch (SourcesUnavailableException | CancellationException expected) {
+        // Any other exception would stop a recovering peer.
+      }
+    }
+  }
+
   private void assertSignedChunksAreStaged() {
     for (int i = 0; i < SIGNED_CHUNKS.size(); i++) {
       assertThat(stagingDirectory.resolve(i + ".chunk")).hasContent(SIGNED_CHUNKS.get(i));
@@ -262,9 +293,18 @@ class SnapshotDownloadTest {
       return StateChunk.computeHash(ByteString.copyFromUtf8(chunk)).toByteString();
     }
 
-    private static <T> void sendResponse(StreamObserver<T> responses, T response) {
-      responses.onNext(response);
-      responses.onCompleted();
+    @SuppressWarnings("unchecked")
+    private <T extends Message> void sendResponse(StreamObserver<T> responses, T response) {
+      try {
+        responses.onNext(
+            (T)
+                response
+                    .getParserForType()
+                    .parseFrom(responseFilter.apply(response.toByteString())));
+        responses.onCompleted();
+      } catch (InvalidProtocolBufferException e) {
+        responses.onError(e);
+      }
     }
   }
 }
