@@ -33,9 +33,8 @@ final class Replay {
 
   /** A block after stage 1. */
   private record PreparedBlock(
-      ChainReader.ChainBlock block, List<Candidate> candidates, ReplayState.Prefetch prefetch) {}
+      ChainReader.ChainBlock block, List<StatefulValidator.LocatedCandidate> candidates) {}
 
-  private final ReplayState state;
   private final StatelessValidator statelessValidator;
   private final StatefulValidator statefulValidator;
   private final List<AuditObserver> observers;
@@ -51,7 +50,6 @@ final class Replay {
       List<AuditObserver> observers,
       Findings findings) {
     ByteString networkId = genesisEpoch.getHash();
-    this.state = state;
     this.statelessValidator = new StatelessValidator(networkId, verifier);
     this.statefulValidator = new StatefulValidator(networkId, state);
     this.observers = observers;
@@ -101,7 +99,7 @@ final class Replay {
     List<Candidate> candidates =
         statelessValidator.validateBatches(
             block.epoch(), block.header().height(), block.payloads());
-    return new PreparedBlock(block, candidates, statefulValidator.prefetchKeys(candidates));
+    return new PreparedBlock(block, statefulValidator.locateKeys(candidates));
   }
 
   /** Returns null at the chain's end, or at a block that cannot be validated. */
@@ -119,7 +117,6 @@ final class Replay {
 
   private void commitBlock(PreparedBlock prepared) {
     Header header = prepared.block.header();
-    state.setPrefetch(prepared.prefetch);
     expectedBlocks.add(
         new ExpectedBlock(
             statefulValidator.commitBlock(

@@ -78,26 +78,21 @@ class ReplayStateTest {
   }
 
   @Test
-  void prefetchChangesNoAnswerWheneverItWasFilled() throws IOException {
+  void locationsStayValidAcrossChanges() throws IOException {
     ReplayState state = ReplayState.open(file, hash);
     Random random = new Random(2);
-    List<ReplayState.Prefetch> prefetches = new ArrayList<>();
+    List<Map.Entry<String, ReplayState.Location>> locations = new ArrayList<>();
     for (long version = 2; version < 300; version++) {
-      prefetches.add(state.new Prefetch());
-      for (int i = 0; i < 30; i++) {
-        prefetches
-            .getLast()
-            .addKey(0, formatKey(random.nextInt(100)).getBytes(UTF_8), random.nextInt(20) == 0);
-      }
-      state.setPrefetch(prefetches.get(random.nextInt(prefetches.size())));
+      String key = formatKey(random.nextInt(100));
+      locations.add(Map.entry(key, state.locateKey(0, key.getBytes(UTF_8), random.nextBoolean())));
       String changedKey = formatKey(random.nextInt(100));
       Long newVersion = random.nextBoolean() ? version : null;
       changeKey(state, changedKey, newVersion);
 
-      for (int number = 0; number < 100; number++) {
-        StateValue value = state.get(0, formatKey(number).getBytes(UTF_8));
+      for (Map.Entry<String, ReplayState.Location> location : locations) {
+        StateValue value = location.getValue().getValue();
         assertThat(value == null ? null : value.version())
-            .isEqualTo(expectedVersions.get(formatKey(number)));
+            .isEqualTo(expectedVersions.get(location.getKey()));
       }
       assertScan(state, formatKey(0), formatKey(100));
     }

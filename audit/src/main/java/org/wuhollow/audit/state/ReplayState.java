@@ -2,12 +2,10 @@ package org.wuhollow.audit.state;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -28,27 +26,44 @@ import org.wuhollow.audit.format.Decoder;
 public final class ReplayState implements StateView {
   private static final StateValue DELETED = new StateValue(0, List.of(), new byte[0]);
 
-  /** A key's latest value. A prefetch adds it empty, so that the replay need not search for it. */
+  /** A key's latest value. A search adds it empty, before the replay reaches the change. */
   private static final class Cell {
     /** Null until the key's first change, and never after it. */
     volatile @Nullable StateValue value;
   }
 
-  /**
-   * The result of a search for a key.
-   *
-   * @param cell null if the key had none at the time of the search
-   * @param initialValue meaningful only while the key is unchanged
-   */
-  private record Location(int pageIndex, @Nullable Cell cell, @Nullable StateValue initialValue) {}
+  /** The result of a search for a key. It stays valid across all changes of the state. */
+  public final class Location {
+    private final byte[] stateKey;
+    private final int pageIndex;
 
-  /** Searches for a later block. Any one thread may fill it while another changes the state. */
-  public final class Prefetch {
-    private final Map<ByteBuffer, Location> locations = new HashMap<>();
+    /** Null if the key had none at the time of the search. */
+    private final @Nullable Cell cell;
 
-    public void addKey(int contractId, byte[] key, boolean mayChange) {
-      byte[] stateKey = buildStateKey(contractId, key);
-      locations.computeIfAbsent(ByteBuffer.wrap(stateKey), _ -> search(stateKey, mayChange));
+    /** Meaningful only while the key is unchanged. */
+    private final @Nullable StateValue initialValue;
+
+    private Location(byte[] stateKey, boolean mayChange) {
+      this.stateKey = stateKey;
+      pageIndex = findPageIndex(stateKey);
+      cell = mayChange ? findOrAddCell(pageIndex, stateKey) : findCell(pageIndex, stateKey);
+      boolean isChanged = cell != null && cell.value != null;
+      initialValue = isChanged ? null : findInitialValue(pageIndex, stateKey);
+    }
+
+    public @Nullable StateValue getValue() {
+      Cell current = cell == null ? findCell(pageIndex, stateKey) : cell;
+      StateValue changed = current == null ? null : current.value;
+      if (changed != null) {
+        return changed.version() == 0 ? null : changed;
+      }
+      return initialValue;
+    }
+
+    /** Deletes the key if {@code value} is null. */
+    public void setValue(@Nullable StateValue value) {
+      Cell current = cell == null ? findOrAddCell(pageIndex, stateKey) : cell;
+      current.value = value == null ? DELETED : value;
     }
   }
 
@@ -59,7 +74,6 @@ public final class ReplayState implements StateView {
 
   private final byte[][] firstKeys;
   private final AtomicReferenceArray<@Nullable NavigableMap<byte[], Cell>> cellsByPage;
-  private Prefetch prefetch = new Prefetch();
 
   private ReplayState(StateFile initialState) {
     this.initialState = initialState;
@@ -89,33 +103,18 @@ public final class ReplayState implements StateView {
     return stateKey;
   }
 
-  /** Replaces the previous prefetch. It saves searches, and changes no answer. */
-  public void setPrefetch(Prefetch prefetch) {
-    this.prefetch = prefetch;
+  /**
+   * Any thread may call this while another changes the state.
+   *
+   * @param mayChange saves a later search if the key is changed, and affects no answer
+   */
+  public Location locateKey(int contractId, byte[] key, boolean mayChange) {
+    return new Location(buildStateKey(contractId, key), mayChange);
   }
 
   @Override
   public @Nullable StateValue get(int contractId, byte[] key) {
-    byte[] stateKey = buildStateKey(contractId, key);
-    Location location = locate(stateKey);
-    Cell cell = location.cell == null ? findCell(location.pageIndex, stateKey) : location.cell;
-    StateValue changed = cell == null ? null : cell.value;
-    if (changed != null) {
-      return changed.version() == 0 ? null : changed;
-    }
-    return location.initialValue;
-  }
-
-  private Location locate(byte[] stateKey) {
-    Location location = prefetch.locations.get(ByteBuffer.wrap(stateKey));
-    return location == null ? search(stateKey, false) : location;
-  }
-
-  private Location search(byte[] stateKey, boolean mayChange) {
-    int pageIndex = findPageIndex(stateKey);
-    Cell cell = mayChange ? findOrAddCell(pageIndex, stateKey) : findCell(pageIndex, stateKey);
-    boolean isChanged = cell != null && cell.value != null;
-    return new Location(pageIndex, cell, isChanged ? null : findInitialValue(pageIndex, stateKey));
+    return locateKey(contractId, key, false).getValue();
   }
 
   private @Nullable Cell findCell(int pageIndex, byte[] stateKey) {
@@ -146,10 +145,7 @@ public final class ReplayState implements StateView {
 
   /** Sets a key, or deletes it if {@code value} is null. */
   public void put(int contractId, byte[] key, @Nullable StateValue value) {
-    byte[] stateKey = buildStateKey(contractId, key);
-    Location location = locate(stateKey);
-    Cell cell = location.cell == null ? findOrAddCell(location.pageIndex, stateKey) : location.cell;
-    cell.value = value == null ? DELETED : value;
+    locateKey(contractId, key, true).setValue(value);
   }
 
   @Override

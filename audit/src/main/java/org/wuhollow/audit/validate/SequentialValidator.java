@@ -42,6 +42,9 @@ public final class SequentialValidator {
           statelessValidator.validateBatches(epoch, header.height(), block.getPayloadsList());
     }
     return statefulValidator.commitBlock(
-        header, epoch.getConfiguration().getLimits(), candidates, _ -> {});
+        header,
+        epoch.getConfiguration().getLimits(),
+        statefulValidator.locateKeys(candidates),
+        _ -> {});
   }
 }

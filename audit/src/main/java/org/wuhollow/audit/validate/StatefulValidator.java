@@ -34,6 +34,12 @@ public final class StatefulValidator {
   private static final int IDENTITY_CONTRACT_ID = 0;
   private static final long VERSIONS_PER_BLOCK = 65_536;
 
+  /** A candidate with the locations of its keys, which are null if stage 2 reads none. */
+  public record LocatedCandidate(Candidate candidate, @Nullable Locations locations) {}
+
+  /** {@code keys} has the order of the result's key entries. */
+  public record Locations(ReplayState.Location identity, List<ReplayState.Location> keys) {}
+
   private final ReplayState state;
 
   /** An ID binds its expiry height, and a copy past that height fails stage 1. */
@@ -50,29 +56,32 @@ public final class StatefulValidator {
   }
 
   /** Searches the state for the keys of a later block. Any thread may call this. */
-  public ReplayState.Prefetch prefetchKeys(List<Candidate> candidates) {
-    ReplayState.Prefetch prefetch = state.new Prefetch();
-    for (Candidate candidate : candidates) {
-      Transaction transaction = candidate.transaction();
-      Result result = transaction == null ? null : transaction.result();
-      if (transaction != null && result != null && candidate.verdict().isValid()) {
-        prefetch.addKey(IDENTITY_CONTRACT_ID, buildIdentityKey(transaction.proposal()), false);
-        result
-            .keys()
-            .forEach(
-                entry ->
-                    prefetch.addKey(
-                        transaction.proposal().contractId(), entry.key(), entry.change() != null));
-      }
+  public List<LocatedCandidate> locateKeys(List<Candidate> candidates) {
+    return candidates.stream()
+        .map(candidate -> new LocatedCandidate(candidate, findLocations(candidate)))
+        .toList();
+  }
+
+  private @Nullable Locations findLocations(Candidate candidate) {
+    Transaction transaction = candidate.transaction();
+    Result result = transaction == null ? null : transaction.result();
+    if (transaction == null || result == null || !candidate.verdict().isValid()) {
+      return null;
     }
-    return prefetch;
+    Proposal proposal = transaction.proposal();
+    List<ReplayState.Location> keys = new ArrayList<>(result.keys().size());
+    for (Result.KeyEntry entry : result.keys()) {
+      keys.add(state.locateKey(proposal.contractId(), entry.key(), entry.change() != null));
+    }
+    return new Locations(
+        state.locateKey(IDENTITY_CONTRACT_ID, buildIdentityKey(proposal), false), keys);
   }
 
   /** Validates the next block. {@code listener} sees the state right after each transaction. */
   public BlockVerdict commitBlock(
       Header header,
       Limits limits,
-      List<Candidate> candidates,
+      List<LocatedCandidate> candidates,
       Consumer<ValidatedTransaction> listener) {
     long budgetUnits = limits.getMaxBlockBytes() / 128L + limits.getMaxRangeRows();
     readUnitsByOrganizationId.clear();
@@ -101,7 +110,8 @@ public final class StatefulValidator {
   }
 
   private ValidatedTransaction commitTransaction(
-      long height, int index, Candidate candidate, long budgetUnits) {
+      long height, int index, LocatedCandidate located, long budgetUnits) {
+    Candidate candidate = located.candidate;
     Transaction transaction = candidate.transaction();
     Function<Verdict, ValidatedTransaction> reject =
         verdict -> new ValidatedTransaction(height, index, verdict, transaction, null, List.of());
@@ -118,13 +128,14 @@ public final class StatefulValidator {
     if (result == null) {
       return reject.apply(Verdict.of(ValidityFlag.CANCELLED));
     }
-    StateValue identity = state.get(IDENTITY_CONTRACT_ID, buildIdentityKey(proposal));
+    Locations locations = Objects.requireNonNull(located.locations);
+    StateValue identity = locations.identity.getValue();
     List<@Nullable StateValue> values = new ArrayList<>(result.keys().size());
     long readUnits =
         readUnitsByOrganizationId.getOrDefault(proposal.organizationId(), 0L)
             + countReadUnits(identity);
     for (int i = 0; i < result.keys().size() && readUnits <= budgetUnits; i++) {
-      values.add(state.get(proposal.contractId(), result.keys().get(i).key()));
+      values.add(locations.keys.get(i).getValue());
       readUnits += countReadUnits(values.getLast());
     }
     for (int i = 0; i < result.ranges().size() && readUnits <= budgetUnits; i++) {
@@ -150,7 +161,8 @@ public final class StatefulValidator {
       return reject.apply(verdict);
     }
     List<AppliedChange> changes =
-        applyChanges(transaction, result, values, height * VERSIONS_PER_BLOCK + index + 1);
+        applyChanges(
+            transaction, result, locations, values, height * VERSIONS_PER_BLOCK + index + 1);
     return new ValidatedTransaction(height, index, verdict, transaction, identity, changes);
   }
 
@@ -252,7 +264,11 @@ public final class StatefulValidator {
   }
 
   private List<AppliedChange> applyChanges(
-      Transaction transaction, Result result, List<@Nullable StateValue> values, long version) {
+      Transaction transaction,
+      Result result,
+      Locations locations,
+      List<@Nullable StateValue> values,
+      long version) {
     Proposal proposal = transaction.proposal();
     List<AppliedChange> changes = new ArrayList<>();
     for (int i = 0; i < values.size(); i++) {
@@ -264,6 +280,7 @@ public final class StatefulValidator {
                 entry.key(),
                 values.get(i),
                 computeValue(entry.change(), values.get(i), version)));
+        locations.keys.get(i).setValue(changes.getLast().after());
       }
     }
     if (!proposal.reference().isEmpty()) {
@@ -273,8 +290,8 @@ public final class StatefulValidator {
               buildReferenceKey(proposal),
               null,
               new StateValue(version, List.of(), transaction.id().toByteArray())));
+      state.put(IDENTITY_CONTRACT_ID, changes.getLast().key(), changes.getLast().after());
     }
-    changes.forEach(change -> state.put(change.contractId(), change.key(), change.after()));
     return changes;
   }
 
