@@ -44,3 +44,28 @@ repetition the JIT compilers took 40% of that. It said nothing about the design.
 
 A cold gateway is slow on its own cores too. With 2,048 connections from the first second, the
 warm-up's p99 is above 4 s.
+
+## A suspected regression
+
+A later build carried 8,501; 10,800; 11,620 tx/s. Run at the same time as the build of the table above,
+on shared cores, it took 181; 134; 127 µs per transaction with a profiler on, against 140; 120; 110 without,
+and 314 against 303 in the unprofiled warm-up. Both still got cheaper from period to period: the JIT
+compilers take about 22 CPU-seconds, part of them after the 40 s of warm-up. That is the largest item of
+such a run. The rest is flat: socket calls have 20% of the Java samples, signing 9%, and Jetty's buffer pool 5%.
+
+Gateways with different JVM options ran at the same time against one audited cluster, with 2,048
+connections and 2 visible processors each, at load averages of 55 to 105. CPU µs per transaction; the
+values of one position are from one run.
+
+| Options | First 40 s | Next 20 s | Last 20 s | Compilers, CPU-s |
+|---|---|---|---|---|
+| None | 653; 410; 242; 313 | 247; 146; 140; 144 | 155; 126; 138; 131 | 25; 23; 21; 24 |
+| `InlineSmallCode=1000` | 543 | 181 | 144 | 17 |
+| That and huge pages (kept) | -; 387; 214; 257 | -; 134; 131; 129 | -; 121; 133; 128 | -; 18; 18; 19 |
+| Those and the parallel collector | -; 342; 197 | -; 135; 124 | -; 114; 129 | -; 19; 17 |
+
+In the first run, 1 to 3% of the warm-up's requests got an error status. The parallel collector saves
+another 4%, but its median pause was 66; 146; 120 ms against 43; 64; 71 under G1, and its longest 612 ms
+against 252, so G1 stays. In those three runs the G1 gateway was the earlier build, with 134; 142; 163 µs in the
+last period against 126; 131; 129. A regression of up to about 15% is not excluded; the rate on two idle
+cores was not measured again.

@@ -47,3 +47,11 @@ A start lists the names of the log's segments, 320 here and about 3,000 a year, 
 `wuhollow_ledger_bytes` reads their sizes. The first did not show in these figures, and the second was not
 measured. Neither was a cold page cache or a start after a crash. The state was held constant, although a
 real one grows.
+
+## The state's growth is live data
+
+The state grew by 13 bytes per transaction, which could have been tombstones or old versions. After 980,497
+transactions of the default workload, a peer's merged base held 2,175,558 records and no tombstone. The audit's
+replay to the same height gives exactly as many: 2,000,000 initial keys, 146,338 from splits and 29,220
+from issues. Their keys and values are 8.5 bytes per transaction, and the base grew by 11.1. Existing
+values did not grow in sum.
