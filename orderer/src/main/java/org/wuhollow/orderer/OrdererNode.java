@@ -236,8 +236,10 @@ public final class OrdererNode implements AutoCloseable {
     if (isClosed.getAndSet(true)) {
       return;
     }
-    if (server != null) {
+    if (!loop.isStopped()) {
       waitUntilReadyToStop();
+    }
+    if (server != null) {
       server.close();
     }
     delivery.close();

@@ -257,6 +257,23 @@ class OrdererNodeTest {
     assertThat(readBundles(4, 11)).hasSize(11).isEqualTo(readBundles(1, 11));
   }
 
+  @Test
+  void startOnAFullDiskReportsOnlyThatCause() throws Exception {
+    var disk = new InMemoryFileSystem();
+    fileSystems.put(4, disk);
+    startNetwork("bft", 4);
+    orderBundle(4, 1);
+    stopNode(4);
+    disk.setCapacityBytes(disk.getUsedBytes());
+
+    try (NodeContext context =
+        NodeContext.open(getNodeDirectory(4), Clock.systemUTC(), disk, fatalErrors::add)) {
+      assertThatThrownBy(() -> OrdererNode.start(context)).hasStackTraceContaining("No space left");
+    }
+
+    assertThat(fatalErrors).isEmpty();
+  }
+
   private Transport openNodeTransport(NodeDirectory node) throws IOException {
     return new Transport(node.getCredentialFile(), () -> genesis, Clock.systemUTC());
   }

@@ -78,10 +78,13 @@ public final class EventLoop implements Scheduler, AutoCloseable {
         });
   }
 
-  /** Runs {@code task} on the loop, waits for it, and throws what it throws. */
+  /**
+   * Runs {@code task} on the loop, waits for it, and throws what it throws. A failure {@linkplain
+   * #stop stops} the loop, so that no queued task sees the state that it left.
+   */
   public void runAndWait(Runnable task) {
     try {
-      CompletableFuture.runAsync(task, loop).join();
+      CompletableFuture.runAsync(() -> runOrStop(task), loop).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
@@ -90,6 +93,19 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   /** Lets no further task, timer or completion run, except through {@link #runAndWait}. */
   public void stop() {
     isStopped = true;
+  }
+
+  public boolean isStopped() {
+    return isStopped;
+  }
+
+  private void runOrStop(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      stop();
+      throw e;
+    }
   }
 
   private void runGuarded(BlockingOperation task) {
