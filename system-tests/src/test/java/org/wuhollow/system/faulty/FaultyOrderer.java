@@ -60,6 +60,7 @@ public final class FaultyOrderer implements Callable<Integer> {
     new Faults(genesis, context.getNodeId()).assignBehaviors(assignments, context.getNodeId());
     Faults faults = new Faults(genesis, context.getNodeId());
     OrdererNode node = OrdererNode.start(context, new FaultyWiring(faults).createWiring());
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
 
     Thread.sleep(Math.max(0, startTimeS * 1000 - System.currentTimeMillis()));
     applyAssignments(node, faults, assignments);
