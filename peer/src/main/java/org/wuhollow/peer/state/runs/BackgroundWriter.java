@@ -25,10 +25,15 @@ final class BackgroundWriter implements AutoCloseable {
   /** From this many runs on, commits wait for compaction. */
   private static final int MAX_RUN_COUNT = 40;
 
-  /** Compaction pauses twice as long as it works, and so takes a third of a core or the disk. */
-  private static final int PAUSE_FACTOR = 2;
+  private static final boolean HAS_ONE_CORE = Runtime.getRuntime().availableProcessors() == 1;
 
-  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** A pause's ratio to the work before it: a third of a core, or a tenth of the only one. */
+  private static final int COMPACTION_PAUSE_FACTOR = HAS_ONE_CORE ? 9 : 2;
+
+  /** Applies while no other memtable waits. See journal/scaling.md. */
+  private static final int FLUSH_PAUSE_FACTOR = HAS_ONE_CORE ? 5 : 0;
+
+  private static final long MAX_COUNTED_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   @FunctionalInterface
   private interface Task {
@@ -46,7 +51,8 @@ final class BackgroundWriter implements AutoCloseable {
 
   private volatile @Nullable RuntimeException failure;
   private volatile boolean isClosing;
-  private long workStartNanos;
+  private long compactionResumeNanos;
+  private long flushResumeNanos;
 
   /** Begins by reading up to {@code preloadBytes} of the tables into the page cache. */
   BackgroundWriter(RunCatalog catalog, long preloadBytes) {
@@ -102,8 +108,8 @@ final class BackgroundWriter implements AutoCloseable {
   private void flushMemTable(MemTableView memTable, byte[] savepoint) throws IOException {
     List<Cursor> cursors = new ArrayList<>();
     memTable.addCursors(Cursor.NO_BYTES, cursors);
-    // Small fsyncs keep the block log's fsync from queueing behind a whole table.
-    try (RunWriter writer = new RunWriter(catalog, FileHandle::sync)) {
+    flushResumeNanos = System.nanoTime();
+    try (RunWriter writer = new RunWriter(catalog, this::paceFlush)) {
       writer.addRecords(new MergingCursor(cursors), null, true);
       catalog.commitEdit(
           writer.finish(),
@@ -129,7 +135,7 @@ final class BackgroundWriter implements AutoCloseable {
 
   private void compactRuns() throws IOException {
     isCompactionQueued.set(false);
-    workStartNanos = System.nanoTime();
+    compactionResumeNanos = System.nanoTime();
     while (!isClosing && compactor.runStep()) {
       synchronized (this) {
         notifyAll();
@@ -143,10 +149,23 @@ final class BackgroundWriter implements AutoCloseable {
       throw new CancellationException();
     }
     if (catalog.getRuns().size() < URGENT_RUN_COUNT) {
-      long workNanos = System.nanoTime() - workStartNanos;
-      LockSupport.parkNanos(Math.min(PAUSE_FACTOR * workNanos, MAX_PAUSE_NANOS));
+      pauseAfterWork(compactionResumeNanos, COMPACTION_PAUSE_FACTOR);
     }
-    workStartNanos = System.nanoTime();
+    compactionResumeNanos = System.nanoTime();
+  }
+
+  private void paceFlush(FileHandle file) throws IOException {
+    // Small fsyncs keep the block log's fsync from queueing behind a whole table.
+    file.sync();
+    if (!isClosing && listFrozenMemTables().size() == 1) {
+      pauseAfterWork(flushResumeNanos, FLUSH_PAUSE_FACTOR);
+    }
+    flushResumeNanos = System.nanoTime();
+  }
+
+  private static void pauseAfterWork(long startNanos, int pauseFactor) {
+    LockSupport.parkNanos(
+        pauseFactor * Math.min(System.nanoTime() - startNanos, MAX_COUNTED_WORK_NANOS));
   }
 
   /** After a reboot, random reads would take minutes to bring in what this does in seconds. */

@@ -23,6 +23,9 @@ final class SortedRunStateStore implements StateStore {
   /** Has no capacity until a change needs it. */
   private MemTable memTable = new MemTable(0, 0);
 
+  /** Differs between stores at first, so that peers do not all flush and merge at one height. */
+  private int nextMemTableBytes;
+
   private int sortedKeyCount;
   private byte[] savepoint;
   private boolean hasUnflushedSavepoint;
@@ -31,6 +34,8 @@ final class SortedRunStateStore implements StateStore {
     this.catalog = catalog;
     this.memTableBytes = memTableBytes;
     savepoint = catalog.getDurableSavepoint();
+    long storeHash = catalog.getHasher().computeHash(savepoint, savepoint.length);
+    nextMemTableBytes = 1 + Math.floorMod(storeHash, memTableBytes);
     backgroundWriter = new BackgroundWriter(catalog, preloadBytes);
   }
 
@@ -48,7 +53,8 @@ final class SortedRunStateStore implements StateStore {
     }
     if (!memTable.hasCapacity(maxBytes, changes.size())) {
       startFlush();
-      memTable = new MemTable(Math.max(memTableBytes, maxBytes), changes.size());
+      memTable = new MemTable(Math.max(nextMemTableBytes, maxBytes), changes.size());
+      nextMemTableBytes = memTableBytes;
     }
     putChanges(changes);
     savepoint = newSavepoint.clone();
