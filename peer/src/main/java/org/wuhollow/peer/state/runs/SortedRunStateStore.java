@@ -23,9 +23,6 @@ final class SortedRunStateStore implements StateStore {
   /** Has no capacity until a change needs it. */
   private MemTable memTable = new MemTable(0, 0);
 
-  /** Differs between stores at first, so that peers do not all flush and merge at one height. */
-  private int nextMemTableBytes;
-
   private int sortedKeyCount;
   private byte[] savepoint;
   private boolean hasUnflushedSavepoint;
@@ -34,8 +31,6 @@ final class SortedRunStateStore implements StateStore {
     this.catalog = catalog;
     this.memTableBytes = memTableBytes;
     savepoint = catalog.getDurableSavepoint();
-    long storeHash = catalog.getHasher().computeHash(savepoint, savepoint.length);
-    nextMemTableBytes = 1 + Math.floorMod(storeHash, memTableBytes);
     backgroundWriter = new BackgroundWriter(catalog, preloadBytes);
   }
 
@@ -53,8 +48,7 @@ final class SortedRunStateStore implements StateStore {
     }
     if (!memTable.hasCapacity(maxBytes, changes.size())) {
       startFlush();
-      memTable = new MemTable(Math.max(nextMemTableBytes, maxBytes), changes.size());
-      nextMemTableBytes = memTableBytes;
+      memTable = new MemTable(Math.max(memTableBytes, maxBytes), changes.size());
     }
     putChanges(changes);
     savepoint = newSavepoint.clone();
