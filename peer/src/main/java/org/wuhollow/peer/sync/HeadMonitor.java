@@ -259,7 +259,7 @@ final class HeadMonitor {
                     schedule(
                         () -> {
                           pendingChecks.remove(check);
-                          onAnswer.accept(verifyResponse(request, response));
+                          onAnswer.accept(verifyResponse(check.purpose(), request, response));
                         },
                         Duration.ZERO));
   }
@@ -278,7 +278,8 @@ final class HeadMonitor {
         .build();
   }
 
-  private Optional<Head> verifyResponse(HeadRequest request, @Nullable HeadResponse response) {
+  private Optional<Head> verifyResponse(
+      Purpose purpose, HeadRequest request, @Nullable HeadResponse response) {
     if (response == null || !response.getNonce().equals(request.getNonce())) {
       return Optional.empty();
     }
@@ -291,7 +292,10 @@ final class HeadMonitor {
         yield Optional.of(new Head(height, response));
       }
       case ChainVerifier.LaterConfigurationHead _ -> {
-        suspectSource();
+        // A standby is asked so often that its false claim would displace every source in turn.
+        if (purpose != Purpose.STANDBY) {
+          suspectSource();
+        }
         yield Optional.empty();
       }
       case ChainVerifier.InvalidHead _ -> Optional.empty();

@@ -22,6 +22,7 @@ final class ScriptedNetwork implements DeliveryClient {
     volatile long firstHeight = 1;
     volatile UnaryOperator<Block> blockFilter = UnaryOperator.identity();
     volatile UnaryOperator<HeadResponse.Builder> headFilter = UnaryOperator.identity();
+    volatile UnaryOperator<HeadResponse.Builder> receivedHeadFilter = UnaryOperator.identity();
     volatile long reportedHeight = -1;
     final AtomicInteger headRequestCount = new AtomicInteger();
     final AtomicInteger openedStreamCount = new AtomicInteger();
@@ -67,6 +68,9 @@ final class ScriptedNetwork implements DeliveryClient {
             .setFirstHeight(node.firstHeight);
     if (chain.getHeight() > 0) {
       response.setHead(chain.getBlock(chain.getHeight()).getSignedHeader());
+    }
+    if (request.getNeedsReceivedHead()) {
+      response = node.receivedHeadFilter.apply(response);
     }
     return CompletableFuture.completedFuture(node.headFilter.apply(response).build());
   }

@@ -150,6 +150,25 @@ class SynchronizerTest {
   }
 
   @Test
+  void standbyThatClaimsALaterConfigurationDoesNotDisplaceTheSource() throws Exception {
+    var fork = new TestChain();
+    fork.appendWindowUpdate(30);
+    fork.appendEmptyBlocks(5);
+    var standby = network.getNode(STANDBY_ID);
+    standby.receivedHeadFilter = head -> head.setHead(fork.getBlock(6).getSignedHeader());
+    appendBlocks(2);
+    synchronizer.start();
+    waitUntilCurrent();
+    waitUntil("the standby is asked", () -> standby.headRequestCount.get() > 0);
+
+    // A claim has an effect only after 2 s without a block.
+    Thread.sleep(3_000);
+
+    assertThat(getSourceChangeCount("lagging")).isZero();
+    assertThat(synchronizer.getStatus().sourceId()).isEqualTo(PARENT_ID);
+  }
+
+  @Test
   void standbyThatWithholdsItsProvenBlocksDoesNotDisplaceTheNextSource() throws Exception {
     network.getNode(PARENT_ID).isDown = true;
     var standby = network.getNode(STANDBY_ID);
