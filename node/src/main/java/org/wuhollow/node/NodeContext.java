@@ -19,8 +19,11 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.storage.DiskErrors;
@@ -47,6 +50,7 @@ public final class NodeContext implements AutoCloseable {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final ResourceStack resources = new ResourceStack();
+  private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
   private volatile NetworkConfiguration configuration;
   private volatile Supplier<NodeStatus> statusSupplier = () -> NodeStatus.STARTING;
 
@@ -228,8 +232,26 @@ public final class NodeContext implements AutoCloseable {
     this.statusSupplier = statusSupplier;
   }
 
-  /** Stops the node because of {@code cause}. Returns only if a test has replaced the handler. */
-  public void reportFatalError(Throwable cause) {
+  /**
+   * Closes a partly started node, for a caller that then throws {@code failure}. No error of the
+   * cleanup or of the node's threads replaces {@code failure} as the reported cause.
+   */
+  public void abortStart(AutoCloseable node, Throwable failure) {
+    firstFailure.compareAndSet(null, failure);
+    try {
+      node.close();
+    } catch (Exception e) {
+      LoggerFactory.getLogger(NodeContext.class).warn("Cannot close the partly started node", e);
+    }
+  }
+
+  /**
+   * Stops the node and reports its first failure, because later ones are usually consequences.
+   * Returns only if a test has replaced the handler.
+   */
+  public void reportFatalError(Throwable failure) {
+    Throwable cause =
+        Objects.requireNonNullElse(firstFailure.compareAndExchange(null, failure), failure);
     // The JVM reports a failed read of a memory-mapped file (SIGBUS) as this error.
     boolean isMappedReadError =
         FailureText.listCauses(cause)

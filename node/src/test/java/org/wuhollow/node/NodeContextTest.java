@@ -12,6 +12,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +50,36 @@ class NodeContextTest {
           .contains("wuhollow_node_height 7", "process_cpu_time_ns_total");
       assertThat(sendGet("/other").statusCode()).isEqualTo(404);
     }
+  }
+
+  @Test
+  void laterFatalErrorReportsTheFirst() throws IOException {
+    List<Throwable> fatalErrors = new ArrayList<>();
+    var firstError = new IOException("No space left on device");
+
+    try (NodeContext context = NodeContext.open(node, Clock.systemUTC(), fatalErrors::add)) {
+      context.reportFatalError(firstError);
+      context.reportFatalError(new IllegalStateException("the log is closed"));
+    }
+
+    assertThat(fatalErrors).containsExactly(firstError, firstError);
+  }
+
+  @Test
+  void errorsDuringAnAbortedStartDoNotReplaceItsCause() throws IOException {
+    List<Throwable> fatalErrors = new ArrayList<>();
+    var startFailure = new IOException("No space left on device");
+
+    try (NodeContext context = NodeContext.open(node, Clock.systemUTC(), fatalErrors::add)) {
+      context.abortStart(
+          () -> {
+            context.reportFatalError(new IllegalStateException("a thread failed"));
+            throw new IOException("the cleanup failed");
+          },
+          startFailure);
+    }
+
+    assertThat(fatalErrors).containsExactly(startFailure);
   }
 
   @Test

@@ -105,11 +105,12 @@ public final class OrdererNode implements AutoCloseable {
       loop.runAndWait(node::startServing);
       return node;
     } catch (RuntimeException e) {
+      Throwable failure = addRemedy(context, e);
       if (node != null) {
-        node.close();
+        context.abortStart(node, failure);
       }
       loop.close();
-      if (addRemedy(context, e) instanceof IOException damage) {
+      if (failure instanceof IOException damage) {
         throw damage;
       }
       if (e instanceof UncheckedIOException) {

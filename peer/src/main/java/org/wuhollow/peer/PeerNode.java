@@ -91,7 +91,7 @@ public final class PeerNode implements AutoCloseable {
       node.recoveryThread.start();
       return node;
     } catch (RuntimeException e) {
-      node.close();
+      context.abortStart(node, e);
       throw e;
     }
   }

@@ -60,6 +60,7 @@ abstract class NodeCommand implements Callable<Integer> {
     AutoCloseable node;
     try {
       context = NodeContext.open(directory, clock, fileSystem, FatalErrorHandler.HALT);
+      Thread.setDefaultUncaughtExceptionHandler((_, cause) -> context.reportFatalError(cause));
       node = startNode(context);
     } catch (IOException | RuntimeException e) {
       if (FailureText.findDiskError(e).isPresent()) {
@@ -67,7 +68,7 @@ abstract class NodeCommand implements Callable<Integer> {
       }
       throw e;
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(context, node), "shutdown"));
     LoggerFactory.getLogger(NodeCommand.class)
         .info(
             "Started {} {} on port {}",
@@ -79,12 +80,12 @@ abstract class NodeCommand implements Callable<Integer> {
   }
 
   /** Leaves the context open, so that the directory stays locked until the process has exited. */
-  private static void stopNode(AutoCloseable node) {
+  private static void stopNode(NodeContext context, AutoCloseable node) {
     try {
       node.close();
       LoggerFactory.getLogger(NodeCommand.class).info("Stopped");
     } catch (Exception e) {
-      FatalErrorHandler.HALT.handleFatalError(e);
+      context.reportFatalError(e);
     }
   }
 

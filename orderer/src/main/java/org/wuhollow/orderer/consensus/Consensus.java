@@ -10,7 +10,10 @@ import java.util.function.Consumer;
  * or task stops the node, so a malformed message must be dropped without one.
  */
 public interface Consensus extends AutoCloseable {
-  /** Recovers from disk and begins the rejoin. Called once, before any other method. */
+  /**
+   * Recovers from disk and begins the rejoin. Called once, before any other method. If it throws,
+   * the instance is only closed.
+   */
   void start() throws IOException;
 
   /** Handles a message from {@code senderId}, an authenticated orderer of this epoch. */
