@@ -47,6 +47,7 @@ import org.wuhollow.protocol.PrepareSnapshotResponse;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.storage.LocalFileSystem;
 
 /** Runs two organizations of two peers over TLS, below one scripted orderer. */
 class PeerNodeTest {
@@ -64,13 +65,17 @@ class PeerNodeTest {
   private NodeDefinition leaf;
 
   @BeforeEach
-  void startNetwork(@TempDir Path directory) throws Exception {
+  void startDefaultNetwork(@TempDir Path directory) throws Exception {
+    startNetwork(directory, 2);
+  }
+
+  private void startNetwork(Path directory, int peersPerOrganization) throws Exception {
     cluster =
         NetworkGenerator.generate(
             directory.resolve("cluster"),
             new NetworkSpecification()
                 .setOrganizationCount(2)
-                .setPeersPerOrganization(2)
+                .setPeersPerOrganization(peersPerOrganization)
                 .setOrdererCount(1)
                 .updateLimits(limits -> limits.setExpiryWindowBlocks(20))
                 .setNodeSetting("log_segment_kib", 4)
@@ -255,6 +260,53 @@ class PeerNodeTest {
               getBlockDirectory(peer).toFile().list((_, name) -> name.endsWith(".displaced")).length
                   == 0);
     }
+  }
+
+  @Test
+  void onlyPeerOfAnOrganizationBackfillsItsLogToRebuildItsState(@TempDir Path directory)
+      throws Exception {
+    stopNetwork();
+    startNetwork(directory, 1);
+    commitBlocks(35);
+    var request =
+        DeliverRequest.newBuilder().setStartHeight(1).setEndHeight(chain.getHeight()).build();
+    List<StoredBlock> expected = new ArrayList<>();
+    connectTo(chain.getGenesis().getPeers(2).getFirst())
+        .deliverCommitted(request)
+        .forEachRemaining(expected::add);
+    stopPeer(relay);
+    Files.delete(getBlockDirectory(relay).resolve("00000000000000000001.log"));
+    LocalFileSystem.INSTANCE.deleteRecursively(getBlockDirectory(relay).resolveSibling("state"));
+
+    startPeer(relay);
+
+    assertThat(runningPeers.get(relay).context().getStatus().details().get("first_height"))
+        .isEqualTo(1L);
+    commitBlocks(2);
+    assertThat(connectTo(relay).deliverCommitted(request))
+        .toIterable()
+        .containsExactlyElementsOf(expected);
+  }
+
+  @Test
+  void failedStartRemainsTheReportedCause() throws Exception {
+    stopPeer(leaf);
+    var startFailure = new IllegalStateException("the start failed");
+
+    try (NodeContext context = openContext(leaf)) {
+      assertThatThrownBy(
+              () ->
+                  PeerNode.start(
+                      context,
+                      _ -> {
+                        throw startFailure;
+                      }))
+          .isSameAs(startFailure);
+      context.reportFatalError(new IllegalStateException("the ledger is closed"));
+    }
+
+    assertThat(fatalErrors).containsExactly(startFailure);
+    fatalErrors.clear();
   }
 
   private Path getBlockDirectory(NodeDefinition peer) {

@@ -76,10 +76,14 @@ final class HistoryKeeper {
     return true;
   }
 
+  /** An operator who archives may have taken the oldest segments offline. */
+  static boolean needsBackfill(BlockLog log, int archiveAfterSegments) {
+    return log.getFirstHeight() > 1 && (archiveAfterSegments <= 0 || log.isBackfillPending());
+  }
+
   /** Backfills one segment. Returns false if none is missing. */
   boolean backfillSegment() throws IOException, InterruptedException {
-    // An operator who archives may have taken the oldest segments offline.
-    if (log.getFirstHeight() == 1 || (archiveAfterSegments > 0 && !log.isBackfillPending())) {
+    if (!needsBackfill(log, archiveAfterSegments)) {
       return false;
     }
     progress.update(

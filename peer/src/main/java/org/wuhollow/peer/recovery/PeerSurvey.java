@@ -50,6 +50,11 @@ final class PeerSurvey {
     return self == null ? 0 : self.getOrganizationId();
   }
 
+  boolean isOnlyPeerOfOrganization() {
+    int ownId = getOwnOrganizationId();
+    return ownId != 0 && configuration.get().getPeers(ownId).size() == 1;
+  }
+
   /** An organization's only peer has nobody of its own to ask about blocks that it has lost. */
   TrustRule createBlockRule() {
     int ownId = getOwnOrganizationId();

@@ -249,7 +249,7 @@ public final class Recovery {
         learnConfiguration();
       }
       if (attempt == MAX_SNAPSHOT_ATTEMPTS_AT_START
-          || (canReplay && !planner.prefersSnapshot(0, false))) {
+          || (canReplay ? !planner.prefersSnapshot(0, false) : survey.isOnlyPeerOfOrganization())) {
         progress.setPhase(RecoveryProgress.Phase.OPENING_LEDGER);
         return Ledger.rebuild(environment);
       }
@@ -301,7 +301,8 @@ public final class Recovery {
         learnConfiguration();
         repairClosedLog(damage.getIndex(), failure);
       } else if (failure instanceof IncompleteLogException) {
-        throw new SourcesUnavailableException("no snapshot is available");
+        learnConfiguration();
+        backfillClosedLog();
       } else {
         throw failure;
       }
@@ -313,16 +314,35 @@ public final class Recovery {
     }
   }
 
+  /** An organization's only peer gets no snapshot, so it completes its log for a replay. */
+  private void backfillClosedLog() throws IOException, InterruptedException {
+    try (BlockLog log = new BlockLog(environment)) {
+      if (!survey.isOnlyPeerOfOrganization()
+          || !HistoryKeeper.needsBackfill(log, context.getSettings().archiveAfterSegments())) {
+        throw new SourcesUnavailableException("no snapshot is available");
+      }
+      progress.setPhase(RecoveryProgress.Phase.BACKFILLING);
+      LogRepairer repairer = createClosedLogRepairer(log);
+      while (log.getFirstHeight() > 1) {
+        repairer.backfillSegment();
+        waitStartNanos = System.nanoTime();
+      }
+    }
+  }
+
+  private LogRepairer createClosedLogRepairer(BlockLog log) {
+    return new LogRepairer(
+        log,
+        survey,
+        () -> createBlockDownload(listKnownUpdates(), ParallelDownload.CATCH_UP_WINDOW_PARTS),
+        backfillThrottle);
+  }
+
   private void repairClosedLog(long height, IOException failure)
       throws IOException, InterruptedException {
     progress.setPhase(RecoveryProgress.Phase.REPAIRING);
     try (BlockLog log = new BlockLog(environment)) {
-      var repairer =
-          new LogRepairer(
-              log,
-              survey,
-              () -> createBlockDownload(listKnownUpdates(), ParallelDownload.CATCH_UP_WINDOW_PARTS),
-              backfillThrottle);
+      LogRepairer repairer = createClosedLogRepairer(log);
       if (height < 1 || height > log.getLastHeight() || !repairer.isDamaged(height)) {
         throw failure;
       }
