@@ -22,6 +22,12 @@ showed two more faults. A second thread could halt a peer before its damaged sta
 so without the remedy. A store that threw its failure again at `close` turned it into "Self-suppression
 not permitted". Both are fixed and tested.
 
+A bft orderer that started on a full disk later stopped with "start() has not been called": its cleanup
+resigned through the plugin whose start had failed. Stopping the event loop at the failure fixed that,
+but `FailedStartTest` showed that an exception from closing the plugin still replaced the cause.
+`NodeContext` now keeps the first failure. Ignoring later fatal errors was rejected, because their
+threads would continue after a failed write; they halt the node with the first cause instead.
+
 ## The two-minute stall
 
 Two of three peers had a damaged block that their start needed. Each waited for two organizations to
@@ -36,6 +42,13 @@ not needed to reproduce it.
 
 The peer first waits as long as the replay is predicted to take. If that exceeds 2 minutes, it still
 stops and asks the operator to copy the file.
+
+A round of 137 s had another cause. An organization's only peer lost its first block segment, and then
+its state before the backfill had run. It waited 2 minutes for a snapshot, which needs a second peer of
+its organization. Another peer's rebuild in that round was unrelated. Such a peer now backfills its
+closed log and replays it. Accepting a snapshot from other organizations alone was rejected, because
+it weakens the trust rule. The test in `PeerNodeTest` failed after 132 s before, and passes in 1.3 s.
+One run each, on a loaded machine.
 
 ## Ratis
 
