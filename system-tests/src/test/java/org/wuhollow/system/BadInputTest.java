@@ -78,26 +78,35 @@ class BadInputTest {
 
   @Test
   void secondProcessOnANodeDirectoryIsRefused() throws Exception {
-    Process process =
-        new ProcessBuilder(
-                JavaProcesses.createCommand(
-                    Main.class.getName(),
-                    "peer",
-                    "--dir",
-                    cluster.getDirectory().getNode(PEER).path().toString()))
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("second.log").toFile())
-            .start();
-    try {
-      assertThat(process.waitFor(TestCluster.TIMEOUT)).isTrue();
-    } finally {
-      process.destroyForcibly();
-    }
+    int exitCode =
+        runUntilExit(
+            JavaProcesses.createCommand(
+                Main.class.getName(),
+                "peer",
+                "--dir",
+                cluster.getDirectory().getNode(PEER).path().toString()),
+            directory.resolve("second.log"));
 
-    assertThat(process.exitValue()).isEqualTo(1);
+    assertThat(exitCode).isEqualTo(1);
     assertThat(directory.resolve("second.log"))
         .content()
         .contains("in use by process " + cluster.getProcesses().findPid(PEER).orElseThrow());
+  }
+
+  @Test
+  void nodeWithoutSpaceForItsSignatureLibraryStopsWithTheCause() throws Exception {
+    cluster.runCommand("cluster stop orderer1").assertSuccess();
+    // ACCP's library exceeds this limit, and a log with a few blocks does not.
+    List<String> command = new ArrayList<>(List.of("prlimit", "--fsize=" + (1 << 20)));
+    String nodePath = cluster.getDirectory().getNode("orderer1").path().toString();
+    command.addAll(JavaProcesses.createCommand(Main.class.getName(), "orderer", "--dir", nodePath));
+    Path logFile = directory.resolve("limited.log");
+
+    int exitCode = runUntilExit(command, logFile);
+
+    assertThat(exitCode).isNotZero();
+    assertThat(logFile).content().containsPattern("File too large.*Free or repair the disk");
+    cluster.startCluster().assertSuccess();
   }
 
   @Test
@@ -231,6 +240,21 @@ class BadInputTest {
       assertThat(flags.toByteArray())
           .containsExactly(ValidityFlag.MALFORMED_VALUE, ValidityFlag.MALFORMED_VALUE);
     }
+  }
+
+  private static int runUntilExit(List<String> command, Path logFile)
+      throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile())
+            .start();
+    try {
+      assertThat(process.waitFor(TestCluster.TIMEOUT)).isTrue();
+    } finally {
+      process.destroyForcibly();
+    }
+    return process.exitValue();
   }
 
   private static Transport openMemberTransport() throws IOException {

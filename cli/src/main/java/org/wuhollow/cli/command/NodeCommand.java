@@ -1,11 +1,13 @@
 package org.wuhollow.cli.command;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.cli.LoggingConfigurator;
 import org.wuhollow.core.crypto.Ed25519Provider;
@@ -23,6 +25,10 @@ import picocli.CommandLine.Option;
 abstract class NodeCommand implements Callable<Integer> {
   /** Shifts the node's wall clock, for tests of clock skew. */
   private static final String CLOCK_OFFSET_PROPERTY = "wuhollow.clockOffsetMs";
+
+  /** ACCP reports ENOSPC, EFBIG and EDQUOT only as text. */
+  private static final Pattern FULL_DISK_ERROR =
+      Pattern.compile("No space left|File too large|Disk quota exceeded");
 
   private final NodeRole role;
 
@@ -62,6 +68,8 @@ abstract class NodeCommand implements Callable<Integer> {
       context = NodeContext.open(directory, clock, fileSystem, FatalErrorHandler.HALT);
       Thread.setDefaultUncaughtExceptionHandler((_, cause) -> context.reportFatalError(cause));
       node = startNode(context);
+      // Last, because an error in the data directory names a more useful path.
+      checkSignatureLibraryWasWritten();
     } catch (IOException | RuntimeException e) {
       if (FailureText.findDiskError(e).isPresent()) {
         throw new IOException(FailureText.describeNodeFailure(e), e);
@@ -86,6 +94,15 @@ abstract class NodeCommand implements Callable<Integer> {
       LoggerFactory.getLogger(NodeCommand.class).info("Stopped");
     } catch (Exception e) {
       context.reportFatalError(e);
+    }
+  }
+
+  /** ACCP loads only once, so the node would stay too slow to keep up after space is freed. */
+  private static void checkSignatureLibraryWasWritten() throws FileSystemException {
+    String cause = Ed25519Provider.findLoadingError().map(FailureText::describeFailure).orElse("");
+    if (FULL_DISK_ERROR.matcher(cause).find()) {
+      throw new FileSystemException(
+          System.getProperty("java.io.tmpdir"), null, "cannot unpack ACCP: " + cause);
     }
   }
 
