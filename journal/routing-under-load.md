@@ -78,3 +78,6 @@ nodes were stopped about 35 s before the generators, which is the gap at the end
 itself refused 4,683 operations in six separate seconds, probably one election per rejoining orderer.
 Figures marked † in the manual are from [twenty minutes at peak](twenty-minutes-at-peak.md),
 [failures at peak](failures-at-peak.md) and [hot keys](hot-keys.md).
+
+In the `bft` run of twenty minutes, a transaction waited a mean of 11 ms for the orderer's batching window, 56 ms
+for a quorum to store its batch, 96 ms for the decision and 10 ms for header signatures.

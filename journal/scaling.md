@@ -5,7 +5,7 @@
 On the reference setup, 1,008 SDK instances [committed 8,040 of 12,000 tx/s](tuning-the-reference-setup.md#many-sdk-instances),
 and no network above 63 nodes had run. Both cases have one cause: few operations per bundle and endorser.
 
-Up to the last section, all measurements come from 20 cores shared with unrelated work, at a load average of 60 to 200.
+Up to "247 machines", all measurements come from 20 cores shared with unrelated work, at a load average of 60 to 200.
 Counts are reliable, CPU times are inflated, and latencies mean little. No run reached 12,000 tx/s.
 
 ## Connections
@@ -114,13 +114,12 @@ So the load hardly grows with the network, but one core has no margin for a slow
 
 - An orderer has a connection from every peer. Its head checks stay at about 130 a second above 256 peers.
 - An endorser has a connection from every client that needs it, and a client up to four per organization.
-- The children of a saturated relay all move to its parent, which can saturate that one in turn.
+- A snapshot needs the signatures of a third of the organizations, so a recovering peer connects to that many.
 
 ## 247 machines
 
-One run at `1832f38`; [the manual](../docs/performance.md#larger-networks) has the setup and the cost per
-node. `audit --history` passed on 1,757,816 transactions and all 240 peers. The machine budget did not
-allow a second run, or one on 1,000 machines.
+One run at `1832f38`, with a longer ramp; [the manual](../docs/performance.md#larger-networks) has the
+setup. `audit --history` passed on 1,757,816 transactions and all 240 peers.
 
 | Offered tx/s | For | Committed a second | Refused | p50 | Admitted p99 |
 |---|---|---|---|---|---|
@@ -135,4 +134,60 @@ orderer served 13 streams instead of 2, and one sent 100 MB/s. A peer's sources 
 all orderers, and it avoids a lagging one for 60 s, which doubles. So each slow moment of a relay moves its
 children towards an orderer, where they stay. That this, and not the busy peers, set the p99 is not shown.
 
-Not tried: other relays of the site before any orderer, and a limit on an orderer's streams.
+## 247 machines with standbys
+
+The second attempt had [standbys](delivery-tree.md#standbys), the [SDK's second watcher](one-slow-peer.md) and
+the [work on one-core peers](one-core-peers.md). On machines they were measured only together; each entry has
+its own gain in a smaller experiment. Orderers kept 2 streams, and the admitted p99 fell from 2.3 to 1.1 s.
+The figures are in [the manual](../docs/performance.md#larger-networks).
+
+The refusals came in four episodes, from seconds 103, 119, 133 and 155. Peers logged a merge into the state's
+base at seconds 102, 134, 157 and 179, **all at the same height**. The second episode had no merge, and the last
+merge no refusal. During a merge, all four machines of a busy organization were at 100% for 10 s. Validation fell
+behind, endorsement workers paused for it, and clients moved to peers that had never compiled that code: requests
+waited up to 11 s. Operations over 1 s spent a mean of 769 ms in endorsement and 461 ms from ordering to commit,
+against 110 and 243 ms for all.
+
+The third attempt starts each peer's flush interval at a random offset. On one core it also limits compaction to a
+tenth of the time, from a third, and a flush to a sixth. A first version randomized the first memtable's size,
+which the forced flush would have aligned again. **The gain is not measured**: the next run had another size.
+
+## 967 machines
+
+The median peer kept up, on a machine that was 67% busy with 2% stolen. 61 peers committed under 90% of its rate;
+their machines were 77% busy with 10% stolen. In 15 organizations, three or four peers were among them, and
+operations that needed one waited until their timeout of 30 s. 40 operations ended unresolved.
+
+- The model was wrong by half: 3,069 roots a second at 9,627 tx/s against 2,100 at 12,000, and 673 bytes against
+  512. Stage 1 took 28% of a core, against 19% on 247 machines. Each further peer that a client spills to signs
+  roots of its own, which every peer verifies. That this feedback explains the excess is likely, not shown.
+- A peer that fell 512 blocks behind asked about 170 peers for blocks, and again for a snapshot. Those handshakes timed
+  out on its only core, so it fell further behind: up to 46 s. A replay now asks at most 24 peers. That changes
+  nothing up to 14 organizations, and has not run at this size.
+- More than 128 blocks behind, a peer no longer uses its standby, and walks up to an orderer.
+- Ordering was not the limit: 95 ms per decision, on machines that were 54% busy.
+
+Not tried, for lack of machine time: a root window that follows the measured root rate, staying with the parent
+while a peer's own CPU is the limit, and peers with 2 cores, which is the size that the manual recommends.
+
+## Runs
+
+Every run passed `audit --history` with the summaries of all peers. On 967 machines, 958 of them were written before
+the last operations had ended, and so end below the last block.
+
+| Network | Commit | Load | Audited transactions |
+|---|---|---|---|
+| `bft`, then `raft`; 4 cores | 29a0379 | 60,000 tx/s | 4,733,375; 4,732,637 |
+| `bft` | a6e37d2 | 1,008 instances; lying orderers; hot keys at 25 and 200 ms; overload | 9,712,433 |
+| `raft` | a6e37d2 | 1,008 instances; overload | 7,030,264 |
+| `bft` | a6e37d2 | Lying orderers: `harvest-peak-reads.yaml` with phases of 35 and 105 s | 1,554,354 |
+| 247 machines | 67b8aaf | | 1,357,477 |
+| 967 machines | e336b24 | | 1,266,313 |
+
+- Generators missed the start of two runs, which the manual therefore omits. The first with lying orderers had
+  9,758 tx/s; a forced view change there gave 3 s with a p99 of up to 2.9 s, and 1,867 refusals. Hot keys at 200 ms had
+  13 of 14 generators; all committed, with an exact p99 of 1.1 s.
+- Under overload, goodput was lower than [before](routing-under-load.md#changes): 43,018 against 49,100 under `bft`,
+  and 45,596 against 46,508. The machines differ, and compaction took 13% of a core under `bft`; a regression is not excluded.
+- The 4-core run differs from the [missed one](routing-under-load.md#the-two-misses) by the delivery tree, and by its
+  machines. The 1,008 instances also had the SDK's changes.
