@@ -22,6 +22,7 @@ final class PeerSurvey {
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
   private static final int MAX_OWN_PEERS = 4;
   private static final int MAX_PEERS_PER_FOREIGN_ORGANIZATION = 2;
+  private static final int MAX_REPLAY_CANDIDATES = 24;
 
   /** Organizations that are asked beyond the required count, in case some are down. */
   private static final int SPARE_ORGANIZATION_COUNT = 4;
@@ -90,6 +91,11 @@ final class PeerSurvey {
     return candidates;
   }
 
+  /** Replayed blocks authenticate themselves, so their sources need not grow with the network. */
+  List<NodeDefinition> listReplayCandidates() {
+    return listCandidates().stream().limit(MAX_REPLAY_CANDIDATES).toList();
+  }
+
   /** Returns the answers in the order of {@code peers}. */
   Map<NodeDefinition, LedgerDescription> describeLedgers(
       List<NodeDefinition> peers, long committedHeight) throws InterruptedException {
@@ -110,7 +116,13 @@ final class PeerSurvey {
 
   /** Returns the candidates that hold all blocks of a range. */
   List<NodeDefinition> findHolders(long firstHeight, long lastHeight) throws InterruptedException {
-    Map<NodeDefinition, LedgerDescription> ledgers = describeLedgers(listCandidates(), 0);
+    return findHolders(listCandidates(), firstHeight, lastHeight);
+  }
+
+  List<NodeDefinition> findHolders(
+      List<NodeDefinition> candidates, long firstHeight, long lastHeight)
+      throws InterruptedException {
+    Map<NodeDefinition, LedgerDescription> ledgers = describeLedgers(candidates, 0);
     ledgers
         .values()
         .removeIf(

@@ -46,7 +46,8 @@ final class StripedReplay implements HistorySource {
       throws InterruptedException {
     isRefused = false;
     try (connections) {
-      List<NodeDefinition> sources = survey.findHolders(chain.getHeight() + 1, lastHeight);
+      List<NodeDefinition> sources =
+          survey.findHolders(survey.listReplayCandidates(), chain.getHeight() + 1, lastHeight);
       LOG.info(
           "Replaying blocks {} to {} from {} peers",
           chain.getHeight() + 1,

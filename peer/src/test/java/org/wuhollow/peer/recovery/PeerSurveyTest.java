@@ -6,6 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
 
@@ -37,6 +39,35 @@ class PeerSurveyTest {
     assertThat(PeerSurvey.listLeastBusyPeers(ledgers, peer -> peer.getId() != 32))
         .extracting(NodeDefinition::getId)
         .containsExactly(32, 41);
+  }
+
+  @Test
+  void replayInALargeNetworkAsksFewPeersAndItsOwnFirst() {
+    var genesis = TestChain.createGenesis();
+    var builder = genesis.getConfigurationBuilder().setNextOrganizationId(100).setNextNodeId(100);
+    for (int id = 20; id < 100; id++) {
+      builder
+          .addOrganizationsBuilder()
+          .setId(id)
+          .setName("member" + id)
+          .addAdminKeys(TestChain.getAdminKey(id).getVerifyingKey().getBytes());
+      builder
+          .addPeersBuilder()
+          .setId(id)
+          .setName("node" + id)
+          .setOrganizationId(id)
+          .setSigningKey(TestChain.getKey(id).getVerifyingKey().getBytes());
+    }
+    var configuration = NetworkConfiguration.fromGenesis(genesis.build().toByteString());
+    try (var connections = new PeerConnections(/* transport= */ null)) {
+      var survey = new PeerSurvey(1, () -> configuration, connections);
+
+      assertThat(survey.listCandidates()).hasSizeGreaterThan(30);
+      assertThat(survey.listReplayCandidates())
+          .extracting(NodeDefinition::getId)
+          .hasSize(24)
+          .startsWith(5, 6);
+    }
   }
 
   private void addPeer(int organizationId, int peerId, Long... snapshotHeights) {
