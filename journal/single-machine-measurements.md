@@ -77,7 +77,7 @@ blocks. Single runs on loopback do not justify another default.
 
 ## All figures again, at `4602e75`
 
-The manual now has these runs. The comparison with the baseline, validation, the idle network and
+The comparison with the baseline, validation, the idle network and
 `hot-chains.yaml` had a machine to themselves; the other workloads and the gateway shared one.
 
 | | Before | At `4602e75` | What else differs |
@@ -106,3 +106,10 @@ The manual now has these runs. The comparison with the baseline, validation, the
 - `many-signers.yaml` overloads the peers in both runs, with a dispatch p99 under 10 ms. It costs 76 µs
   more per transaction than `few-signers.yaml`. It was not profiled; the suspect is that nearly every
   client signature has a public key that the endorser has not cached.
+
+## Again at `2f67eb5`
+
+The comparison with the baseline, the idle network under `bft` and the gateway were repeated, and the manual has
+those runs. This time the virtual cores waited under 2 s per run. At `4602e75` the ratios had been 1.37 for commits,
+0.71 for CPU and 1.17 for p99, and the p99 at 10 tx/s 34.9; 31.1; 35.0 ms. The median of the latter rose by 3 ms;
+the standby checks are a possible cause.
