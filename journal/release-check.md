@@ -124,11 +124,12 @@ histories pass the audit. An earlier `raft` run on the overloaded machine passed
 
 ## What remains, and what is not covered
 
-- An orderer can report `ready` while it is far behind: 2,000 blocks above, and 250 on separate machines. The
-  starting peers did not count it until it had caught up, but a rolling restart goes by `ready`.
+- An orderer can report `ready` while it is far behind: 2,000 blocks above, and 250 on separate machines. No
+  starting peer became ready too early, but a rolling restart goes by `ready`.
 - The pause at second 155 made all `bft` orderers limit a correct orderer's lane for its duplicates. Nothing was refused.
 - Where ACCP cannot load for another reason than space, a node still only warns and runs slowly.
-- No log shows `TIMED_OUT_BEFORE` during the stall's row or the 50 s after it, so only simulations check leader skipping.
+- Leader skipping did not shorten the stall at second 115: the views went through all orderers four times in 3 s,
+  and no replica logged `TIMED_OUT_BEFORE` until second 236. Its gain was not measured here.
 - **Raft's directory syncs are not proved necessary or sufficient.** These disks save all creations
   and renames at any fsync, and tear no 4 KiB block. The runs show that the code recovers from lost file content.
 - No update changed the set of orderers, and no load host lost power. Only the first check flooded lanes.
