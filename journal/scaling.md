@@ -150,7 +150,17 @@ against 110 and 243 ms for all.
 
 The third attempt starts each peer's flush interval at a random offset. On one core it also limits compaction to a
 tenth of the time, from a third, and a flush to a sixth. A first version randomized the first memtable's size,
-which the forced flush would have aligned again. **The gain is not measured**: the next run had another size.
+which the forced flush would have aligned again.
+
+## 247 machines with staggered flushes
+
+One run at `20d9280`, after the one on 967 machines. **It has no audit, so it does not count.** The audit refused an
+empty summary, probably copied while its peer was writing it, and the machines were released before that was noticed.
+The machine budget did not allow another run.
+
+In the measured 60 s, all 722,269 operations committed, at a p50 of 494 ms and a p99 of 887 ms. No orderer had more
+than 2 streams. The last 16 s of the warm-up still had 4,613 refusals, and seconds with a p99 of 3.4 s. So staggering
+and pacing together probably reach the goal at this size, without margin; the machines differed too.
 
 ## 967 machines
 
@@ -172,7 +182,7 @@ while a peer's own CPU is the limit, and peers with 2 cores, which is the size t
 
 ## Runs
 
-Every run passed `audit --history` with the summaries of all peers. On 967 machines, 958 of them were written before
+Each of these runs passed `audit --history` with the summaries of all peers. On 967 machines, 958 of them were written before
 the last operations had ended, and so end below the last block.
 
 | Network | Commit | Load | Audited transactions |
