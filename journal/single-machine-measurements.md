@@ -113,3 +113,7 @@ The comparison with the baseline, the idle network under `bft` and the gateway w
 those runs. This time the virtual cores waited under 2 s per run. At `4602e75` the ratios had been 1.37 for commits,
 0.71 for CPU and 1.17 for p99, and the p99 at 10 tx/s 34.9; 31.1; 35.0 ms. The median of the latter rose by 3 ms;
 the standby checks are a possible cause.
+
+Validation was repeated at `20d9280`, on another machine and not alternated. The rate on 2 cores is within the earlier
+range. On 16 cores it is a quarter to a third lower, because stage 2 took about 2.2 µs instead of 1.3 to 1.6. Whether
+the machine or the code caused that is not known.
