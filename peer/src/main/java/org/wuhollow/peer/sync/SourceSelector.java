@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the most preferred source of blocks that is not penalized for a failure. Thread-safe. */
 final class SourceSelector {
@@ -33,11 +34,7 @@ final class SourceSelector {
     }
   }
 
-  private record Penalty(Failure failure, long startNanos, long durationNanos) {
-    boolean isInForce(long nowNanos) {
-      return nowNanos - startNanos < durationNanos;
-    }
-  }
+  private record Penalty(Failure failure, long startNanos, long durationNanos) {}
 
   private final LongSupplier nanoClock;
   private final Map<Integer, Penalty> penaltyByNodeId = new HashMap<>();
@@ -59,8 +56,8 @@ final class SourceSelector {
     int oldestId = sourceIds.getFirst();
     long oldestAgeNanos = -1;
     for (int sourceId : sourceIds) {
-      Penalty penalty = penaltyByNodeId.get(sourceId);
-      if (penalty == null || !penalty.isInForce(nowNanos)) {
+      Penalty penalty = findActivePenalty(sourceId, nowNanos);
+      if (penalty == null) {
         return sourceId;
       }
       if (nowNanos - penalty.startNanos() > oldestAgeNanos) {
@@ -76,22 +73,17 @@ final class SourceSelector {
     long nowNanos = nanoClock.getAsLong();
     return sourceIds.stream()
         .takeWhile(sourceId -> sourceId != currentId)
-        .filter(
-            sourceId -> {
-              Penalty penalty = penaltyByNodeId.get(sourceId);
-              return penalty == null || !penalty.isInForce(nowNanos);
-            })
+        .filter(sourceId -> findActivePenalty(sourceId, nowNanos) == null)
         .findFirst();
   }
 
   /** A proven head overrides a penalty, unless that is for an invalid block or a standby's lag. */
   synchronized boolean isUsableStandby(int nodeId) {
-    Penalty penalty = penaltyByNodeId.get(nodeId);
+    Penalty penalty = findActivePenalty(nodeId, nanoClock.getAsLong());
     return sourceIds.contains(nodeId)
         && (penalty == null
             || (penalty.failure() != Failure.INVALID_BLOCK
-                && penalty.failure() != Failure.LAGGING_STANDBY)
-            || !penalty.isInForce(nanoClock.getAsLong()));
+                && penalty.failure() != Failure.LAGGING_STANDBY));
   }
 
   synchronized void penalize(int sourceId, Failure failure) {
@@ -105,5 +97,12 @@ final class SourceSelector {
     }
     long durationNanos = Math.clamp(doubledNanos, failure.minPenaltyNanos, failure.maxPenaltyNanos);
     penaltyByNodeId.put(sourceId, new Penalty(failure, nowNanos, durationNanos));
+  }
+
+  private @Nullable Penalty findActivePenalty(int nodeId, long nowNanos) {
+    Penalty penalty = penaltyByNodeId.get(nodeId);
+    return penalty != null && nowNanos - penalty.startNanos() < penalty.durationNanos()
+        ? penalty
+        : null;
   }
 }
