@@ -150,7 +150,8 @@ against 110 and 243 ms for all.
 
 The third attempt starts each peer's flush interval at a random offset. On one core it also limits compaction to a
 tenth of the time, from a third, and a flush to a sixth. A first version randomized the first memtable's size,
-which the forced flush would have aligned again.
+which the forced flush would have aligned again. After all runs below, the offset became a function of the node ID,
+because the random one made `RecoveryTest` fail at times.
 
 ## 247 machines with staggered flushes
 

@@ -255,9 +255,10 @@ public final class PeerNode implements AutoCloseable {
             context.getDirectory(),
             context.getSettings().getOffHeapBudgetBytes()),
         LedgerSettings.forMachine(
-            runtime.availableProcessors(),
-            runtime.maxMemory(),
-            context.getSettings().getLogSegmentBytes()),
+                runtime.availableProcessors(),
+                runtime.maxMemory(),
+                context.getSettings().getLogSegmentBytes())
+            .withFlushOffsetFor(context.getNodeId()),
         context.getMeterRegistry(),
         context::reportFatalError);
   }

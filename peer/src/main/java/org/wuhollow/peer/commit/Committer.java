@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.peer.concurrent.StageMetrics;
 import org.wuhollow.peer.ledger.CommitListener;
@@ -54,8 +53,7 @@ final class Committer {
     this.pins = pins;
     this.budget = budget;
     this.stateFlushIntervalBytes = settings.stateFlushIntervalBytes();
-    // Otherwise all peers of an organization would flush and merge their states at the same time.
-    unflushedBytes = ThreadLocalRandom.current().nextLong(stateFlushIntervalBytes);
+    unflushedBytes = settings.stateFlushOffsetBytes();
     logMetrics = new StageMetrics(meters, "log");
     applyMetrics = new StageMetrics(meters, "apply");
     notifyMetrics = new StageMetrics(meters, "notify");
