@@ -99,17 +99,52 @@ paths:
                   flag: {type: string}
                   height: {$ref: "#/components/schemas/Height"}
                   index: {type: integer}
+  /v1/batch:
+    post:
+      operationId: submit_batch
+      summary: Up to 1,000 independent transactions and queries
+      description: >-
+        The items are neither atomic nor ordered. The response has one BatchResult line for each,
+        written as soon as that item ends. An item without a line is not settled. A status other
+        than 200 means that this request started no item.
+      parameters:
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/TimeoutSeconds"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/BatchItem"}}
+      responses:
+        "200":
+          description: One JSON document a line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/BatchResult"}}}
   /v1/references:
     get:
       operationId: get_reference
-      summary: The valid transaction of this organization that has an Idempotency-Key
+      summary: The outcome of an Idempotency-Key of this organization
+      description: >-
+        200 if its operation committed. Otherwise the problem that a repeated request would get,
+        rejected or cancelled; or not_found if nothing is recorded yet, which settles nothing.
       parameters:
         - {name: key, in: query, required: true, schema: {type: string}}
         - $ref: "#/components/parameters/MinHeight"
       responses:
         "200":
-          description: Success.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Position"}}}
+          description: The operation committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Commit"}}}
+  /v1/references/cancel:
+    post:
+      operationId: cancel_reference
+      summary: Settle an Idempotency-Key, so that its operation can no longer commit
+      description: If the key already has an outcome, that outcome stands and is returned.
+      parameters:
+        - {name: key, in: query, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/TimeoutSeconds"
+      responses:
+        "200":
+          description: The key is settled. Only the outcome committed means that the operation was applied.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Settlement"}}}
   /v1/events:
     get:
       operationId: stream_events
@@ -137,7 +172,9 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: Unique within the organization. A repeated request is applied only once.
+      description: >-
+        Unique within the organization. A repeated request is applied only once, and gets the same
+        answer. Without it, the gateway generates a key and returns it as idempotency_key.
       schema: {type: string, pattern: "^[ -~]{1,128}$"}
     MinHeight:
       name: Min-Height
@@ -154,11 +191,14 @@ components:
       schema: {$ref: "#/components/schemas/Height"}
   responses:
     Problem:
-      description: A failure. Only after the code unresolved can a transaction still commit.
+      description: >-
+        A failure. Only the codes rejected and cancelled mean that a transaction was never applied.
+        After any other, repeat the request with the same Idempotency-Key, or cancel that key.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     Height: {type: string, pattern: "^[0-9]+$"}
     Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
+    AttemptCount: {type: integer, description: The transactions that this request sent for ordering.}
     Problem:
       type: object
       required: [type, title, status, code, detail]
@@ -169,9 +209,12 @@ components:
         code:
           type: string
           enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, conflict,
-            too_large, unsupported_media_type, rejected, idempotency_key_reused, internal_error,
-            contract_failed, overloaded, unavailable, unresolved]
+            too_large, unsupported_media_type, rejected, cancelled, idempotency_key_reused,
+            internal_error, not_implemented, contract_failed, overloaded, unavailable, unresolved]
         detail: {type: string}
+        idempotency_key: {type: string}
+        settled: {type: boolean, description: "For a transaction: whether this is its key's final outcome."}
+        attempts: {$ref: "#/components/schemas/AttemptCount"}
         height: {$ref: "#/components/schemas/Height"}
         transaction_id: {$ref: "#/components/schemas/Hash"}
         expiry_height: {$ref: "#/components/schemas/Height"}
@@ -192,9 +235,47 @@ components:
         - $ref: "#/components/schemas/Position"
         - $ref: "#/components/schemas/ReturnValue"
         - type: object
-          required: [replayed]
+          required: [replayed, idempotency_key]
           properties:
+            idempotency_key: {type: string}
+            attempts: {$ref: "#/components/schemas/AttemptCount"}
             replayed: {type: boolean, description: An earlier request with this Idempotency-Key committed.}
+    Settlement:
+      allOf:
+        - $ref: "#/components/schemas/ReturnValue"
+        - type: object
+          required: [outcome, idempotency_key, height]
+          properties:
+            outcome: {type: string, enum: [cancelled, committed, rejected]}
+            idempotency_key: {type: string}
+            height: {$ref: "#/components/schemas/Height"}
+            transaction_id: {$ref: "#/components/schemas/Hash"}
+            index: {type: integer}
+            detail: {type: string, description: The reason for a rejection.}
+    BatchItem:
+      type: object
+      required: [contract]
+      additionalProperties: false
+      description: Names either a transaction or a query.
+      properties:
+        contract: {type: string}
+        transaction: {type: string}
+        query: {type: string}
+        arguments: {type: object, additionalProperties: {type: string}}
+        idempotency_key: {type: string, pattern: "^[ -~]{1,128}$"}
+        min_height: {$ref: "#/components/schemas/Height"}
+        token: {type: string, description: "Runs the item with this token instead of the request's."}
+    BatchResult:
+      type: object
+      required: [item, status, body]
+      properties:
+        item: {type: integer, description: "The item's index in the request, from 0."}
+        status: {type: integer, description: The status that a request of its own would have had.}
+        body:
+          anyOf:
+            - $ref: "#/components/schemas/Commit"
+            - $ref: "#/components/schemas/QueryAnswer"
+            - $ref: "#/components/schemas/Problem"
     QueryAnswer:
       allOf:
         - $ref: "#/components/schemas/ReturnValue"
