@@ -1,8 +1,10 @@
 package org.wuhollow.peer.state;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.transaction.IntegerValues;
 
 /**
  * An immutable view of a {@link StateStore}. Thread-safe until it is closed. Damaged data is a
@@ -28,6 +30,39 @@ public interface StateSnapshot extends RowScanner, AutoCloseable {
   @Override
   List<StateRow> scan(ByteString startKey, ByteString endKey, int rowLimit);
 
+  /** Sets the metadata of the batch's keys from {@code startIndex} up to {@code endIndex}. */
+  default void probe(ProbeBatch batch, int startIndex, int endIndex) {
+    List<StateKey> keys = new ArrayList<>(endIndex - startIndex);
+    for (int i = startIndex; i < endIndex; i++) {
+      keys.add(new StateKey(batch.copyKey(i)));
+    }
+    for (int first = 0; first < keys.size(); first += PAGE_ROWS) {
+      int index = startIndex + first;
+      for (StateEntry entry :
+          getAll(keys.subList(first, Math.min(first + PAGE_ROWS, keys.size())))) {
+        setEntry(batch, index++, entry);
+      }
+    }
+  }
+
+  /** Like {@link #scan}, but reads no values, and appends the rows to {@code rows}. */
+  default void scanMetadata(ByteString startKey, ByteString endKey, int rowLimit, ProbeBatch rows) {
+    for (StateRow row : scan(startKey, endKey, rowLimit)) {
+      byte[] key = row.stateKey().toByteArray();
+      setEntry(rows, rows.addStateKey(key, 0, key.length), row.entry());
+    }
+  }
+
   @Override
   void close();
+
+  private static void setEntry(ProbeBatch batch, int index, @Nullable StateEntry entry) {
+    if (entry == null) {
+      batch.setAbsent(index);
+    } else {
+      ByteString value = entry.value();
+      long integer = IntegerValues.isInteger(value) ? IntegerValues.decode(value) : 0;
+      batch.setPresent(index, entry.version(), entry.storedGuards(), value.size(), integer);
+    }
+  }
 }

@@ -15,6 +15,11 @@ public interface StateStore extends AutoCloseable {
   /** Atomically applies {@code changes} in order, and records the opaque {@code savepoint}. */
   void apply(List<StateChange> changes, byte[] savepoint) throws IOException;
 
+  /** Like {@link #apply(List, byte[])}. The store keeps no reference to {@code changes}. */
+  default void apply(ChangeBatch changes, byte[] savepoint) throws IOException {
+    apply(changes.toList(), savepoint);
+  }
+
   /** Returns a view of everything applied so far. */
   StateSnapshot createSnapshot();
 
