@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -93,11 +94,12 @@ final class ClientSignatureChecker implements AuditObserver {
                     transaction.clientSignature()))) {
       findings.addFailure(
           check.validated,
-          "organization %d endorsed it, but its identity %s %s"
-              .formatted(
-                  transaction.proposal().organizationId(),
-                  transaction.proposal().identity(),
-                  check.keys.isEmpty() ? "is unknown or revoked" : "did not sign it"));
+          String.format(
+              Locale.ROOT,
+              "organization %d endorsed it, but its identity %s %s",
+              transaction.proposal().organizationId(),
+              transaction.proposal().identity(),
+              check.keys.isEmpty() ? "is unknown or revoked" : "did not sign it"));
     }
   }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.wuhollow.audit.format.BadDataException;
@@ -115,9 +116,12 @@ final class PeerComparison {
     int index = Arrays.mismatch(stored.toByteArray(), expected.toByteArray());
     if (index >= 0) {
       throw new BadDataException(
-          "transaction %d is flagged %s, but re-validation gives %s"
-              .formatted(
-                  index, formatFlag(stored.byteAt(index)), formatFlag(expected.byteAt(index))));
+          String.format(
+              Locale.ROOT,
+              "transaction %d is flagged %s, but re-validation gives %s",
+              index,
+              formatFlag(stored.byteAt(index)),
+              formatFlag(expected.byteAt(index))));
     }
   }
 

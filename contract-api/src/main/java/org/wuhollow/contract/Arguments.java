@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,11 @@ public final class Arguments {
   public Arguments(List<String> parameterNames, List<? extends @Nullable String> values) {
     if (values.size() > parameterNames.size()) {
       throw new ContractRejection(
-          "got %d arguments, but the parameters are %s".formatted(values.size(), parameterNames));
+          String.format(
+              Locale.ROOT,
+              "got %d arguments, but the parameters are %s",
+              values.size(),
+              parameterNames));
     }
     this.parameterNames = parameterNames;
     this.values = values;

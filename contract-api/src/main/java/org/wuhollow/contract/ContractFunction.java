@@ -1,6 +1,7 @@
 package org.wuhollow.contract;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 
 /**
@@ -29,8 +30,11 @@ public record ContractFunction(
     if (parameterNames.size() > MAX_PARAMETER_COUNT
         || Set.copyOf(parameterNames).size() < parameterNames.size()) {
       throw new IllegalArgumentException(
-          "function %s must have at most %d distinct parameter names"
-              .formatted(name, MAX_PARAMETER_COUNT));
+          String.format(
+              Locale.ROOT,
+              "function %s must have at most %d distinct parameter names",
+              name,
+              MAX_PARAMETER_COUNT));
     }
   }
 

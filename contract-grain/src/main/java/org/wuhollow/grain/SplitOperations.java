@@ -3,6 +3,7 @@ package org.wuhollow.grain;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.grain.model.Goods;
@@ -115,8 +116,12 @@ final class SplitOperations {
                 item -> item.getLong(name, GrainKeys.FIRST_DERIVED_SERIAL, GrainKeys.MAX_SERIAL));
     if (serials.size() != count) {
       throw new ContractRejection(
-          "argument %s has %d serials, but %d receipts are created"
-              .formatted(name, serials.size(), count));
+          String.format(
+              Locale.ROOT,
+              "argument %s has %d serials, but %d receipts are created",
+              name,
+              serials.size(),
+              count));
     }
     return serials;
   }

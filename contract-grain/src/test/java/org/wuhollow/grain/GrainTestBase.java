@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.wuhollow.contract.Caller;
@@ -45,8 +46,13 @@ abstract class GrainTestBase {
   void issueReceipt(int serial, String commodity, String gross) {
     invoke(
         elevator,
-        "issue_receipt site=ames owner=seller grade=2 ticket=T%d serial=%d commodity=%s gross=%s"
-            .formatted(serial, serial, commodity, gross));
+        String.format(
+            Locale.ROOT,
+            "issue_receipt site=ames owner=seller grade=2 ticket=T%d serial=%d commodity=%s gross=%s",
+            serial,
+            serial,
+            commodity,
+            gross));
   }
 
   /** Commits a command and returns the organizations that must endorse it. */

@@ -11,6 +11,7 @@ import java.net.StandardSocketOptions;
 import java.net.URI;
 import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -70,11 +71,12 @@ public final class Gateway implements AutoCloseable {
       String host = settings.address().getHostAddress();
       URI uri =
           URI.create(
-              "%s://%s:%d"
-                  .formatted(
-                      tls == null ? "http" : "https",
-                      host.contains(":") ? "[" + host + "]" : host,
-                      server.port()));
+              String.format(
+                  Locale.ROOT,
+                  "%s://%s:%d",
+                  tls == null ? "http" : "https",
+                  host.contains(":") ? "[" + host + "]" : host,
+                  server.port()));
       return new Gateway(client, reader, server, uri);
     } catch (IOException | RuntimeException e) {
       if (reader != null) {
@@ -106,8 +108,12 @@ public final class Gateway implements AutoCloseable {
     } catch (IOException e) {
       channel.close();
       throw new IOException(
-          "cannot listen on %s port %d: %s; choose another --port or --host"
-              .formatted(settings.address().getHostAddress(), settings.port(), e.getMessage()),
+          String.format(
+              Locale.ROOT,
+              "cannot listen on %s port %d: %s; choose another --port or --host",
+              settings.address().getHostAddress(),
+              settings.port(),
+              e.getMessage()),
           e);
     }
   }

@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.wuhollow.storage.DiskErrors;
@@ -44,7 +45,7 @@ public final class DirectoryLock implements AutoCloseable {
       try {
         if (channel.tryLock(OWNER_BYTE, 1, false) != null) {
           // A fixed width overwrites in place, which also works on a full disk.
-          String line = "%-19d\n".formatted(ProcessHandle.current().pid());
+          String line = String.format(Locale.ROOT, "%-19d\n", ProcessHandle.current().pid());
           channel.write(ByteBuffer.wrap(line.getBytes(US_ASCII)), 0);
           channel.lock(PUBLISHED_BYTE, 1, false);
           FILES_LOCKED_HERE.add(file);

@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -53,8 +54,12 @@ final class MonitoringServer implements AutoCloseable {
               new InetSocketAddress(settings.monitoringHost(), settings.monitoringPort()), 0);
     } catch (IOException e) {
       throw new IOException(
-          "cannot listen on %s:%d (%s); stop the process that uses the port, or change monitoring_port in node.yaml"
-              .formatted(settings.monitoringHost(), settings.monitoringPort(), e.getMessage()),
+          String.format(
+              Locale.ROOT,
+              "cannot listen on %s:%d (%s); stop the process that uses the port, or change monitoring_port in node.yaml",
+              settings.monitoringHost(),
+              settings.monitoringPort(),
+              e.getMessage()),
           e);
     }
     server.setExecutor(executor);

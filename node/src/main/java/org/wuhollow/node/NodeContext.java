@@ -18,6 +18,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -118,8 +119,12 @@ public final class NodeContext implements AutoCloseable {
       socket.bind(new InetSocketAddress(settings.listenHost(), settings.listenPort()));
     } catch (IOException e) {
       throw new IOException(
-          "cannot listen on %s:%d (%s); stop the process that uses the port, or correct listen_host and listen_port in node.yaml"
-              .formatted(settings.listenHost(), settings.listenPort(), e.getMessage()),
+          String.format(
+              Locale.ROOT,
+              "cannot listen on %s:%d (%s); stop the process that uses the port, or correct listen_host and listen_port in node.yaml",
+              settings.listenHost(),
+              settings.listenPort(),
+              e.getMessage()),
           e);
     }
   }

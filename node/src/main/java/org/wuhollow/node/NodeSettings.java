@@ -2,6 +2,7 @@ package org.wuhollow.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.Locale;
 
 /**
  * The contents of {@code node.yaml}. The resource of that name documents each setting and holds its
@@ -59,7 +60,13 @@ public record NodeSettings(
   private static void checkRange(String setting, long value, long minimum, long maximum) {
     if (value < minimum || value > maximum) {
       throw new IllegalArgumentException(
-          "%s is %d, but must be from %d to %d".formatted(setting, value, minimum, maximum));
+          String.format(
+              Locale.ROOT,
+              "%s is %d, but must be from %d to %d",
+              setting,
+              value,
+              minimum,
+              maximum));
     }
   }
 }

@@ -14,6 +14,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -86,8 +87,11 @@ public final class YamlDocuments {
         if (token == JsonToken.VALUE_NUMBER_INT
             && LEADING_ZERO.matcher(parser.getText()).matches()) {
           throw new IllegalArgumentException(
-              "%s in line %d is an octal number in YAML; delete its leading zeros"
-                  .formatted(parser.getText(), parser.currentTokenLocation().getLineNr()));
+              String.format(
+                  Locale.ROOT,
+                  "%s in line %d is an octal number in YAML; delete its leading zeros",
+                  parser.getText(),
+                  parser.currentTokenLocation().getLineNr()));
         }
       }
     }

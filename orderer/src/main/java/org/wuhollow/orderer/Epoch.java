@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -294,8 +295,11 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
     if (value == null) {
       // Treating it as a no-op would fork the chain if other orderers can apply it.
       throw new IllegalStateException(
-          "decision %d of epoch %d is invalid under this release; check that all orderers run the same release"
-              .formatted(position.sequence(), context.getEpoch()));
+          String.format(
+              Locale.ROOT,
+              "decision %d of epoch %d is invalid under this release; check that all orderers run the same release",
+              position.sequence(),
+              context.getEpoch()));
     }
     assembler.applyDecision(position, value).forEach(finalizer::addDecidedBlock);
     pendingWork.removeDecidedItems();

@@ -3,6 +3,7 @@ package org.wuhollow.orderer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -71,8 +72,11 @@ final class UpdateSubmissions {
     }
     if (update.getSerializedSize() > PendingWork.MAX_UPDATE_BYTES) {
       return new ConfigurationUpdateOutcome.Refused(
-          "the update has %d bytes; the limit is %d"
-              .formatted(update.getSerializedSize(), PendingWork.MAX_UPDATE_BYTES));
+          String.format(
+              Locale.ROOT,
+              "the update has %d bytes; the limit is %d",
+              update.getSerializedSize(),
+              PendingWork.MAX_UPDATE_BYTES));
     }
     try {
       var _ = configurations.getCurrent().applyUpdate(update);

@@ -1,6 +1,7 @@
 package org.wuhollow.storage;
 
 import java.nio.file.Path;
+import java.util.Locale;
 
 /** Stored bytes fail their checksum or format check. Retrying does not help. */
 public class DamagedFileException extends RuntimeException {
@@ -15,8 +16,11 @@ public class DamagedFileException extends RuntimeException {
     if (version != supportedVersion) {
       throw new DamagedFileException(
           file,
-          "its format version is %d, not %d. If a later release wrote it, run that release instead"
-              .formatted(version, supportedVersion));
+          String.format(
+              Locale.ROOT,
+              "its format version is %d, not %d. If a later release wrote it, run that release instead",
+              version,
+              supportedVersion));
     }
   }
 }

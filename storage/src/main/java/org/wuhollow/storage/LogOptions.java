@@ -1,5 +1,7 @@
 package org.wuhollow.storage;
 
+import java.util.Locale;
+
 /**
  * Settings of a {@link SegmentedLog}.
  *
@@ -14,8 +16,11 @@ public record LogOptions(long initialIndex, long segmentBytes, boolean truncateD
   public LogOptions {
     if (initialIndex < 0 || segmentBytes < 1) {
       throw new IllegalArgumentException(
-          "Expected initialIndex >= 0 and segmentBytes >= 1, got %d and %d"
-              .formatted(initialIndex, segmentBytes));
+          String.format(
+              Locale.ROOT,
+              "Expected initialIndex >= 0 and segmentBytes >= 1, got %d and %d",
+              initialIndex,
+              segmentBytes));
     }
   }
 

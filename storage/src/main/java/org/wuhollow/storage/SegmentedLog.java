@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.concurrent.locks.Lock;
@@ -126,8 +127,11 @@ public final class SegmentedLog implements AutoCloseable {
   public long append(ByteBuffer payload) {
     if (payload.remaining() > SegmentFormat.MAX_PAYLOAD_BYTES) {
       throw new IllegalArgumentException(
-          "payload has %d bytes; the limit is %d"
-              .formatted(payload.remaining(), SegmentFormat.MAX_PAYLOAD_BYTES));
+          String.format(
+              Locale.ROOT,
+              "payload has %d bytes; the limit is %d",
+              payload.remaining(),
+              SegmentFormat.MAX_PAYLOAD_BYTES));
     }
     appendLock.lock();
     try {
@@ -379,7 +383,13 @@ public final class SegmentedLog implements AutoCloseable {
   private void checkIndex(long index, long maxIndex) {
     if (index < firstIndex || index > maxIndex) {
       throw new IndexOutOfBoundsException(
-          "index %d is outside [%d, %d] in %s".formatted(index, firstIndex, maxIndex, directory));
+          String.format(
+              Locale.ROOT,
+              "index %d is outside [%d, %d] in %s",
+              index,
+              firstIndex,
+              maxIndex,
+              directory));
     }
   }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,8 +26,13 @@ final class ChaosTest {
   void promisesHoldUnderSeededFaults(String plugin, int seed) throws IOException {
     CommandResult result =
         runChaos(
-            "--json --rate 30 --ordering %s --seed %d --rounds %d --timeout-s %d"
-                .formatted(plugin, seed, ROUND_COUNT, TestCluster.TIMEOUT.toSeconds()));
+            String.format(
+                Locale.ROOT,
+                "--json --rate 30 --ordering %s --seed %d --rounds %d --timeout-s %d",
+                plugin,
+                seed,
+                ROUND_COUNT,
+                TestCluster.TIMEOUT.toSeconds()));
 
     JsonNode report = result.assertSuccess().parseJson();
     assertThat(result.error()).contains("Seed " + seed, "Round " + ROUND_COUNT, "load.history");

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -44,7 +45,8 @@ final class CsvTest {
   void importsEachTicketOnceAcrossAKill() throws Exception {
     List<String> lines = new ArrayList<>(List.of(TICKET_HEADER));
     for (int serial = 1; serial <= TICKET_COUNT; serial++) {
-      lines.add("T%d,%1$d,ames,trader1,corn,2,80000,26480,18.5,".formatted(serial));
+      lines.add(
+          String.format(Locale.ROOT, "T%d,%1$d,ames,trader1,corn,2,80000,26480,18.5,", serial));
     }
     Path file = Files.write(directory.resolve("harvest.csv"), lines);
     JsonNode dryRun = runImport("tickets", file, "--dry-run").assertSuccess().parseJson();

@@ -16,6 +16,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -430,7 +431,12 @@ class ReportEventProofTest {
   private static JsonNode runReport(String organization, String call) throws IOException {
     return cluster
         .runCommand(
-            "report --json --as %s --min-height %d grain %s".formatted(organization, height, call))
+            String.format(
+                Locale.ROOT,
+                "report --json --as %s --min-height %d grain %s",
+                organization,
+                height,
+                call))
         .assertSuccess()
         .parseJson();
   }
@@ -441,8 +447,12 @@ class ReportEventProofTest {
     for (int serial = firstSerial; serial <= lastSerial; serial++) {
       commit(
           WAREHOUSE,
-          "issue_receipt site=%s ticket=T%d serial=%d owner=trader1 commodity=corn grade=2 gross=1000"
-              .formatted(site, serial, serial));
+          String.format(
+              Locale.ROOT,
+              "issue_receipt site=%s ticket=T%d serial=%d owner=trader1 commodity=corn grade=2 gross=1000",
+              site,
+              serial,
+              serial));
     }
   }
 

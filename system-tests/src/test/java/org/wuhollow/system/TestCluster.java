@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.wuhollow.cli.cluster.LocalCluster;
@@ -103,8 +104,13 @@ public final class TestCluster implements AutoCloseable {
   }
 
   private static String createCall(String command, String organization, String call) {
-    return "%s --json --timeout-s %d --as %s grain %s"
-        .formatted(command, TIMEOUT.toSeconds() / 2, organization, call);
+    return String.format(
+        Locale.ROOT,
+        "%s --json --timeout-s %d --as %s grain %s",
+        command,
+        TIMEOUT.toSeconds() / 2,
+        organization,
+        call);
   }
 
   private void killAllNodes() {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -88,7 +89,7 @@ class StateFileTest {
 
   private static StateRecord createRecord(int number) {
     return new StateRecord(
-        ByteString.copyFromUtf8("\1key/%06d".formatted(number)),
+        ByteString.copyFromUtf8(String.format(Locale.ROOT, "\1key/%06d", number)),
         1,
         OrganizationSet.of(1 + number % 3),
         ByteString.copyFrom(new byte[1000]));

@@ -3,6 +3,7 @@ package org.wuhollow.transport;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Locale;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 
@@ -44,8 +45,11 @@ final class MemberTrustManager extends X509ExtendedTrustManager {
     CallerIdentity server = verifier.verifyCertificate(chain[0]);
     if (!server.isNode() || server.nodeId() != expectedServerId) {
       throw new CertificateException(
-          "expected node %d, but the server's certificate is for %s"
-              .formatted(expectedServerId, chain[0].getSubjectX500Principal()));
+          String.format(
+              Locale.ROOT,
+              "expected node %d, but the server's certificate is for %s",
+              expectedServerId,
+              chain[0].getSubjectX500Principal()));
     }
   }
 

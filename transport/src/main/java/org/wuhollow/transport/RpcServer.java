@@ -16,6 +16,7 @@ import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 
 /** A listening gRPC port. Handlers run on the event loops and must not block. */
@@ -66,11 +67,12 @@ public final class RpcServer implements AutoCloseable {
       server.start();
     } catch (IOException e) {
       throw new IOException(
-          "cannot listen on %s:%d (%s); stop the process that uses the port, or choose another port"
-              .formatted(
-                  address.getHostString(),
-                  address.getPort(),
-                  Objects.requireNonNullElse(e.getCause(), e).getMessage()),
+          String.format(
+              Locale.ROOT,
+              "cannot listen on %s:%d (%s); stop the process that uses the port, or choose another port",
+              address.getHostString(),
+              address.getPort(),
+              Objects.requireNonNullElse(e.getCause(), e).getMessage()),
           e);
     }
   }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ForkJoinPool;
@@ -73,7 +74,8 @@ final class HistoryLoader {
       findings.addWarning(
           null, "history " + fileName + " is cut short, and checked as far as it goes");
     }
-    return "history %s: %d operations, %d reads".formatted(fileName, operations.size(), readCount);
+    return String.format(
+        Locale.ROOT, "history %s: %d operations, %d reads", fileName, operations.size(), readCount);
   }
 
   private ReadAhead.@Nullable Task<List<ParsedEvent>> readBatch() throws IOException {
@@ -163,12 +165,13 @@ final class HistoryLoader {
       findings.addFailure(
           null,
           reportedHeight,
-          "%s: its height fell: SDK instance %d had reported %d, and min_height was %d"
-              .formatted(
-                  open.name,
-                  open.call.getSdkInstance(),
-                  open.priorHeight,
-                  open.call.getMinHeight()));
+          String.format(
+              Locale.ROOT,
+              "%s: its height fell: SDK instance %d had reported %d, and min_height was %d",
+              open.name,
+              open.call.getSdkInstance(),
+              open.priorHeight,
+              open.call.getMinHeight()));
     }
     heightsByInstance.merge(open.call.getSdkInstance(), reportedHeight, Math::max);
   }

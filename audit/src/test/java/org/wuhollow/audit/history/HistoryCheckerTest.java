@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -324,10 +325,12 @@ class HistoryCheckerTest {
 
   private static Result.Builder createAnswer(long height, int stock) {
     String json =
-        """
+        String.format(
+            Locale.ROOT,
+            """
         {"warehouse": "2", "site": "s", "commodity": "corn", "quantity": "0.00%d", "unit": "lb",
-         "bushels": "0.00"}"""
-            .formatted(stock);
+         "bushels": "0.00"}""",
+            stock);
     return Result.newBuilder()
         .setKind(Kind.ANSWERED)
         .setHeight(height)

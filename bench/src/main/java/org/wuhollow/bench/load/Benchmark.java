@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
@@ -89,13 +90,14 @@ public final class Benchmark {
 
   public Report runWorkload() throws IOException, InterruptedException {
     progress.accept(
-        "%s: %d preloaded keys, %d of %d organizations, %d SDK instances"
-            .formatted(
-                options.workloadFile().getFileName(),
-                population.getKeyCount(),
-                organizations.size(),
-                population.getMembers().getCount(),
-                getInstanceCount()));
+        String.format(
+            Locale.ROOT,
+            "%s: %d preloaded keys, %d of %d organizations, %d SDK instances",
+            options.workloadFile().getFileName(),
+            population.getKeyCount(),
+            organizations.size(),
+            population.getMembers().getCount(),
+            getInstanceCount()));
     var source = new PeerBlockSource(organizations.firstEntry().getValue(), genesis);
     try (var follower = new LedgerFollower(source, records, progress);
         var clients = new ClientPool(workload.seed(), options.timeout(), timeline)) {
@@ -200,7 +202,9 @@ public final class Benchmark {
     if (delay.isPositive()) {
       progress.accept("ready; starting in " + delay.toSeconds() + " s");
     } else if (delay.isNegative()) {
-      progress.accept("ready after --start-at; skipping %.1f s of the warm-up".formatted(lateS));
+      progress.accept(
+          String.format(
+              Locale.ROOT, "ready after --start-at; skipping %.1f s of the warm-up", lateS));
     }
     return delay;
   }

@@ -2,6 +2,7 @@ package org.wuhollow.bench.load;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -149,12 +150,13 @@ final class LoadLoop {
     if (nowNanos >= nextProgressNanos) {
       nextProgressNanos = nowNanos - nowNanos % PROGRESS_INTERVAL_NANOS + PROGRESS_INTERVAL_NANOS;
       progress.accept(
-          "%4d of %d s: %s; %d open"
-              .formatted(
-                  nowNanos / 1_000_000_000,
-                  Math.round(durationNanos / 1e9),
-                  recorder.formatProgress(),
-                  dispatcher.getOpenCount()));
+          String.format(
+              Locale.ROOT,
+              "%4d of %d s: %s; %d open",
+              nowNanos / 1_000_000_000,
+              Math.round(durationNanos / 1e9),
+              recorder.formatProgress(),
+              dispatcher.getOpenCount()));
     }
     isArrivalImminent = dueNanos - nowNanos <= MIN_SLEEP_NANOS;
     if (nowNanos < dueNanos && taskCount == 0 && tasks.isEmpty()) {

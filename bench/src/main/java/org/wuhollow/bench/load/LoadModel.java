@@ -1,6 +1,7 @@
 package org.wuhollow.bench.load;
 
 import java.util.BitSet;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import org.wuhollow.bench.BenchException;
 import org.wuhollow.bench.preload.GrainRecords;
@@ -45,8 +46,13 @@ record LoadModel(
     long availableMib = Runtime.getRuntime().maxMemory() >> 20;
     if (requiredMib > availableMib) {
       throw new BenchException(
-          "%d receipts need a heap of %d MiB, but it is %d MiB; set WUHOLLOW_JAVA_OPTIONS=-Xmx%dm"
-              .formatted(slotCount, requiredMib, availableMib, requiredMib + 1024));
+          String.format(
+              Locale.ROOT,
+              "%d receipts need a heap of %d MiB, but it is %d MiB; set WUHOLLOW_JAVA_OPTIONS=-Xmx%dm",
+              slotCount,
+              requiredMib,
+              availableMib,
+              requiredMib + 1024));
     }
   }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.DeliverRequest;
@@ -56,8 +57,12 @@ final class PeerBlockSource implements BlockSource {
       Thread.sleep(RETRY_DELAY);
     }
     throw new IOException(
-        "no peer of %s serves block %d (%s); check wuhollow cluster status"
-            .formatted(organizationName, nextHeight, problem));
+        String.format(
+            Locale.ROOT,
+            "no peer of %s serves block %d (%s); check wuhollow cluster status",
+            organizationName,
+            nextHeight,
+            problem));
   }
 
   @Override

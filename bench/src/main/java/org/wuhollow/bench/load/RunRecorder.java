@@ -2,6 +2,7 @@ package org.wuhollow.bench.load;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.wuhollow.bench.preload.Members;
@@ -150,12 +151,13 @@ final class RunRecorder {
     Tally tally = recentWrites;
     recentWrites = new Tally();
     Double p99 = tally.getAdmittedPercentileMs(99);
-    return "committed %d (p99 %s ms), rejected %d, refused %d, unresolved %d"
-        .formatted(
-            tally.getCount(Outcome.COMMITTED),
-            p99 == null ? "infinite" : Long.toString(Math.round(p99)),
-            tally.getCount(Outcome.REJECTED),
-            tally.getCount(Outcome.REFUSED),
-            tally.getCount(Outcome.UNRESOLVED));
+    return String.format(
+        Locale.ROOT,
+        "committed %d (p99 %s ms), rejected %d, refused %d, unresolved %d",
+        tally.getCount(Outcome.COMMITTED),
+        p99 == null ? "infinite" : Long.toString(Math.round(p99)),
+        tally.getCount(Outcome.REJECTED),
+        tally.getCount(Outcome.REFUSED),
+        tally.getCount(Outcome.UNRESOLVED));
   }
 }

@@ -3,6 +3,7 @@ package org.wuhollow.bench.preload;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import org.wuhollow.bench.BenchException;
 import org.wuhollow.bench.sampling.WeightedSampler;
@@ -35,8 +36,10 @@ public final class Members {
     holders = merchants.length >= 2 ? merchants : IntStream.range(0, ids.length).toArray();
     if (warehouses.length == 0 || banks.length == 0 || ids.length < 3 || ids.length > MAX_COUNT) {
       throw new BenchException(
-          "the benchmark needs 3 to %d organizations, a warehouse and a bank among them"
-              .formatted(MAX_COUNT));
+          String.format(
+              Locale.ROOT,
+              "the benchmark needs 3 to %d organizations, a warehouse and a bank among them",
+              MAX_COUNT));
     }
   }
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import org.wuhollow.bench.BenchException;
 import org.wuhollow.bench.workload.Workload;
 
@@ -49,8 +50,11 @@ public record PreloadPlan(
       PreloadPlan plan = MAPPER.readValue(file.toFile(), PreloadPlan.class);
       if (plan.formatVersion != FORMAT_VERSION) {
         throw new BenchException(
-            "%s has format_version %d; use the release that created the network"
-                .formatted(file, plan.formatVersion));
+            String.format(
+                Locale.ROOT,
+                "%s has format_version %d; use the release that created the network",
+                file,
+                plan.formatVersion));
       }
       return plan;
     } catch (JsonProcessingException e) {
@@ -69,8 +73,12 @@ public record PreloadPlan(
   private static void checkCount(String field, int requiredCount, int preloadedCount) {
     if (requiredCount > preloadedCount) {
       throw new BenchException(
-          "the workload's %s is %d, but the network was preloaded with %d; lower it, or create a"
-                  .formatted(field, requiredCount, preloadedCount)
+          String.format(
+                  Locale.ROOT,
+                  "the workload's %s is %d, but the network was preloaded with %d; lower it, or create a",
+                  field,
+                  requiredCount,
+                  preloadedCount)
               + " network in a new directory with cluster up --workload and this workload");
     }
   }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -70,13 +71,14 @@ public final class Preloader implements InitialStateWriter {
     Population population = Population.planPopulation(workload, keyCount, members);
     PreloadPlan plan = population.getPlan();
     progress.accept(
-        "preloading %d keys: %d receipts, %d balances, %d accounts, %d identities"
-            .formatted(
-                population.getKeyCount(),
-                plan.receiptCount(),
-                plan.balanceCount(),
-                plan.accountCount(),
-                plan.clientCount()));
+        String.format(
+            Locale.ROOT,
+            "preloading %d keys: %d receipts, %d balances, %d accounts, %d identities",
+            population.getKeyCount(),
+            plan.receiptCount(),
+            plan.balanceCount(),
+            plan.accountCount(),
+            plan.clientCount()));
     var records = new GrainRecords(population, configuration);
     try (var writer =
         new StateFileWriter(LocalFileSystem.INSTANCE, cluster.getInitialStateFile())) {

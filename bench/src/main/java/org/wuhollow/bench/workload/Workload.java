@@ -1,6 +1,7 @@
 package org.wuhollow.bench.workload;
 
 import java.util.List;
+import java.util.Locale;
 import org.wuhollow.bench.BenchException;
 
 /** A validated workload file. docs/benchmark.md describes each field. */
@@ -101,8 +102,13 @@ public record Workload(
       String option, double scale, double value, double maximum, String unit) {
     if (!(scale > 0 && scale * value <= maximum)) {
       throw new BenchException(
-          "%s is %s; use a positive factor that gives at most %.0f %s"
-              .formatted(option, scale, maximum, unit));
+          String.format(
+              Locale.ROOT,
+              "%s is %s; use a positive factor that gives at most %.0f %s",
+              option,
+              scale,
+              maximum,
+              unit));
     }
   }
 }

@@ -1,6 +1,7 @@
 package org.wuhollow.cli.chaos;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,17 +43,27 @@ final class AnswerChecker {
     long height = response.getHeight();
     if (height < minHeight) {
       violations.add(
-          "%s answered at height %d, although %d was visible before"
-              .formatted(peer, height, minHeight));
+          String.format(
+              Locale.ROOT,
+              "%s answered at height %d, although %d was visible before",
+              peer,
+              height,
+              minHeight));
     }
     for (int index = 0; index < markers.size(); index++) {
       Marker marker = markers.get(index);
       TransactionStatus status = response.getStatus().getStatuses(index);
       if (!isConsistent(marker, status, height)) {
         violations.add(
-            "%s at height %d reports %s %s at block %d for %s"
-                .formatted(
-                    peer, height, status.getState(), status.getFlag(), status.getHeight(), marker));
+            String.format(
+                Locale.ROOT,
+                "%s at height %d reports %s %s at block %d for %s",
+                peer,
+                height,
+                status.getState(),
+                status.getFlag(),
+                status.getHeight(),
+                marker));
       }
     }
     minHeightsByPeer.merge(peer, height, Math::max);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -100,12 +101,13 @@ final class ChaosCluster implements AutoCloseable {
           return lagging.isEmpty();
         },
         () ->
-            "not ready at height %d: %s"
-                .formatted(
-                    height,
-                    lagging.stream()
-                        .map(node -> node.name() + " at " + node.height() + " " + node.details())
-                        .toList()));
+            String.format(
+                Locale.ROOT,
+                "not ready at height %d: %s",
+                height,
+                lagging.stream()
+                    .map(node -> node.name() + " at " + node.height() + " " + node.details())
+                    .toList()));
     return height;
   }
 

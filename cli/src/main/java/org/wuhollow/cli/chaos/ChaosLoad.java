@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -44,7 +45,9 @@ final class ChaosLoad implements AutoCloseable {
   static void writeWorkload(Path file, long seed, int rate) throws IOException {
     Files.writeString(
         file,
-        """
+        String.format(
+            Locale.ROOT,
+            """
       seed: %d
       key_count: 20000
       phases:
@@ -57,8 +60,9 @@ final class ChaosLoad implements AutoCloseable {
       race_fraction: 0.05
       duplicate_fraction: 0.05
       reads: {point_rate: %2$d, range_rate: 1}
-      """
-            .formatted(seed, rate));
+      """,
+            seed,
+            rate));
   }
 
   static Path getHistoryFile(ClusterDirectory directory) {

@@ -1,6 +1,7 @@
 package org.wuhollow.cli.chaos;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.StringJoiner;
 import org.wuhollow.audit.AuditReport;
 
@@ -25,7 +26,12 @@ public record ChaosReport(
     var lines = new StringJoiner("\n");
     lines.add(audit.formatText());
     lines.add("Recovery of each round, in ms: " + recoveryTimesMs);
-    lines.add("Checked %d markers and %d direct answers".formatted(markerCount, probeAnswerCount));
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "Checked %d markers and %d direct answers",
+            markerCount,
+            probeAnswerCount));
     violations.forEach(violation -> lines.add("VIOLATION " + violation));
     return lines.add(isPassed() ? "Chaos run passed." : "Chaos run failed.").toString();
   }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -107,8 +108,12 @@ public final class ChaosRun {
         supervisor.endRound();
         recoveryTimesMs.add(Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
         progress.accept(
-            "Round %d: all nodes are at height %d after %d ms"
-                .formatted(recoveryTimesMs.size(), height, recoveryTimesMs.getLast()));
+            String.format(
+                Locale.ROOT,
+                "Round %d: all nodes are at height %d after %d ms",
+                recoveryTimesMs.size(),
+                height,
+                recoveryTimesMs.getLast()));
       }
     }
   }
@@ -120,11 +125,12 @@ public final class ChaosRun {
       List<ChaosNode> targets =
           fault.targets().stream().map(name -> Objects.requireNonNull(nodes.get(name))).toList();
       progress.accept(
-          "Round %d: %s %s"
-              .formatted(
-                  recoveryTimesMs.size() + 1,
-                  fault.kind(),
-                  targets.stream().map(ChaosNode::getName).toList()));
+          String.format(
+              Locale.ROOT,
+              "Round %d: %s %s",
+              recoveryTimesMs.size() + 1,
+              fault.kind(),
+              targets.stream().map(ChaosNode::getName).toList()));
       tasks.add(
           () -> {
             injector.injectFault(fault, targets);
@@ -158,7 +164,9 @@ public final class ChaosRun {
       }
     }
     if (digests.size() < lastHeight) {
-      violations.add("the peers serve only %d of %d blocks".formatted(digests.size(), lastHeight));
+      violations.add(
+          String.format(
+              Locale.ROOT, "the peers serve only %d of %d blocks", digests.size(), lastHeight));
     }
   }
 

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -46,7 +47,9 @@ final class FileDamage {
       Arrays.fill(bytes, start, Math.min(bytes.length, start + SECTOR_BYTES), (byte) 0);
     }
     damaged = method == Method.DELETE ? null : bytes;
-    description = "%s at byte %d of %d in %s".formatted(method, offset, original.length, file);
+    description =
+        String.format(
+            Locale.ROOT, "%s at byte %d of %d in %s", method, offset, original.length, file);
   }
 
   /** Returns the files under {@code root} that are not empty, in one list per directory. */

@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -75,7 +76,8 @@ final class MarkerWriter implements AutoCloseable {
     var balance = new BigDecimal(new ObjectMapper().readTree(account).path("balance").asText());
     if (balance.compareTo(BigDecimal.valueOf(markers.size() - 1L)) != 0) {
       violations.add(
-          "%d confirmed deposits of 1.00 left %s".formatted(markers.size() - 1, account));
+          String.format(
+              Locale.ROOT, "%d confirmed deposits of 1.00 left %s", markers.size() - 1, account));
     }
   }
 

@@ -2,6 +2,7 @@ package org.wuhollow.cli.chaos;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,7 +56,8 @@ final class Supervisor {
     }
     String name = node.getName();
     String cause = node.readExitCause();
-    String message = "%s exited with code %d: %s".formatted(name, node.getExitCode(), cause);
+    String message =
+        String.format(Locale.ROOT, "%s exited with code %d: %s", name, node.getExitCode(), cause);
     boolean isDamaged = nodesWithDamage.contains(name);
     Path obsoletePath = findPathToRemove(node, cause);
     if (nodesWithFullDisk.contains(name) && cause.contains(FULL_DISK_CAUSE)) {

@@ -40,7 +40,13 @@ public final class HostsFile {
           basePort + 2 * (nodeCountsByAddress.merge(host + ":" + basePort, 1, Integer::sum) - 1);
       if (port < 1 || port >= MAX_PORT) {
         throw new IOException(
-            "%s: port %d of %s must be from 1 to %d".formatted(file, port, name, MAX_PORT - 1));
+            String.format(
+                Locale.ROOT,
+                "%s: port %d of %s must be from 1 to %d",
+                file,
+                port,
+                name,
+                MAX_PORT - 1));
       }
       for (String endpoint : List.of(host + ":" + port, host + ":" + (port + 1))) {
         String other = nodesByEndpoint.put(endpoint, name);
@@ -65,7 +71,12 @@ public final class HostsFile {
         results.add(matcher.toMatchResult());
       } else if (!line.isEmpty()) {
         throw new IOException(
-            "%s:%d: expected HOST[:PORT] [SITE], but found '%s'".formatted(file, index + 1, line));
+            String.format(
+                Locale.ROOT,
+                "%s:%d: expected HOST[:PORT] [SITE], but found '%s'",
+                file,
+                index + 1,
+                line));
       }
     }
     if (results.isEmpty()) {

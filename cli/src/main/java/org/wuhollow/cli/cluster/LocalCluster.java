@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -67,7 +68,8 @@ public final class LocalCluster {
     for (String name : names) {
       stoppedCount += findPid(name).isEmpty() ? 1 : 0;
     }
-    progress.accept("Starting %d of %d nodes".formatted(stoppedCount, names.size()));
+    progress.accept(
+        String.format(Locale.ROOT, "Starting %d of %d nodes", stoppedCount, names.size()));
     try {
       startNodes(names);
       waitUntilReady(names, timeout, progress);
@@ -177,13 +179,14 @@ public final class LocalCluster {
       }
       Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
       String description =
-          "after %d s, %d of %d nodes are not %s: %s"
-              .formatted(
-                  elapsed.toSeconds(),
-                  remaining.size(),
-                  names.size(),
-                  conditionName,
-                  describeNodes(remaining));
+          String.format(
+              Locale.ROOT,
+              "after %d s, %d of %d nodes are not %s: %s",
+              elapsed.toSeconds(),
+              remaining.size(),
+              names.size(),
+              conditionName,
+              describeNodes(remaining));
       if (elapsed.compareTo(timeout) > 0) {
         throw new IOException(
             description + "; their logs are in " + directory.path() + "/nodes/*/logs");

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import org.wuhollow.node.FatalErrorHandler;
 import org.wuhollow.node.NodeDirectory;
 
@@ -25,12 +26,13 @@ public record NodeProcess(NodeDirectory directory, Process process, long logOffs
   void checkAlive() throws IOException {
     if (!process.isAlive()) {
       throw new IOException(
-          "%s exited with code %d: %s%nIts log is %s"
-              .formatted(
-                  directory.path().getFileName(),
-                  process.exitValue(),
-                  readExitCause(),
-                  getLogFile(directory)));
+          String.format(
+              Locale.ROOT,
+              "%s exited with code %d: %s%nIts log is %s",
+              directory.path().getFileName(),
+              process.exitValue(),
+              readExitCause(),
+              getLogFile(directory)));
     }
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -83,8 +84,11 @@ final class ChaosCommand implements Callable<Integer> {
     output.printResult(report, report.formatText());
     if (!report.isPassed()) {
       output.printProgress(
-          "error: a promise is broken; the logs are in %s, and --seed %d repeats the schedule"
-              .formatted(directory, seed));
+          String.format(
+              Locale.ROOT,
+              "error: a promise is broken; the logs are in %s, and --seed %d repeats the schedule",
+              directory,
+              seed));
       return ExitCodes.FAILURE;
     }
     if (path == null) {

@@ -2,6 +2,7 @@ package org.wuhollow.cli.command;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.wuhollow.cli.cluster.LocalCluster;
@@ -20,8 +21,11 @@ final class ClusterDownCommand implements Callable<Integer> {
     cluster.stopNodes(names);
     output.printResult(
         Map.of("stopped", names),
-        "All %d nodes are down. Their data stays in %s"
-            .formatted(names.size(), cluster.getDirectory().path()));
+        String.format(
+            Locale.ROOT,
+            "All %d nodes are down. Their data stays in %s",
+            names.size(),
+            cluster.getDirectory().path()));
     return ExitCodes.SUCCESS;
   }
 }

@@ -3,6 +3,7 @@ package org.wuhollow.cli.command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -83,8 +84,12 @@ final class ConfigCommand {
     long number = proposal.getNext().getNumber();
     output.printResult(
         Map.of("configuration", number, "height", result.height(), "effects", effects),
-        "Configuration %d is in force after block %d\n%s"
-            .formatted(number, result.height(), String.join("\n", effects))
+        String.format(
+                Locale.ROOT,
+                "Configuration %d is in force after block %d\n%s",
+                number,
+                result.height(),
+                String.join("\n", effects))
             .strip());
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.wuhollow.cli.governance.ConfigurationText;
@@ -30,7 +31,9 @@ final class ContractCommand {
     String hash = ContractStore.checkJar(jarFile).toHex();
     ContractDescriptor descriptor = ContractProcess.describeJar(jarFile);
     List<String> lines = new ArrayList<>();
-    lines.add("%s version %d, code %s".formatted(descriptor.name(), descriptor.version(), hash));
+    lines.add(
+        String.format(
+            Locale.ROOT, "%s version %d, code %s", descriptor.name(), descriptor.version(), hash));
     lines.add("policy " + descriptor.policy());
     descriptor
         .guardRules()

@@ -2,6 +2,7 @@ package org.wuhollow.cli.command;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.cli.csv.ControlTotal;
@@ -24,8 +25,11 @@ final class ControlTotalOptions {
   void checkTotals(long rowCount, List<ControlTotal> totals) {
     if (expectedRowCount != null && expectedRowCount != rowCount) {
       throw new IllegalArgumentException(
-          "--expect-rows is %d, but the file has %d rows; nothing was imported"
-              .formatted(expectedRowCount, rowCount));
+          String.format(
+              Locale.ROOT,
+              "--expect-rows is %d, but the file has %d rows; nothing was imported",
+              expectedRowCount,
+              rowCount));
     }
     checkWeight("--expect-gross", expectedGross, totals, ControlTotal::gross);
     checkWeight("--expect-net", expectedNet, totals, ControlTotal::net);

@@ -33,8 +33,8 @@ final class DemoCommand implements Callable<Integer> {
       account_count: 200
       client_count: 40
       phases:
-        - {duration_s: 5, rate: 5, end_rate: %1$d, warmup: true}
-        - {duration_s: 10, rate: %1$d}
+        - {duration_s: 5, rate: 5, end_rate: %1$s, warmup: true}
+        - {duration_s: 10, rate: %1$s}
       """
           // Eight cold JVMs share the cores with the load generator.
           .formatted(Math.min(200, 12 * Runtime.getRuntime().availableProcessors()));

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.wuhollow.cli.doctor.DirectoryDoctor;
@@ -66,8 +67,12 @@ final class DoctorCommand implements Callable<Integer> {
         .forEach(lines::add);
     long errorCount = countFindings(Severity.ERROR);
     lines.add(
-        "Checks passed: %d, warnings: %d, errors: %d"
-            .formatted(countFindings(Severity.OK), countFindings(Severity.WARNING), errorCount));
+        String.format(
+            Locale.ROOT,
+            "Checks passed: %d, warnings: %d, errors: %d",
+            countFindings(Severity.OK),
+            countFindings(Severity.WARNING),
+            errorCount));
     output.printResult(Map.of("findings", findings), String.join(System.lineSeparator(), lines));
     return errorCount == 0 ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
   }

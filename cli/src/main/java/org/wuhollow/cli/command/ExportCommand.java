@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.wuhollow.cli.csv.DecimalSeparator;
 import org.wuhollow.cli.csv.ReportWriter;
@@ -72,7 +73,12 @@ final class ExportCommand implements Callable<Integer> {
     }
     output.printResult(
         summary,
-        "Wrote %d rows at height %d to %s".formatted(summary.rowCount(), summary.height(), file));
+        String.format(
+            Locale.ROOT,
+            "Wrote %d rows at height %d to %s",
+            summary.rowCount(),
+            summary.height(),
+            file));
     return ExitCodes.SUCCESS;
   }
 

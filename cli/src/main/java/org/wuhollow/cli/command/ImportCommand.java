@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import org.wuhollow.cli.csv.ControlTotal;
@@ -116,7 +117,9 @@ final class ImportCommand implements Callable<Integer> {
         RowRunner.runRows(
             rows,
             step,
-            count -> output.printProgress("%s %d of %d rows".formatted(verb, count, rows.size())));
+            count ->
+                output.printProgress(
+                    String.format(Locale.ROOT, "%s %d of %d rows", verb, count, rows.size())));
     for (RowResult result : results) {
       switch (result) {
         case RowResult.Absent absent -> absentRows.add(absent.receipt());
@@ -147,13 +150,14 @@ final class ImportCommand implements Callable<Integer> {
     }
     long remainingCount = rowCount - importedCount - presentCount;
     String text =
-        "%s%d rows: %d imported, %d already on the ledger, %d remaining"
-            .formatted(
-                isDryRun ? "Dry run of " : "",
-                rowCount,
-                importedCount,
-                presentCount,
-                remainingCount);
+        String.format(
+            Locale.ROOT,
+            "%s%d rows: %d imported, %d already on the ledger, %d remaining",
+            isDryRun ? "Dry run of " : "",
+            rowCount,
+            importedCount,
+            presentCount,
+            remainingCount);
     output.printResult(
         new Summary(
             isDryRun,

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -119,7 +120,8 @@ final class MemberCommand {
       throws IOException {
     if (days != null && (days < 1 || days > MAX_VALIDITY_DAYS)) {
       throw new IllegalArgumentException(
-          "--days is %d, but must be from 1 to %d".formatted(days, MAX_VALIDITY_DAYS));
+          String.format(
+              Locale.ROOT, "--days is %d, but must be from 1 to %d", days, MAX_VALIDITY_DAYS));
     }
     Duration validity =
         days == null ? CertificateAuthority.DEFAULT_VALIDITY : Duration.ofDays(days);
@@ -152,8 +154,12 @@ final class MemberCommand {
             configuration.getNumber(),
             "effects",
             effects),
-        "Network %s, configuration %d\n%s"
-            .formatted(networkId, configuration.getNumber(), String.join("\n", effects))
+        String.format(
+                Locale.ROOT,
+                "Network %s, configuration %d\n%s",
+                networkId,
+                configuration.getNumber(),
+                String.join("\n", effects))
             .strip());
   }
 }

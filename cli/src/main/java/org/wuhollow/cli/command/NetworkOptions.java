@@ -3,6 +3,7 @@ package org.wuhollow.cli.command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -146,7 +147,8 @@ final class NetworkOptions {
     int count = Objects.requireNonNullElse(value, defaultValue);
     if (count < minimum || count > maximum) {
       throw new IllegalArgumentException(
-          "%s is %d, but must be from %d to %d".formatted(option, count, minimum, maximum));
+          String.format(
+              Locale.ROOT, "%s is %d, but must be from %d to %d", option, count, minimum, maximum));
     }
     return count;
   }

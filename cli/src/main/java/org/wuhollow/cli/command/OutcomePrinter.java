@@ -2,6 +2,7 @@ package org.wuhollow.cli.command;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.Locale;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.core.crypto.Hash;
 
@@ -16,16 +17,24 @@ final class OutcomePrinter {
         String value = returnValue.toStringUtf8();
         output.printResult(
             describeCommit("committed", id, height, index).put("return_value", value),
-            "Committed %s at height %d, index %d%s"
-                .formatted(
-                    id, height, index, value.isEmpty() ? "" : System.lineSeparator() + value));
+            String.format(
+                Locale.ROOT,
+                "Committed %s at height %d, index %d%s",
+                id,
+                height,
+                index,
+                value.isEmpty() ? "" : System.lineSeparator() + value));
         yield ExitCodes.SUCCESS;
       }
       case Outcome.AlreadyCommitted(var id, long height, int index, _) -> {
         output.printResult(
             describeCommit("already_committed", id, height, index),
-            "Already committed under this reference: %s at height %d, index %d"
-                .formatted(id, height, index));
+            String.format(
+                Locale.ROOT,
+                "Already committed under this reference: %s at height %d, index %d",
+                id,
+                height,
+                index));
         yield ExitCodes.SUCCESS;
       }
       case Outcome.Rejected(var message, long height, _) ->
@@ -40,8 +49,12 @@ final class OutcomePrinter {
             createDocument("unresolved")
                 .put("transaction_id", id.toHex())
                 .put("expiry_height", expiryHeight),
-            "%s. It can still commit; check with 'wuhollow status %s --expiry-height %d'"
-                .formatted(message, id, expiryHeight));
+            String.format(
+                Locale.ROOT,
+                "%s. It can still commit; check with 'wuhollow status %s --expiry-height %d'",
+                message,
+                id,
+                expiryHeight));
         yield ExitCodes.UNRESOLVED;
       }
     };

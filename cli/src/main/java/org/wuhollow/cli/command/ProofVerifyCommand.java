@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.wuhollow.client.reader.ProofVerifier;
 import org.wuhollow.client.reader.TransactionContent;
@@ -65,9 +66,13 @@ final class ProofVerifyCommand implements Callable<Integer> {
           case VerifiedProof.ValidTransaction(int index, TransactionContent content) -> {
             document.set(
                 "transaction", TransactionDocuments.describeContent(content).put("index", index));
-            yield "Transaction %s is valid at %s, index %d:%n%s"
-                .formatted(
-                    content.id().toHex(), position, index, TransactionText.formatCall(content));
+            yield String.format(
+                Locale.ROOT,
+                "Transaction %s is valid at %s, index %d:%n%s",
+                content.id().toHex(),
+                position,
+                index,
+                TransactionText.formatCall(content));
           }
           case VerifiedProof.ReportAnswer answer -> {
             JsonNode value = Output.JSON.readTree(answer.json());
@@ -89,14 +94,15 @@ final class ProofVerifyCommand implements Callable<Integer> {
         };
     output.printResult(
         document,
-        "%s%nSigned by %d of the %d organizations of configuration %d: %s%nNetwork %s, genesis hash %s"
-            .formatted(
-                claim,
-                proof.signers().size(),
-                proof.organizationCount(),
-                proof.configurationNumber(),
-                String.join(", ", proof.signers()),
-                proof.networkName(),
-                proof.genesisHash().toHex()));
+        String.format(
+            Locale.ROOT,
+            "%s%nSigned by %d of the %d organizations of configuration %d: %s%nNetwork %s, genesis hash %s",
+            claim,
+            proof.signers().size(),
+            proof.organizationCount(),
+            proof.configurationNumber(),
+            String.join(", ", proof.signers()),
+            proof.networkName(),
+            proof.genesisHash().toHex()));
   }
 }

@@ -3,6 +3,7 @@ package org.wuhollow.cli.command;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Query;
@@ -37,6 +38,7 @@ final class QueryCommand implements Callable<Integer> {
     ObjectNode document = Output.JSON.createObjectNode().put("height", result.height());
     document.set("value", value);
     output.printResult(
-        document, "At height %d:%n%s".formatted(result.height(), value.toPrettyString()));
+        document,
+        String.format(Locale.ROOT, "At height %d:%n%s", result.height(), value.toPrettyString()));
   }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.reader.LedgerReader;
@@ -66,7 +67,8 @@ final class ReportCommand implements Callable<Integer> {
     JsonNode value = Output.JSON.readTree(page.json());
     ObjectNode document = Output.JSON.createObjectNode().put("height", page.height());
     document.set("value", value);
-    String text = "At height %d:%n%s".formatted(page.height(), value.toPrettyString());
+    String text =
+        String.format(Locale.ROOT, "At height %d:%n%s", page.height(), value.toPrettyString());
     if (!page.isLast()) {
       document.put("next_cursor", page.nextCursor());
       text += "%nFor the next page, add --cursor %s".formatted(page.nextCursor());

@@ -69,8 +69,12 @@ final class StatusCommand implements Callable<Integer> {
             .put("flag", status.getFlag().name())
             .put("height", status.getHeight())
             .put("index", status.getIndex()),
-        "%s at height %d, index %d"
-            .formatted(status.getFlag(), status.getHeight(), status.getIndex()));
+        String.format(
+            Locale.ROOT,
+            "%s at height %d, index %d",
+            status.getFlag(),
+            status.getHeight(),
+            status.getIndex()));
     return ExitCodes.SUCCESS;
   }
 
@@ -95,8 +99,12 @@ final class StatusCommand implements Callable<Integer> {
             .put("transaction_id", commit.transactionId().toHex())
             .put("height", commit.height())
             .put("index", commit.index()),
-        "VALID at height %d, index %d: transaction %s"
-            .formatted(commit.height(), commit.index(), commit.transactionId().toHex()));
+        String.format(
+            Locale.ROOT,
+            "VALID at height %d, index %d: transaction %s",
+            commit.height(),
+            commit.index(),
+            commit.transactionId().toHex()));
     return ExitCodes.SUCCESS;
   }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.wuhollow.gateway.access.TokenRecord;
@@ -55,7 +56,11 @@ final class TokenCommand {
     public Integer call() throws IOException {
       if (validityDays < 1 || validityDays > MAX_VALIDITY_DAYS) {
         throw new IllegalArgumentException(
-            "--days is %d, but must be from 1 to %d".formatted(validityDays, MAX_VALIDITY_DAYS));
+            String.format(
+                Locale.ROOT,
+                "--days is %d, but must be from 1 to %d",
+                validityDays,
+                MAX_VALIDITY_DAYS));
       }
       TokenStore.CreatedToken token =
           openStore(clientOptions)

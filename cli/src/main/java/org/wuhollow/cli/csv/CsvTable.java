@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.commons.csv.CSVFormat;
@@ -68,8 +69,12 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
           new RowError(
               rowNumber,
               "",
-              "it has %d cells, but the header has %d; quote each cell that contains '%s', and delete rows of notes or totals"
-                  .formatted(record.size(), columns.size(), header.delimiter())));
+              String.format(
+                  Locale.ROOT,
+                  "it has %d cells, but the header has %d; quote each cell that contains '%s', and delete rows of notes or totals",
+                  record.size(),
+                  columns.size(),
+                  header.delimiter())));
       return;
     }
     Map<String, String> cells = new HashMap<>(options.constantsByColumn());
@@ -110,10 +115,11 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
-                    "none of the first %d rows is a header with the columns %s; save the sheet as CSV, and pass --column 'HEADER=NAME' for other headers or --encoding for UTF-16"
-                        .formatted(
-                            MAX_HEADER_ROW_NUMBER,
-                            String.join(", ", options.kind().getRequiredColumns()))));
+                    String.format(
+                        Locale.ROOT,
+                        "none of the first %d rows is a header with the columns %s; save the sheet as CSV, and pass --column 'HEADER=NAME' for other headers or --encoding for UTF-16",
+                        MAX_HEADER_ROW_NUMBER,
+                        String.join(", ", options.kind().getRequiredColumns()))));
   }
 
   private static CSVParser openParser(String text, char delimiter) throws IOException {
@@ -132,7 +138,8 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
     }
     if (bytes.length > MAX_FILE_BYTES) {
       throw new IllegalArgumentException(
-          "%s is larger than %d MiB; split it".formatted(file, MAX_FILE_BYTES >> 20));
+          String.format(
+              Locale.ROOT, "%s is larger than %d MiB; split it", file, MAX_FILE_BYTES >> 20));
     }
     try {
       return CharMatcher.is('\uFEFF')

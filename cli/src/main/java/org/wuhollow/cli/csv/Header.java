@@ -50,11 +50,12 @@ record Header(long rowNumber, char delimiter, List<String> columns) {
     }
     if (!problems.isEmpty()) {
       throw new IllegalArgumentException(
-          "the header in row %d is invalid:%n  %s%nThe columns are %s."
-              .formatted(
-                  rowNumber,
-                  String.join("\n  ", problems.stream().limit(20).toList()),
-                  String.join(", ", known)));
+          String.format(
+              Locale.ROOT,
+              "the header in row %d is invalid:%n  %s%nThe columns are %s.",
+              rowNumber,
+              String.join("\n  ", problems.stream().limit(20).toList()),
+              String.join(", ", known)));
     }
   }
 

@@ -2,6 +2,7 @@ package org.wuhollow.cli.doctor;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Locale;
 import org.wuhollow.cli.doctor.Finding.Severity;
 import org.wuhollow.transport.Transport;
 
@@ -24,15 +25,23 @@ final class Checks {
         Math.abs(skewMs) < ERROR_SKEW_MS ? Severity.WARNING : Severity.ERROR,
         subject,
         "clock",
-        "clock skew: the node is %d s %s this host; endorsers refuse transactions at 300 s; synchronize both with NTP"
-            .formatted(Math.abs(skewMs) / 1000, skewMs > 0 ? "ahead of" : "behind"));
+        String.format(
+            Locale.ROOT,
+            "clock skew: the node is %d s %s this host; endorsers refuse transactions at 300 s; synchronize both with NTP",
+            Math.abs(skewMs) / 1000,
+            skewMs > 0 ? "ahead of" : "behind"));
   }
 
   static Finding checkDisk(
       String subject, String path, long freeBytes, long totalBytes, int minFreePercent) {
     double freePercent = 100.0 * freeBytes / totalBytes;
     String usage =
-        "%s has %.1f GiB free (%.0f%%)".formatted(path, freeBytes / BYTES_PER_GIB, freePercent);
+        String.format(
+            Locale.ROOT,
+            "%s has %.1f GiB free (%.0f%%)",
+            path,
+            freeBytes / BYTES_PER_GIB,
+            freePercent);
     if (freeBytes >= MIN_FREE_BYTES && freePercent >= minFreePercent) {
       return new Finding(Severity.OK, subject, "disk", usage);
     }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.wuhollow.cli.doctor.Finding.Severity;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.FailureText;
@@ -84,8 +85,11 @@ public final class DirectoryDoctor {
           Severity.WARNING,
           subject,
           "settings",
-          "listen_port is %d, but members connect to port %d; correct node.yaml unless that port is forwarded"
-              .formatted(settings.listenPort(), node.getPort()));
+          String.format(
+              Locale.ROOT,
+              "listen_port is %d, but members connect to port %d; correct node.yaml unless that port is forwarded",
+              settings.listenPort(),
+              node.getPort()));
     }
     return new Finding(Severity.OK, subject, "settings", "node.yaml is valid");
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -100,13 +101,14 @@ public final class ConfigurationText {
   private void putNode(String role, NodeDefinition node) {
     putValue(
         role + " " + node.getName(),
-        "ID %d, of %s, at %s:%d, site '%s'"
-            .formatted(
-                node.getId(),
-                formatPolicy(Policies.requireOrganization(node.getOrganizationId())),
-                node.getHost(),
-                node.getPort(),
-                node.getSite()));
+        String.format(
+            Locale.ROOT,
+            "ID %d, of %s, at %s:%d, site '%s'",
+            node.getId(),
+            formatPolicy(Policies.requireOrganization(node.getOrganizationId())),
+            node.getHost(),
+            node.getPort(),
+            node.getSite()));
     putValue(role + " " + node.getName() + " signing_key", formatBytes(node.getSigningKey()));
   }
 
@@ -114,13 +116,12 @@ public final class ConfigurationText {
     String prefix = "contract " + contract.getName();
     putValue(
         prefix,
-        "ID %d, version %d, code %s"
-            .formatted(
-                contract.getId(),
-                contract.getVersion(),
-                contract.getCodeHash().isEmpty()
-                    ? "bundled"
-                    : formatBytes(contract.getCodeHash())));
+        String.format(
+            Locale.ROOT,
+            "ID %d, version %d, code %s",
+            contract.getId(),
+            contract.getVersion(),
+            contract.getCodeHash().isEmpty() ? "bundled" : formatBytes(contract.getCodeHash())));
     putValue(prefix + " policy", formatPolicy(contract.getPolicy()));
     contract
         .getGuardRulesList()

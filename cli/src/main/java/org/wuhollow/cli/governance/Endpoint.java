@@ -1,5 +1,6 @@
 package org.wuhollow.cli.governance;
 
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -12,7 +13,11 @@ public record Endpoint(String host, int port) {
     Matcher matcher = Pattern.compile("([A-Za-z0-9._-]+):([1-9][0-9]{0,4})").matcher(text);
     if (!matcher.matches() || Integer.parseInt(matcher.group(2)) > MAX_PORT) {
       throw new IllegalArgumentException(
-          "address '%s' must be HOST:PORT, with a port from 1 to %d".formatted(text, MAX_PORT));
+          String.format(
+              Locale.ROOT,
+              "address '%s' must be HOST:PORT, with a port from 1 to %d",
+              text,
+              MAX_PORT));
     }
     return new Endpoint(matcher.group(1), Integer.parseInt(matcher.group(2)));
   }

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -145,8 +146,10 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
       while (refreshConfiguration(client).getNumber() < minNumber) {
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new IOException(
-              "no peer has reported configuration %d; run 'wuhollow member sync' later"
-                  .formatted(minNumber));
+              String.format(
+                  Locale.ROOT,
+                  "no peer has reported configuration %d; run 'wuhollow member sync' later",
+                  minNumber));
         }
         Thread.sleep(REFRESH_INTERVAL);
       }
@@ -172,10 +175,11 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
       return client.refreshConfiguration().join();
     } catch (CompletionException e) {
       throw new IOException(
-          "cannot fetch the configuration (%s); if the peers of configuration %d have been replaced, ask a member for 'wuhollow member export' and run 'wuhollow member join'"
-              .formatted(
-                  Objects.requireNonNullElse(e.getCause(), e).getMessage(),
-                  client.getConfiguration().getNumber()),
+          String.format(
+              Locale.ROOT,
+              "cannot fetch the configuration (%s); if the peers of configuration %d have been replaced, ask a member for 'wuhollow member export' and run 'wuhollow member join'",
+              Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+              client.getConfiguration().getNumber()),
           e);
     }
   }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.GenesisApprovals;
@@ -101,8 +102,11 @@ public final class NetworkInstaller {
     if (entry == null
         || !entry.getAdminKeysList().contains(adminKey.getVerifyingKey().getBytes())) {
       throw new IOException(
-          "configuration %d does not list %s with this admin key; ask for a new 'wuhollow member export' after the update is submitted"
-              .formatted(configuration.getNumber(), member.getName()));
+          String.format(
+              Locale.ROOT,
+              "configuration %d does not list %s with this admin key; ask for a new 'wuhollow member export' after the update is submitted",
+              configuration.getNumber(),
+              member.getName()));
     }
     ApprovalFiles.writeApproval(
         member.getGenesisApprovalFile(),

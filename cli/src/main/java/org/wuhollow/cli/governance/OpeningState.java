@@ -13,6 +13,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.ServiceLoader;
@@ -113,10 +114,15 @@ public final class OpeningState {
           }
         } catch (JsonProcessingException e) {
           throw new IOException(
-              "%s, line %d: %s; each line must be one JSON object with as, contract, function and arguments"
-                  .formatted(file, lineNumber, e.getOriginalMessage()));
+              String.format(
+                  Locale.ROOT,
+                  "%s, line %d: %s; each line must be one JSON object with as, contract, function and arguments",
+                  file,
+                  lineNumber,
+                  e.getOriginalMessage()));
         } catch (ContractRejection | IllegalArgumentException | DateTimeException e) {
-          throw new IOException("%s, line %d: %s".formatted(file, lineNumber, e.getMessage()), e);
+          throw new IOException(
+              String.format(Locale.ROOT, "%s, line %d: %s", file, lineNumber, e.getMessage()), e);
         }
       }
     }

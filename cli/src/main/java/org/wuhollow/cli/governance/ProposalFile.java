@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -118,8 +119,11 @@ public record ProposalFile(Path path, NetworkConfiguration base, ByteString upda
     if (!signer.getAdminKeysList().contains(publicKey)
         && !signer.getRecoveryKey().equals(publicKey)) {
       throw new IllegalArgumentException(
-          "the key is neither an admin key nor the recovery key of %s in configuration %d; run 'wuhollow member sync' after a rotation, or pass --key"
-              .formatted(organizationName, base.getNumber()));
+          String.format(
+              Locale.ROOT,
+              "the key is neither an admin key nor the recovery key of %s in configuration %d; run 'wuhollow member sync' after a rotation, or pass --key",
+              organizationName,
+              base.getNumber()));
     }
     Path file = path.resolveSibling(path.getFileName() + "." + organizationName + APPROVAL_SUFFIX);
     ApprovalFiles.writeApproval(

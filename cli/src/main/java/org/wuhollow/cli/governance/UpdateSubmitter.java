@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -54,8 +55,11 @@ public final class UpdateSubmitter {
     NetworkConfiguration confirmed = member.fetchConfiguration(next.getNumber());
     if (!next.isReachedBy(confirmed.listUpdates())) {
       throw new IOException(
-          "an orderer reported the update in block %d, but the peers have another configuration %d"
-              .formatted(height, next.getNumber()));
+          String.format(
+              Locale.ROOT,
+              "an orderer reported the update in block %d, but the peers have another configuration %d",
+              height,
+              next.getNumber()));
     }
     return new Result(height, confirmed);
   }
@@ -89,10 +93,11 @@ public final class UpdateSubmitter {
         }
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new IOException(
-              "the update would lose the quorum: it needs %d running orderers that it does not change, but %s are not ready; start or replace those first"
-                  .formatted(
-                      next.getOrdererQuorum(),
-                      unready.stream().map(NodeDefinition::getName).toList()));
+              String.format(
+                  Locale.ROOT,
+                  "the update would lose the quorum: it needs %d running orderers that it does not change, but %s are not ready; start or replace those first",
+                  next.getOrdererQuorum(),
+                  unready.stream().map(NodeDefinition::getName).toList()));
         }
         Thread.sleep(PROBE_INTERVAL);
       }

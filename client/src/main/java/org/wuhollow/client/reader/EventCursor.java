@@ -1,5 +1,6 @@
 package org.wuhollow.client.reader;
 
+import java.util.Locale;
 import org.wuhollow.core.transaction.Bundle;
 
 /** A position in the ledger, the same on every peer. A stream resumes with the event after it. */
@@ -12,7 +13,8 @@ public record EventCursor(long height, int index) {
 
   public EventCursor {
     if (height < 0 || height == Long.MAX_VALUE || index < 0 || index > END_INDEX) {
-      throw new IllegalArgumentException("cursor %d:%d is out of range".formatted(height, index));
+      throw new IllegalArgumentException(
+          String.format(Locale.ROOT, "cursor %d:%d is out of range", height, index));
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -148,7 +149,8 @@ public final class LedgerReader implements AutoCloseable {
     if (limit < 1 || limit > MAX_BLOCK_LIMIT) {
       throw new LedgerException(
           ErrorCode.INVALID_REQUEST,
-          "limit is %d, but must be from 1 to %d".formatted(limit, MAX_BLOCK_LIMIT));
+          String.format(
+              Locale.ROOT, "limit is %d, but must be from 1 to %d", limit, MAX_BLOCK_LIMIT));
     }
     long endHeight = Math.min(maxHeight, fetchHeight());
     return endHeight < 1

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
@@ -88,8 +89,12 @@ final class ProofExporter {
     if (signatures.size() < requiredCount) {
       throw new LedgerException(
           ErrorCode.UNAVAILABLE,
-          "%d of the %d required organizations signed: %s"
-              .formatted(signatures.size(), requiredCount, String.join("; ", failures)));
+          String.format(
+              Locale.ROOT,
+              "%d of the %d required organizations signed: %s",
+              signatures.size(),
+              requiredCount,
+              String.join("; ", failures)));
     }
     signatures.sort(Comparator.comparingInt(NodeSignature::getNodeId));
     return signatures;

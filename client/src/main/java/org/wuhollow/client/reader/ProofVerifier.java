@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -106,8 +107,11 @@ public final class ProofVerifier {
     }
     if (signers.size() < getRequiredSignerCount(configuration)) {
       throw new MalformedDataException(
-          "it has signatures of %d organizations, but needs %d"
-              .formatted(signers.size(), getRequiredSignerCount(configuration)));
+          String.format(
+              Locale.ROOT,
+              "it has signatures of %d organizations, but needs %d",
+              signers.size(),
+              getRequiredSignerCount(configuration)));
     }
     return List.copyOf(signers);
   }

@@ -3,6 +3,7 @@ package org.wuhollow.consensus.bft;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -101,9 +102,11 @@ final class TestCluster {
     long startMs = events.getTimeMs();
     if (!events.runUntil(condition, timeoutMs)) {
       throw new AssertionError(
-          "Condition is false after %d ms; statuses: %s"
-              .formatted(
-                  timeoutMs, replicas.values().stream().map(TestReplica::getStatus).toList()));
+          String.format(
+              Locale.ROOT,
+              "Condition is false after %d ms; statuses: %s",
+              timeoutMs,
+              replicas.values().stream().map(TestReplica::getStatus).toList()));
     }
     return events.getTimeMs() - startMs;
   }

@@ -2,6 +2,7 @@ package org.wuhollow.consensus.conformance;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /** Checks that all orderers, across all their restarts, apply one sequence of decisions. */
 final class AgreementChecker {
@@ -14,8 +15,13 @@ final class AgreementChecker {
     } else if (!agreedDecisions.get(index).equals(decision)) {
       failures.add(
           new AssertionError(
-              "Fork at index %d: orderer %d applied %s after another applied %s"
-                  .formatted(index, ordererId, decision, agreedDecisions.get(index))));
+              String.format(
+                  Locale.ROOT,
+                  "Fork at index %d: orderer %d applied %s after another applied %s",
+                  index,
+                  ordererId,
+                  decision,
+                  agreedDecisions.get(index))));
     }
   }
 

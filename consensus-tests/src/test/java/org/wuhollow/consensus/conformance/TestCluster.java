@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -255,11 +256,12 @@ final class TestCluster implements AutoCloseable {
     return runningOrderersById.entrySet().stream()
         .map(
             entry ->
-                "%n  %d: %d decisions, %s"
-                    .formatted(
-                        entry.getKey(),
-                        entry.getValue().getDecisions().size(),
-                        entry.getValue().getStatus()))
+                String.format(
+                    Locale.ROOT,
+                    "%n  %d: %d decisions, %s",
+                    entry.getKey(),
+                    entry.getValue().getDecisions().size(),
+                    entry.getValue().getStatus()))
         .collect(Collectors.joining());
   }
 

@@ -2,6 +2,7 @@ package org.wuhollow.consensus.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -217,9 +218,13 @@ final class Simulation {
       if (events.getTimeMs() - startMs >= timeoutMs) {
         throw new InvariantViolation(
             invariant,
-            "after %d ms, %s accepted a bundle and %d are owed%n%s"
-                .formatted(
-                    timeoutMs, acceptingIds, workload.countOwedBundles(), describeMachines()));
+            String.format(
+                Locale.ROOT,
+                "after %d ms, %s accepted a bundle and %d are owed%n%s",
+                timeoutMs,
+                acceptingIds,
+                workload.countOwedBundles(),
+                describeMachines()));
       }
       if (events.getTimeMs() - startMs == OPERATOR_DELAY_MS) {
         vouchIfTooManyLackState();

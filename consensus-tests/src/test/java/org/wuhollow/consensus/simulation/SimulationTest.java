@@ -7,6 +7,7 @@ import ch.qos.logback.classic.Logger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -83,11 +84,12 @@ class SimulationTest {
     long[] values = results.stream().mapToLong(getMs).filter(ms -> ms > 0).sorted().toArray();
     return values.length == 0
         ? "none"
-        : "p50 %d ms, p99 %d ms, max %d ms"
-            .formatted(
-                values[values.length / 2],
-                values[values.length * 99 / 100],
-                values[values.length - 1]);
+        : String.format(
+            Locale.ROOT,
+            "p50 %d ms, p99 %d ms, max %d ms",
+            values[values.length / 2],
+            values[values.length * 99 / 100],
+            values[values.length - 1]);
   }
 
   private static AssertionError describeViolations(Map<Long, InvariantViolation> violations) {
@@ -101,11 +103,12 @@ class SimulationTest {
     seedsByInvariant.forEach(
         (invariant, seeds) ->
             message.append(
-                "%n%s is violated by %d seeds, such as %s"
-                    .formatted(
-                        invariant,
-                        seeds.size(),
-                        seeds.subList(0, Math.min(seeds.size(), MAX_LISTED_SEEDS)))));
+                String.format(
+                    Locale.ROOT,
+                    "%n%s is violated by %d seeds, such as %s",
+                    invariant,
+                    seeds.size(),
+                    seeds.subList(0, Math.min(seeds.size(), MAX_LISTED_SEEDS)))));
     AssertionError error = new AssertionError(message);
     seedsByInvariant
         .values()

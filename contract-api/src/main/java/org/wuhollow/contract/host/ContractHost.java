@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Contract;
@@ -97,8 +98,11 @@ public final class ContractHost implements StateReader {
     var providers = ServiceLoader.load(Contract.class).stream().toList();
     if (providers.size() != 1) {
       throw new IllegalArgumentException(
-          "META-INF/services/%s names %d classes, but must name 1"
-              .formatted(Contract.class.getName(), providers.size()));
+          String.format(
+              Locale.ROOT,
+              "META-INF/services/%s names %d classes, but must name 1",
+              Contract.class.getName(),
+              providers.size()));
     }
     return providers.getFirst().get().getDescriptor();
   }

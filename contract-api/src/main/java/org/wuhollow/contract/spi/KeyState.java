@@ -2,6 +2,7 @@ package org.wuhollow.contract.spi;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -108,8 +109,13 @@ final class KeyState {
     boolean overflows = ((current ^ sum) & (delta.amount() ^ sum)) < 0;
     if (overflows || sum < delta.minimum() || sum > delta.maximum()) {
       throw rejectDelta(
-          "is %d, and adding %d leaves the range %d to %d"
-              .formatted(current, delta.amount(), delta.minimum(), delta.maximum()),
+          String.format(
+              Locale.ROOT,
+              "is %d, and adding %d leaves the range %d to %d",
+              current,
+              delta.amount(),
+              delta.minimum(),
+              delta.maximum()),
           current);
     }
     return sum;

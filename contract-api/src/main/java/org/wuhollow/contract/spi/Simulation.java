@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -107,8 +108,11 @@ public final class Simulation implements ContractContext {
     rangeRowCount += snapshotLimit;
     if (rangeRowCount > invocation.maxRangeRows()) {
       throw new ContractRejection(
-          "scans ask for %d rows, but the limit is %d"
-              .formatted(rangeRowCount, invocation.maxRangeRows()));
+          String.format(
+              Locale.ROOT,
+              "scans ask for %d rows, but the limit is %d",
+              rangeRowCount,
+              invocation.maxRangeRows()));
     }
     List<StateReader.Row> rows = state.scan(start, end, (int) snapshotLimit);
     if (!function.isQuery()) {
@@ -211,8 +215,12 @@ public final class Simulation implements ContractContext {
     byte[] encoded = key.getBytes(UTF_8);
     if (encoded.length < minBytes || encoded.length > MAX_KEY_BYTES) {
       throw new ContractRejection(
-          "a key has %d bytes, but must have %d to %d"
-              .formatted(encoded.length, minBytes, MAX_KEY_BYTES));
+          String.format(
+              Locale.ROOT,
+              "a key has %d bytes, but must have %d to %d",
+              encoded.length,
+              minBytes,
+              MAX_KEY_BYTES));
     }
     return encoded;
   }

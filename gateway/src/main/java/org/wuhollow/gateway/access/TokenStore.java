@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -127,8 +128,11 @@ public final class TokenStore {
       JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(file));
       if (json.path("format_version").asInt() != TokenRecord.FORMAT_VERSION) {
         throw new IOException(
-            "%s does not have format_version %d; delete it, or use the release that wrote it"
-                .formatted(file, TokenRecord.FORMAT_VERSION));
+            String.format(
+                Locale.ROOT,
+                "%s does not have format_version %d; delete it, or use the release that wrote it",
+                file,
+                TokenRecord.FORMAT_VERSION));
       }
       TokenRecord stored =
           Json.MAPPER

@@ -1,6 +1,7 @@
 package org.wuhollow.gateway.http;
 
 import java.time.Duration;
+import java.util.Locale;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -34,8 +35,11 @@ public final class ConcurrencyLimit {
       if (!permits.tryAcquire(maxWait.toNanos(), TimeUnit.NANOSECONDS)) {
         throw new Problem(
             ProblemCode.OVERLOADED,
-            "the gateway serves at most %d %s at a time; try again later"
-                .formatted(maxCount, subject));
+            String.format(
+                Locale.ROOT,
+                "the gateway serves at most %d %s at a time; try again later",
+                maxCount,
+                subject));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -3,6 +3,7 @@ package org.wuhollow.gateway.http;
 import io.javalin.http.Context;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -62,7 +63,8 @@ public final class Parameters {
       // Reported below, with the range.
     }
     throw Problem.ofInvalidRequest(
-        "%s is '%s', but must be an integer from %d to %d".formatted(name, text, min, max));
+        String.format(
+            Locale.ROOT, "%s is '%s', but must be an integer from %d to %d", name, text, min, max));
   }
 
   public Optional<String> findText(String name) {

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
@@ -130,8 +131,12 @@ public class StageBenchmark {
         byte[] record = reader.readNext();
         if (record == null) {
           throw new IOException(
-              "%s holds %d transactions, expected at least %d"
-                  .formatted(blockDirectory, count, TRANSACTION_COUNT));
+              String.format(
+                  Locale.ROOT,
+                  "%s holds %d transactions, expected at least %d",
+                  blockDirectory,
+                  count,
+                  TRANSACTION_COUNT));
         }
         VerifiedBlock block = verifier.verifyNextBlock(StoredBlock.parseFrom(record).getBlock());
         inputs.add(new Input(block, validateBundles(block, new EndorsementVerifier())));

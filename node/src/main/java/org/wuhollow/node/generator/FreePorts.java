@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -38,7 +39,12 @@ public final class FreePorts {
       }
     }
     throw new IOException(
-        "found no %d consecutive free ports from %d to %d".formatted(count, FIRST_PORT, END_PORT));
+        String.format(
+            Locale.ROOT,
+            "found no %d consecutive free ports from %d to %d",
+            count,
+            FIRST_PORT,
+            END_PORT));
   }
 
   static synchronized boolean tryReserveRange(int basePort, int count) throws IOException {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -109,8 +110,12 @@ public final class NetworkGenerator {
         specification.basePort == 0 ? FreePorts.findRange(portCount) : specification.basePort;
     if (basePort < 1 || basePort > 65536 - portCount) {
       throw new IllegalArgumentException(
-          "the base port is %d, but %d nodes need one from 1 to %d"
-              .formatted(basePort, nodeNames.size(), 65536 - portCount));
+          String.format(
+              Locale.ROOT,
+              "the base port is %d, but %d nodes need one from 1 to %d",
+              basePort,
+              nodeNames.size(),
+              65536 - portCount));
     }
     return IntStream.range(0, nodeNames.size())
         .mapToObj(index -> NodeAddress.onLoopback(basePort, index))

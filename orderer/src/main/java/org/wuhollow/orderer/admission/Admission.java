@@ -1,6 +1,7 @@
 package org.wuhollow.orderer.admission;
 
 import com.google.protobuf.ByteString;
+import java.util.Locale;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.Bundle;
@@ -37,14 +38,20 @@ public final class Admission {
   public static int checkBundle(ByteString bundle, Limits limits) {
     if (bundle.size() > limits.getMaxBundleBytes()) {
       throw new MalformedDataException(
-          "the bundle has %d bytes; max_bundle_bytes is %d"
-              .formatted(bundle.size(), limits.getMaxBundleBytes()));
+          String.format(
+              Locale.ROOT,
+              "the bundle has %d bytes; max_bundle_bytes is %d",
+              bundle.size(),
+              limits.getMaxBundleBytes()));
     }
     int transactionCount = Bundle.readTransactionCount(bundle);
     if (transactionCount > limits.getMaxBundleTransactions()) {
       throw new MalformedDataException(
-          "the bundle declares %d transactions; max_bundle_transactions is %d"
-              .formatted(transactionCount, limits.getMaxBundleTransactions()));
+          String.format(
+              Locale.ROOT,
+              "the bundle declares %d transactions; max_bundle_transactions is %d",
+              transactionCount,
+              limits.getMaxBundleTransactions()));
     }
     return transactionCount;
   }

@@ -2,6 +2,7 @@ package org.wuhollow.orderer.assembly;
 
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -130,8 +131,12 @@ public final class BlockFinalizer {
     Candidate candidate = candidates.get(head.height());
     if (candidate != null && !candidate.block.tip().blockHash().equals(head.blockHash())) {
       throw new IllegalStateException(
-          "the final block %d has hash %s, but this orderer decided %s; more orderers are faulty than the network tolerates"
-              .formatted(head.height(), head.blockHash(), candidate.block.tip().blockHash()));
+          String.format(
+              Locale.ROOT,
+              "the final block %d has hash %s, but this orderer decided %s; more orderers are faulty than the network tolerates",
+              head.height(),
+              head.blockHash(),
+              candidate.block.tip().blockHash()));
     }
     candidates.headMap(head.height(), true).clear();
     unverifiedSignatures.headMap(head.height(), true).clear();

@@ -3,6 +3,7 @@ package org.wuhollow.orderer.catchup;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -247,8 +248,11 @@ public final class BlockFetcher {
             header.height() - 1);
       } else if (!header.previousHash().equals(tip.blockHash())) {
         throw new IllegalStateException(
-            "the final block %d does not follow the stored block %s; the chain has forked"
-                .formatted(header.height(), tip.blockHash()));
+            String.format(
+                Locale.ROOT,
+                "the final block %d does not follow the stored block %s; the chain has forked",
+                header.height(),
+                tip.blockHash()));
       }
       environment.metrics().countEvent("block_fetched");
       onFinal.accept(block);

@@ -1,6 +1,7 @@
 package org.wuhollow.orderer.consensus;
 
 import com.google.protobuf.ByteString;
+import java.util.Locale;
 
 /**
  * Identifies a decision within its epoch. Block headers carry it, so it must be identical on all
@@ -19,8 +20,12 @@ public record DecisionPosition(long sequence, ByteString resumeToken) {
   public DecisionPosition {
     if (sequence < 0 || resumeToken.size() > MAX_TOKEN_BYTES) {
       throw new IllegalArgumentException(
-          "sequence %d is negative, or resumeToken of %d bytes exceeds %d"
-              .formatted(sequence, resumeToken.size(), MAX_TOKEN_BYTES));
+          String.format(
+              Locale.ROOT,
+              "sequence %d is negative, or resumeToken of %d bytes exceeds %d",
+              sequence,
+              resumeToken.size(),
+              MAX_TOKEN_BYTES));
     }
   }
 }

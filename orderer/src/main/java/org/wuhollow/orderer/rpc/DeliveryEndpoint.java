@@ -3,6 +3,7 @@ package org.wuhollow.orderer.rpc;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -161,8 +162,11 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
     } else if (!addSubscriber(subscriber)) {
       subscriber.fail(
           Status.RESOURCE_EXHAUSTED.withDescription(
-              "an orderer serves %d subscribers, and %d per organization; subscribe to a peer"
-                  .formatted(MAX_SUBSCRIBERS, MAX_SUBSCRIBERS_PER_ORGANIZATION)));
+              String.format(
+                  Locale.ROOT,
+                  "an orderer serves %d subscribers, and %d per organization; subscribe to a peer",
+                  MAX_SUBSCRIBERS,
+                  MAX_SUBSCRIBERS_PER_ORGANIZATION)));
     } else {
       subscriber.writer.setOnDrained(() -> liveExecutor.execute(subscriber::sendBlocks));
       liveExecutor.execute(subscriber::sendBlocks);
@@ -243,13 +247,18 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
       } else if (nextHeight < source.getFirstHeight()) {
         fail(
             Status.OUT_OF_RANGE.withDescription(
-                "block %d is pruned; this orderer's first block is %d"
-                    .formatted(nextHeight, source.getFirstHeight())));
+                String.format(
+                    Locale.ROOT,
+                    "block %d is pruned; this orderer's first block is %d",
+                    nextHeight,
+                    source.getFirstHeight())));
       } else {
         fail(
             Status.UNAVAILABLE.withDescription(
-                "block %d is damaged and is being repaired; use another source"
-                    .formatted(nextHeight)));
+                String.format(
+                    Locale.ROOT,
+                    "block %d is damaged and is being repaired; use another source",
+                    nextHeight)));
       }
     }
 

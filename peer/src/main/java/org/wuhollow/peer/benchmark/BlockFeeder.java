@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -71,8 +72,12 @@ final class BlockFeeder implements CommitListener {
   void checkCommitHash(ChainHead head) throws IOException {
     if (!head.commitHash().toByteString().equals(storedCommitHash)) {
       throw new IOException(
-          "validation gives the commit hash %s at height %d, but the peer stored %s; run audit"
-              .formatted(head.commitHash(), head.height(), Hash.fromBytes(storedCommitHash)));
+          String.format(
+              Locale.ROOT,
+              "validation gives the commit hash %s at height %d, but the peer stored %s; run audit",
+              head.commitHash(),
+              head.height(),
+              Hash.fromBytes(storedCommitHash)));
     }
   }
 

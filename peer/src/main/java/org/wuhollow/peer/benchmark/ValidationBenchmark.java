@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -123,9 +124,12 @@ public final class ValidationBenchmark {
     UsageSample usage = UsageSample.take(meters).subtract(start);
     if (count == 0) {
       throw new IOException(
-          ("nothing is left to time after a warm-up of %d transactions from %s; shorten the"
-                  + " warm-up, or use a peer that holds more blocks from height 1 on")
-              .formatted(warmupCount, peer.path()));
+          String.format(
+              Locale.ROOT,
+              "nothing is left to time after a warm-up of %d transactions from %s; shorten the"
+                  + " warm-up, or use a peer that holds more blocks from height 1 on",
+              warmupCount,
+              peer.path()));
     }
     return new TimedPart(count, usage, feeder.listLatencyNanos());
   }

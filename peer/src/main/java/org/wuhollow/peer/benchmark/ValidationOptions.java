@@ -1,6 +1,7 @@
 package org.wuhollow.peer.benchmark;
 
 import java.nio.file.Path;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.node.StateStoreKind;
 
@@ -24,8 +25,12 @@ public record ValidationOptions(
   public ValidationOptions {
     if (warmupTransactions < 0 || maxTransactions <= warmupTransactions || rate < 0) {
       throw new IllegalArgumentException(
-          "expected 0 <= warm-up < maximum transactions and rate >= 0, but got %d, %d and %d"
-              .formatted(warmupTransactions, maxTransactions, rate));
+          String.format(
+              Locale.ROOT,
+              "expected 0 <= warm-up < maximum transactions and rate >= 0, but got %d, %d and %d",
+              warmupTransactions,
+              maxTransactions,
+              rate));
     }
   }
 }

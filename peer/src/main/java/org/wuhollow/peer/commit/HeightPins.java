@@ -1,5 +1,6 @@
 package org.wuhollow.peer.commit;
 
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -49,7 +50,8 @@ final class HeightPins {
       snapshot.close();
       future.completeExceptionally(
           new IllegalStateException(
-              "the ledger is at height %d, past %d".formatted(actualHeight, height)));
+              String.format(
+                  Locale.ROOT, "the ledger is at height %d, past %d", actualHeight, height)));
     }
   }
 }

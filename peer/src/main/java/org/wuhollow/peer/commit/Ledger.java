@@ -8,6 +8,7 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -160,8 +161,12 @@ public final class Ledger implements LedgerView, AutoCloseable {
       awaitCommit();
     } catch (InvalidBlockException e) {
       throw new IOException(
-          "stored block %d in %s does not belong to the network of this node's genesis: %s"
-              .formatted(verifier.getHeight() + 1, environment.getBlockDirectory(), e.getMessage()),
+          String.format(
+              Locale.ROOT,
+              "stored block %d in %s does not belong to the network of this node's genesis: %s",
+              verifier.getHeight() + 1,
+              environment.getBlockDirectory(),
+              e.getMessage()),
           e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

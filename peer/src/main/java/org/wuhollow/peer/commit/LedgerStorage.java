@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Locale;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,14 +119,20 @@ record LedgerStorage(
     long height = savepoint.height();
     if (height > blockLog.getLastHeight()) {
       throw new StateDamagedException(
-          "the state is at height %d, but the block log ends at %d"
-              .formatted(height, blockLog.getLastHeight()),
+          String.format(
+              Locale.ROOT,
+              "the state is at height %d, but the block log ends at %d",
+              height,
+              blockLog.getLastHeight()),
           null);
     }
     if (Math.max(1, height) < blockLog.getFirstHeight()) {
       throw new StateDamagedException(
-          "the state is at height %d, but the block log starts at %d"
-              .formatted(height, blockLog.getFirstHeight()),
+          String.format(
+              Locale.ROOT,
+              "the state is at height %d, but the block log starts at %d",
+              height,
+              blockLog.getFirstHeight()),
           null);
     }
     ChainHead head = ChainHead.atGenesis(configurations.getLatest());
@@ -155,9 +162,12 @@ record LedgerStorage(
     }
     if (blockLog.getFirstHeight() > 1) {
       throw new IncompleteLogException(
-          ("the state must be rebuilt, but the block log starts at height %d. Start another peer of this"
-                  + " organization, return the archived segments, or move %s away to fetch the ledger again.")
-              .formatted(blockLog.getFirstHeight(), environment.dataDirectory()));
+          String.format(
+              Locale.ROOT,
+              "the state must be rebuilt, but the block log starts at height %d. Start another peer of this"
+                  + " organization, return the archived segments, or move %s away to fetch the ledger again.",
+              blockLog.getFirstHeight(),
+              environment.dataDirectory()));
     }
     LOG.info("Creating the state store from the genesis");
     return environment

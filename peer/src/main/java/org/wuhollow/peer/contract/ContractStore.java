@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
@@ -30,7 +31,8 @@ public final class ContractStore {
     long size = Files.size(jarFile);
     if (size > MAX_JAR_BYTES) {
       throw new IOException(
-          "%s has %d bytes; the limit is %d".formatted(jarFile, size, MAX_JAR_BYTES));
+          String.format(
+              Locale.ROOT, "%s has %d bytes; the limit is %d", jarFile, size, MAX_JAR_BYTES));
     }
     try (JarFile jar = new JarFile(jarFile.toFile())) {
       if (jar.getEntry(SERVICE_ENTRY) == null) {

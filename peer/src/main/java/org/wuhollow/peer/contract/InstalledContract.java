@@ -2,6 +2,7 @@ package org.wuhollow.peer.contract;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,8 +76,12 @@ public final class InstalledContract implements ContractRuntime, AutoCloseable {
       return started;
     } catch (IOException | ContractFailedException e) {
       throw new ContractUnavailableException(
-          "the peer cannot start version %d of contract %s: %s"
-              .formatted(definition.getVersion(), definition.getName(), e.getMessage()));
+          String.format(
+              Locale.ROOT,
+              "the peer cannot start version %d of contract %s: %s",
+              definition.getVersion(),
+              definition.getName(),
+              e.getMessage()));
     } finally {
       if (codeHash.isEmpty()) {
         stopProcess();

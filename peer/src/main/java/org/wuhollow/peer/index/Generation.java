@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -240,6 +241,6 @@ final class Generation {
   }
 
   private Path getNextRunPath() {
-    return directory.resolve("%08d.run".formatted(runs.size()));
+    return directory.resolve(String.format(Locale.ROOT, "%08d.run", runs.size()));
   }
 }

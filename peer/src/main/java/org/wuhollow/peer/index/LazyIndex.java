@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -191,7 +192,7 @@ final class LazyIndex {
     return Generation.create(
         environment,
         definition,
-        directory.resolve("%010d".formatted(number)),
+        directory.resolve(String.format(Locale.ROOT, "%010d", number)),
         text -> progress = text);
   }
 

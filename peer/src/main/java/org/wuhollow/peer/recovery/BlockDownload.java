@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -51,7 +52,8 @@ final class BlockDownload {
     List<NodeDefinition> holders = survey.findHolders(firstHeight, lastHeight);
     if (!rule.isSatisfiedBy(holders)) {
       throw new SourcesUnavailableException(
-          "too few organizations hold blocks %d to %d".formatted(firstHeight, lastHeight));
+          String.format(
+              Locale.ROOT, "too few organizations hold blocks %d to %d", firstHeight, lastHeight));
     }
     for (long height = firstHeight; height <= lastHeight; ) {
       List<BlockSummary> summaries = confirmSummaries(rule, holders, height, lastHeight);
@@ -109,7 +111,8 @@ final class BlockDownload {
       }
     }
     throw new SourcesUnavailableException(
-        "too few organizations confirm blocks %d to %d".formatted(firstHeight, lastHeight));
+        String.format(
+            Locale.ROOT, "too few organizations confirm blocks %d to %d", firstHeight, lastHeight));
   }
 
   private static Optional<BlockSummaryList> findConfirmed(

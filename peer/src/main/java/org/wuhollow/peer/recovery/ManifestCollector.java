@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -192,7 +193,8 @@ final class ManifestCollector {
       return new SignedManifest(manifest, signers);
     } catch (IOException | MalformedDataException | ConfigurationException e) {
       throw new SourcesUnavailableException(
-          "the manifest at height %d is unusable: %s".formatted(height, e.getMessage()));
+          String.format(
+              Locale.ROOT, "the manifest at height %d is unusable: %s", height, e.getMessage()));
     }
   }
 

@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -116,8 +117,10 @@ public final class PeerBackup {
         configuration = configuration.applyUpdate(reader.readBytes());
       } catch (MalformedDataException | ConfigurationException e) {
         throw new IOException(
-            "update %d in the peer's configurations directory is damaged; back up another peer"
-                .formatted(number),
+            String.format(
+                Locale.ROOT,
+                "update %d in the peer's configurations directory is damaged; back up another peer",
+                number),
             e);
       }
     }

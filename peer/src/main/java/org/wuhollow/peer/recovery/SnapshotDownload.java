@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
@@ -173,8 +174,10 @@ final class SnapshotDownload {
             candidates, rule.getMinOrganizationCount() + getSpareSignerCount(rule));
     if (peers.isEmpty() || (adminKey == null && !rule.isSatisfiedBy(peers))) {
       throw new SourcesUnavailableException(
-          "a snapshot needs ready peers of %d organizations, this one among them"
-              .formatted(rule.getMinOrganizationCount()));
+          String.format(
+              Locale.ROOT,
+              "a snapshot needs ready peers of %d organizations, this one among them",
+              rule.getMinOrganizationCount()));
     }
     if (height <= committedHeight) {
       throw new SourcesUnavailableException("no peer is above height " + committedHeight);

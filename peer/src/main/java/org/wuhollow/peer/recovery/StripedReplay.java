@@ -2,6 +2,7 @@ package org.wuhollow.peer.recovery;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -114,7 +115,8 @@ final class StripedReplay implements HistorySource {
         && (height > range.getLastHeight()
             || sizeBytes < RecoveryService.MAX_BLOCK_RESPONSE_BYTES)) {
       throw new MalformedDataException(
-          "its blocks end at %d, expected %d".formatted(height - 1, range.getLastHeight()));
+          String.format(
+              Locale.ROOT, "its blocks end at %d, expected %d", height - 1, range.getLastHeight()));
     }
     return stripe.stream().map(StoredBlock::getBlock).toList();
   }

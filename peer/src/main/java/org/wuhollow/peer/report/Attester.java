@@ -2,6 +2,7 @@ package org.wuhollow.peer.report;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import java.util.Locale;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SignatureDomain;
@@ -38,8 +39,11 @@ final class Attester {
               : Status.UNAVAILABLE;
       throw status
           .withDescription(
-              "the peer has configuration %d, not %d; try again"
-                  .formatted(configuration.getNumber(), request.getConfigurationNumber()))
+              String.format(
+                  Locale.ROOT,
+                  "the peer has configuration %d, not %d; try again",
+                  configuration.getNumber(),
+                  request.getConfigurationNumber()))
           .asRuntimeException();
     }
     Statement.Builder statement =
@@ -84,8 +88,11 @@ final class Attester {
     if (entry == null) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
-              "block %d has no valid transaction at index %d"
-                  .formatted(request.getHeight(), request.getTransactionIndex()))
+              String.format(
+                  Locale.ROOT,
+                  "block %d has no valid transaction at index %d",
+                  request.getHeight(),
+                  request.getTransactionIndex()))
           .asRuntimeException();
     }
     return Statement.ValidTransaction.newBuilder()

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
@@ -158,8 +159,12 @@ final class HistoricalState implements StateReader {
       }
     }
     throw new ContractRejection(
-        "transaction %d of block %d wrote no value for key %s, so its history is unknown"
-            .formatted(index, writeHeight, new String(key, UTF_8)));
+        String.format(
+            Locale.ROOT,
+            "transaction %d of block %d wrote no value for key %s, so its history is unknown",
+            index,
+            writeHeight,
+            new String(key, UTF_8)));
   }
 
   static long getPreviousVersion(byte[] key, LinkedRevision revision) {

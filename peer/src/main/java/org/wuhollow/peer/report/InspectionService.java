@@ -4,6 +4,7 @@ import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -153,8 +154,11 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
     if (length < 1 || length > Proposal.MAX_REFERENCE_BYTES) {
       throw Status.INVALID_ARGUMENT
           .withDescription(
-              "the reference has %d bytes, but must have 1 to %d"
-                  .formatted(length, Proposal.MAX_REFERENCE_BYTES))
+              String.format(
+                  Locale.ROOT,
+                  "the reference has %d bytes, but must have 1 to %d",
+                  length,
+                  Proposal.MAX_REFERENCE_BYTES))
           .asRuntimeException();
     }
     ReportRunner.requireHeight(snapshot, request.getMinHeight());

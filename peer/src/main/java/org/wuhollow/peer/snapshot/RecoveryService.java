@@ -6,6 +6,7 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -209,12 +210,13 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
         || range.getLastHeight() > ledger.getHeight()) {
       throw Status.OUT_OF_RANGE
           .withDescription(
-              "blocks %d to %d are requested; this peer holds %d to %d"
-                  .formatted(
-                      firstHeight,
-                      range.getLastHeight(),
-                      ledger.getFirstHeight(),
-                      ledger.getHeight()))
+              String.format(
+                  Locale.ROOT,
+                  "blocks %d to %d are requested; this peer holds %d to %d",
+                  firstHeight,
+                  range.getLastHeight(),
+                  ledger.getFirstHeight(),
+                  ledger.getHeight()))
           .asRuntimeException();
     }
     long lastHeight = Math.min(range.getLastHeight(), firstHeight + MAX_SUMMARY_COUNT - 1);

@@ -2,6 +2,7 @@ package org.wuhollow.peer.snapshot;
 
 import io.grpc.Status;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -79,7 +80,9 @@ final class SnapshotRegistry implements AutoCloseable {
   private void checkRequest(int organizationId, long height) {
     if (height < Math.max(1, ledger.getHeight())) {
       throw Status.FAILED_PRECONDITION
-          .withDescription("height is %d; the head is %d".formatted(height, ledger.getHeight()))
+          .withDescription(
+              String.format(
+                  Locale.ROOT, "height is %d; the head is %d", height, ledger.getHeight()))
           .asRuntimeException();
     }
     if (ledger.getFirstWindowHeight(height) < ledger.getFirstHeight()) {

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -77,8 +78,11 @@ final class BlockPublisher<T extends MessageLite> {
     }
     if (startHeight < ledger.getFirstHeight()) {
       return Status.OUT_OF_RANGE.withDescription(
-          "start_height is %d; this peer holds blocks from %d"
-              .formatted(startHeight, ledger.getFirstHeight()));
+          String.format(
+              Locale.ROOT,
+              "start_height is %d; this peer holds blocks from %d",
+              startHeight,
+              ledger.getFirstHeight()));
     }
     long streamCount =
         subscriptions.stream()

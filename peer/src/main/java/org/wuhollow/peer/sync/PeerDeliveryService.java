@@ -3,6 +3,7 @@ package org.wuhollow.peer.sync;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.util.Locale;
 import java.util.function.Function;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.protocol.Block;
@@ -57,7 +58,8 @@ final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplB
     ByteString nonce = request.getNonce();
     if (nonce.size() > MAX_NONCE_BYTES) {
       String message =
-          "nonce has %d bytes; the limit is %d".formatted(nonce.size(), MAX_NONCE_BYTES);
+          String.format(
+              Locale.ROOT, "nonce has %d bytes; the limit is %d", nonce.size(), MAX_NONCE_BYTES);
       responses.onError(Status.INVALID_ARGUMENT.withDescription(message).asRuntimeException());
       return;
     }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -37,7 +38,8 @@ class RocksStateStoreTest {
       List<Long> numbers = listTableNumbers().reversed();
       long outputNumber = 2 * numbers.get(0) - numbers.get(1) + 1;
       Files.createSymbolicLink(
-          directory.resolve("%06d.sst".formatted(outputNumber)), Path.of("/dev/full"));
+          directory.resolve(String.format(Locale.ROOT, "%06d.sst", outputNumber)),
+          Path.of("/dev/full"));
       store.apply(List.of(), SAVEPOINT);
       store.startFlush();
 

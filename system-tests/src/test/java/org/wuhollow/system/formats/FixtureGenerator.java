@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -104,8 +105,10 @@ final class FixtureGenerator {
     Path workload =
         Files.writeString(
             directory.resolve("workload.yaml"),
-            "{key_count: %d, account_count: 10, client_count: 4, phases: [{duration_s: 1, rate: 1}]}"
-                .formatted(INITIAL_KEY_COUNT));
+            String.format(
+                Locale.ROOT,
+                "{key_count: %d, account_count: 10, client_count: 4, phases: [{duration_s: 1, rate: 1}]}",
+                INITIAL_KEY_COUNT));
     NetworkGenerator.generate(
         cluster.path(),
         new NetworkSpecification()

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -90,12 +91,13 @@ class GatewayScenarioTest {
       issueReceipt(serial);
       for (String lender : List.of("bank1", "shipper1")) {
         trader.commitCall(
-            "request_loan bank=%s loan=R%d receipts=warehouse1/%d principal=100 account=race maturity=%s"
-                .formatted(
-                    lender,
-                    serial,
-                    serial,
-                    Instant.now().plus(Duration.ofDays(30)).toEpochMilli()));
+            String.format(
+                Locale.ROOT,
+                "request_loan bank=%s loan=R%d receipts=warehouse1/%d principal=100 account=race maturity=%s",
+                lender,
+                serial,
+                serial,
+                Instant.now().plus(Duration.ofDays(30)).toEpochMilli()));
       }
       String opening = "open_loan borrower=trader1 bank_account=lending loan=R" + serial;
       CompletableFuture<TestGateway.Answer> first = bank.submitCall(opening);
@@ -292,8 +294,12 @@ class GatewayScenarioTest {
         List.of(
             trader
                 .submitCall(
-                    "request_loan bank=bank1 loan=%s receipts=warehouse1/%d principal=15000 account=loan maturity=%d"
-                        .formatted(name, serial, maturity.toEpochMilli()))
+                    String.format(
+                        Locale.ROOT,
+                        "request_loan bank=bank1 loan=%s receipts=warehouse1/%d principal=15000 account=loan maturity=%d",
+                        name,
+                        serial,
+                        maturity.toEpochMilli()))
                 .join(),
             bank.submitCall("open_loan borrower=trader1 bank_account=lending loan=" + name)
                 .join())) {
@@ -307,8 +313,11 @@ class GatewayScenarioTest {
 
   private void issueReceipt(int serial) {
     warehouse.commitCall(
-        "issue_receipt site=ames owner=trader1 commodity=corn grade=2 gross=5000bu ticket=T%d serial=%d"
-            .formatted(serial, serial));
+        String.format(
+            Locale.ROOT,
+            "issue_receipt site=ames owner=trader1 commodity=corn grade=2 gross=5000bu ticket=T%d serial=%d",
+            serial,
+            serial));
   }
 
   private static void openAccount(TestGateway lender, String owner, String account, String amount) {

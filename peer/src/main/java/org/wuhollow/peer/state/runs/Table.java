@@ -12,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.peer.state.StateDamagedException;
@@ -51,8 +52,12 @@ final class Table {
       MemorySegment content = fileSystem.mapForRandomReads(file, arena);
       if (content.byteSize() != metadata.getFileBytes()) {
         throw new StateDamagedException(
-            "%s has %d bytes, expected %d"
-                .formatted(file, content.byteSize(), metadata.getFileBytes()),
+            String.format(
+                Locale.ROOT,
+                "%s has %d bytes, expected %d",
+                file,
+                content.byteSize(),
+                metadata.getFileBytes()),
             null);
       }
       if (content.get(TableFormat.FILE_INT, 0) != TableFormat.MAGIC
