@@ -54,6 +54,15 @@ public interface ContractContext {
   /** Makes the transaction valid only with this organization's endorsement. */
   void requireOrganization(int organizationId);
 
+  /**
+   * Makes the transaction valid only in a block whose time is within the inclusive bounds; 0 and
+   * {@link Long#MAX_VALUE} leave a side open. Several calls intersect. Use it for every deadline,
+   * after a check of {@link #getTimestampMs}: a caller can submit its endorsements later.
+   *
+   * @throws IllegalArgumentException if no time satisfies all calls
+   */
+  void requireBlockTime(long notBeforeMs, long notAfterMs);
+
   void emitEvent(String name, byte[] payload);
 
   /** Sets what the caller receives. A query returns UTF-8 JSON; a transaction's value is stored. */

@@ -16,6 +16,7 @@ import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.GuardRule;
 import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.spi.BlockTimeBounds;
 import org.wuhollow.contract.spi.Change;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
@@ -85,7 +86,16 @@ public final class MessageReader {
         readList(this::readRange),
         readList(() -> new SimulationResult.Event(readText(), readBytes())),
         readList(this::readInt),
-        readBytes());
+        readBytes(),
+        readTimeBounds());
+  }
+
+  private BlockTimeBounds readTimeBounds() throws IOException {
+    try {
+      return new BlockTimeBounds(input.readLong(), input.readLong());
+    } catch (IllegalArgumentException e) {
+      throw new StreamCorruptedException(e.getMessage());
+    }
   }
 
   public int readInt() throws IOException {

@@ -143,6 +143,8 @@ public final class MessageWriter {
         });
     writeList(result.requiredOrganizations(), output::writeInt);
     writeBytes(result.returnValue());
+    output.writeLong(result.timeBounds().notBeforeMs());
+    output.writeLong(result.timeBounds().notAfterMs());
     output.flush();
   }
 

@@ -34,6 +34,7 @@ public final class Simulation implements ContractContext {
   private final List<SimulationResult.Event> events = new ArrayList<>();
   private final Set<Integer> requiredOrganizations = new TreeSet<>();
   private long rangeRowCount;
+  private BlockTimeBounds timeBounds = BlockTimeBounds.UNBOUNDED;
   private byte[] returnValue = new byte[0];
 
   private Simulation(ContractFunction function, Invocation invocation, StateReader state) {
@@ -156,6 +157,12 @@ public final class Simulation implements ContractContext {
   }
 
   @Override
+  public void requireBlockTime(long notBeforeMs, long notAfterMs) {
+    requireTransaction();
+    timeBounds = timeBounds.intersect(notBeforeMs, notAfterMs);
+  }
+
+  @Override
   public void emitEvent(String name, byte[] payload) {
     requireTransaction();
     events.add(new SimulationResult.Event(name, payload.clone()));
@@ -178,7 +185,7 @@ public final class Simulation implements ContractContext {
           keyState.collectGuards(requiredOrganizations);
         });
     return new SimulationResult(
-        keys, ranges, events, List.copyOf(requiredOrganizations), returnValue);
+        keys, ranges, events, List.copyOf(requiredOrganizations), returnValue, timeBounds);
   }
 
   private KeyState loadKeyState(String key) {

@@ -16,7 +16,18 @@ public record SimulationResult(
     List<RangeRead> ranges,
     List<Event> events,
     List<Integer> requiredOrganizations,
-    byte[] returnValue) {
+    byte[] returnValue,
+    BlockTimeBounds timeBounds) {
+
+  /** Creates a result without time bounds. */
+  public SimulationResult(
+      List<KeyAccess> keys,
+      List<RangeRead> ranges,
+      List<Event> events,
+      List<Integer> requiredOrganizations,
+      byte[] returnValue) {
+    this(keys, ranges, events, requiredOrganizations, returnValue, BlockTimeBounds.UNBOUNDED);
+  }
 
   /** The {@code readVersion} of a key that is changed without being read. */
   public static final long NOT_READ = -1;
