@@ -179,7 +179,10 @@ final class OperationChecker {
     }
     List<String> expectedTypes = CHANGED_TYPES.get(operation.name.function());
     List<String> changedTypes =
-        validated.changes().stream().map(OperationChecker::getType).toList();
+        validated.changes().stream()
+            .filter(change -> change.contractId() == proposal.contractId())
+            .map(OperationChecker::getType)
+            .toList();
     if (expectedTypes != null && !expectedTypes.equals(changedTypes)) {
       addFailure(
           operation,

@@ -16,6 +16,8 @@ import org.wuhollow.bench.monitor.PeerEndpoint;
  * @param startTime the start that all load hosts share, or null to start when ready
  * @param timeout of each operation and read
  * @param peers the peers whose metrics to sample
+ * @param affectedOrganizations names; the operations that involve none of them are also reported
+ *     apart
  */
 public record BenchOptions(
     List<Path> organizationDirectories,
@@ -26,7 +28,8 @@ public record BenchOptions(
     @Nullable Instant startTime,
     Duration timeout,
     @Nullable Path historyFile,
-    List<PeerEndpoint> peers) {
+    List<PeerEndpoint> peers,
+    List<String> affectedOrganizations) {
   public static final int MAX_SDK_INSTANCES = 10_000;
   private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
 

@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.bench.BenchException;
 import org.wuhollow.bench.history.HistoryWriter;
@@ -48,6 +49,7 @@ public final class Benchmark {
   private final Population population;
   private final GrainRecords records;
   private final SortedMap<Integer, OrganizationDirectory> organizations = new TreeMap<>();
+  private final BitSet affectedOrganizations = new BitSet();
   private final HeadTimeline timeline = new HeadTimeline();
   private volatile @Nullable LoadLoop runningLoop;
   private volatile boolean isInterrupted;
@@ -71,6 +73,20 @@ public final class Benchmark {
       int index = population.getMembers().findIndex(directory.getOrganizationId(genesis));
       organizations.put(index, directory);
     }
+    options.affectedOrganizations().forEach(name -> affectedOrganizations.set(findIndex(name)));
+  }
+
+  private int findIndex(String organizationName) {
+    Members members = population.getMembers();
+    return IntStream.range(0, members.getCount())
+        .filter(index -> members.getOrganization(index).getName().equals(organizationName))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new BenchException(
+                    "--affected names "
+                        + organizationName
+                        + ", which is not an organization of the genesis"));
   }
 
   /** Returns whether the preparation is complete and the load has begun. */
@@ -171,7 +187,8 @@ public final class Benchmark {
     Instant startTime = options.startTime() == null ? now : options.startTime();
     long startNanos = System.nanoTime() + computeStartDelay(now, startTime).toNanos();
     var statistics = new RunStatistics();
-    var loop = new LoadLoop(model, clients, startNanos, statistics, progress);
+    var loop =
+        new LoadLoop(model, clients, startNanos, statistics, affectedOrganizations, progress);
     loop.skipArrivals(Duration.between(startTime, now).toNanos());
     runningLoop = loop;
     if (organizations.size() < population.getMembers().getCount()) {

@@ -1,6 +1,7 @@
 package org.wuhollow.bench.load;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.wuhollow.bench.preload.Accounts;
@@ -79,7 +80,23 @@ final class CallFactory {
           default -> throw new IllegalArgumentException(kind + " changes no existing receipt");
         };
     return new Call(
-        kind, state.getActor(), arguments, table.getHeight(slot), new Call.Effect(slot, next));
+        kind,
+        state.getActor(),
+        arguments,
+        table.getHeight(slot),
+        new Call.Effect(slot, next),
+        listGuards(kind, slot, state, next));
+  }
+
+  private List<Integer> listGuards(CallKind kind, int slot, ReceiptState state, ReceiptState next) {
+    int warehouse = population.getWarehouse(population.getBalance(slot));
+    return kind == CallKind.SETTLE_TRADE
+        ? List.of(warehouse, state.holder(), state.buyer(), state.bank())
+        : List.of(warehouse, getGuard(state), getGuard(next));
+  }
+
+  private static int getGuard(ReceiptState state) {
+    return state.status() == Status.PLEDGED ? state.bank() : state.holder();
   }
 
   Call createIssue(int balance) {
@@ -89,37 +106,45 @@ final class CallFactory {
     Map<String, String> arguments = nameStock(population, balance);
     arguments.put("ticket", GrainRecords.getTicket(serial));
     arguments.put("serial", Long.toString(serial));
-    arguments.put("owner", formatId(holders.drawValue(random)));
+    int owner = holders.drawValue(random);
+    arguments.put("owner", formatId(owner));
     arguments.put("grade", GrainRecords.GRADE);
     arguments.put("gross", Weights.formatWeight((long) load + TARE));
     arguments.put("tare", Weights.formatWeight(TARE));
     arguments.put("moisture", random.nextInt(13, 20) + "." + random.nextInt(10));
     arguments.put("crop_year", "2026");
     addMemo(arguments);
-    return new Call(CallKind.ISSUE_RECEIPT, population.getWarehouse(balance), arguments, 0, null);
+    return new Call(
+        CallKind.ISSUE_RECEIPT,
+        population.getWarehouse(balance),
+        arguments,
+        0,
+        null,
+        List.of(owner));
   }
 
   Call createAdjustment(int balance) {
     Map<String, String> arguments = nameStock(population, balance);
     arguments.put("measured", Weights.formatWeight(stocks.estimateStock(balance)));
     arguments.put("reason", "stock count");
-    return new Call(CallKind.ADJUST_STOCK, population.getWarehouse(balance), arguments, 0, null);
+    return new Call(
+        CallKind.ADJUST_STOCK, population.getWarehouse(balance), arguments, 0, null, List.of());
   }
 
   Call createBalanceRead(int reader, int balance) {
-    return new Call(CallKind.GET_BALANCE, reader, nameBalance(population, balance), 0, null);
+    return Call.createRead(CallKind.GET_BALANCE, reader, nameBalance(population, balance), 0);
   }
 
   Call createReceiptRead(int reader, int slot) {
     // Only the child of a split can be absent at a peer that is behind.
     long minHeight = table.getState(slot).generation() == 0 ? 0 : table.getHeight(slot);
-    return new Call(CallKind.GET_RECEIPT, reader, nameReceipt(slot, "serial"), minHeight, null);
+    return Call.createRead(CallKind.GET_RECEIPT, reader, nameReceipt(slot, "serial"), minHeight);
   }
 
   Call createRangeRead(int reader, int slot) {
     Map<String, String> arguments = nameReceipt(slot, "from_serial");
     arguments.put("limit", RANGE_ROW_LIMIT);
-    return new Call(CallKind.LIST_RECEIPTS, reader, arguments, 0, null);
+    return Call.createRead(CallKind.LIST_RECEIPTS, reader, arguments, 0);
   }
 
   /** Returns the arguments of get_balance. */

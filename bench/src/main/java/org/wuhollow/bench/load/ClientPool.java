@@ -115,7 +115,8 @@ final class ClientPool implements CallSender, AutoCloseable {
   }
 
   @Override
-  public void sendWrite(Call call, boolean isDuplicated, Consumer<CallResult> callback) {
+  public void sendWrite(
+      Call call, String reference, boolean isDuplicated, Consumer<CallResult> callback) {
     Member member = getMember(call.organization());
     Instance instance = drawElement(member.instances);
     ClientIdentity identity = drawElement(member.identities);
@@ -127,7 +128,7 @@ final class ClientPool implements CallSender, AutoCloseable {
             GrainContract.NAME,
             call.kind().getFunctionName(),
             call.arguments(),
-            "",
+            reference,
             timeout,
             call.minHeight(),
             listener,

@@ -1,10 +1,13 @@
 package org.wuhollow.bench.load;
 
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.random.RandomGeneratorFactory;
 import org.wuhollow.bench.preload.ReceiptState;
 import org.wuhollow.bench.report.Outcome;
 import org.wuhollow.bench.report.RunStatistics;
@@ -47,6 +50,11 @@ final class Dispatcher {
   private final Timing timing;
   private final RunStatistics statistics;
   private final RunRecorder recorder;
+
+  /** Not seeded from the workload, because a reference of an earlier run must not recur. */
+  private final RandomGenerator referenceRandom =
+      RandomGeneratorFactory.of("L64X128MixRandom").create(SecureRandom.getSeed(32));
+
   private int advancedCount;
   private int dueChainCount;
   private int dueRaceCount;
@@ -153,6 +161,7 @@ final class Dispatcher {
     addCount(Counter.DUPLICATES, isDuplicated ? 1 : 0);
     sender.sendWrite(
         call,
+        drawReference(),
         isDuplicated,
         result ->
             timing.executor.execute(
@@ -162,6 +171,15 @@ final class Dispatcher {
                     completeGroup(group);
                   }
                 }));
+  }
+
+  private String drawReference() {
+    if (referenceRandom.nextDouble() >= workload.referenceFraction()) {
+      return "";
+    }
+    // The fixed bits are the version and the variant of RFC 9562.
+    long high = (referenceRandom.nextLong() & ~0xf000L) | 0x4000L;
+    return new UUID(high, (referenceRandom.nextLong() >>> 2) | Long.MIN_VALUE).toString();
   }
 
   /** Ends an operation, or both operations of a race. */

@@ -1,6 +1,7 @@
 package org.wuhollow.bench.load;
 
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
@@ -47,6 +48,7 @@ final class LoadLoop {
       CallSender sender,
       long startNanos,
       RunStatistics statistics,
+      BitSet affectedOrganizations,
       Consumer<String> progress) {
     this.progress = progress;
     double durationS = model.workload().getDurationS();
@@ -56,7 +58,9 @@ final class LoadLoop {
         new ArrivalSchedule(model.workload().phases(), Seeds.createRandom(model.hostSeed(), -1));
     pointReads = createReadSchedule(model, model.workload().reads().pointRate(), -2);
     rangeReads = createReadSchedule(model, model.workload().reads().rangeRate(), -3);
-    recorder = new RunRecorder(statistics, model.population().getMembers(), model.workload());
+    recorder =
+        new RunRecorder(
+            statistics, model.population().getMembers(), model.workload(), affectedOrganizations);
     dispatcher = new Dispatcher(model, writes, sender, timing, statistics, recorder);
   }
 

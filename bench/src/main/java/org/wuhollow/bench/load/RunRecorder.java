@@ -1,6 +1,7 @@
 package org.wuhollow.bench.load;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
@@ -23,12 +24,14 @@ final class RunRecorder {
 
   private final RunStatistics statistics;
   private final Members members;
+  private final BitSet affectedOrganizations;
   private final NavigableMap<Long, PhaseStatistics> phasesByStartNanos = new TreeMap<>();
   private final int windowCount;
   private final long endNanos;
   private Tally recentWrites = new Tally();
 
-  RunRecorder(RunStatistics statistics, Members members, Workload workload) {
+  RunRecorder(
+      RunStatistics statistics, Members members, Workload workload, BitSet affectedOrganizations) {
     double durationS = 0;
     for (int index = 0; index < workload.phases().size(); index++) {
       PhaseStatistics phase = statistics.getPhase(index);
@@ -39,6 +42,11 @@ final class RunRecorder {
     }
     this.statistics = statistics;
     this.members = members;
+    this.affectedOrganizations = affectedOrganizations;
+    statistics.setAffectedOrganizations(
+        affectedOrganizations.stream()
+            .mapToObj(index -> members.getOrganization(index).getName())
+            .toList());
     this.endNanos = (long) (durationS * SECOND_NANOS);
     // The subtraction keeps a rounding error in a scaled duration from adding an empty window.
     this.windowCount = Math.max(1, (int) Math.ceil(durationS - 1e-6));
@@ -52,7 +60,7 @@ final class RunRecorder {
           default -> Series.WRITES;
         };
     boolean isWrite = series == Series.WRITES;
-    List<Tally> tallies = new ArrayList<>(7);
+    List<Tally> tallies = new ArrayList<>();
     if (isWrite) {
       tallies.add(findWindow(arrivalNanos).arrivals);
       PhaseStatistics phase = findPhase(arrivalNanos);
@@ -65,6 +73,12 @@ final class RunRecorder {
       tallies.add(statistics.getTally(series));
       if (isWrite) {
         addWriteTallies(call, tallies);
+      }
+    }
+    if (isWrite && !affectedOrganizations.isEmpty() && !call.involvesAny(affectedOrganizations)) {
+      tallies.add(findWindow(arrivalNanos).unaffected);
+      if (isMeasured) {
+        tallies.add(statistics.getTally(Series.UNAFFECTED));
       }
     }
     tallies.forEach(Tally::recordOffer);

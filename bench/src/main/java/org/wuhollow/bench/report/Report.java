@@ -63,6 +63,11 @@ public record Report(RunDescription run, RunStatistics statistics) {
     Set<String> organizations = new TreeSet<>();
     for (Report part : parts) {
       checkSameRun(first, part.run);
+      if (!part.statistics
+          .getAffectedOrganizations()
+          .equals(parts.getFirst().statistics.getAffectedOrganizations())) {
+        throw new BenchException("the reports differ in --affected; give all parts the same list");
+      }
       for (String organization : part.run.organizations()) {
         if (!organizations.add(organization)) {
           throw new BenchException(

@@ -27,6 +27,7 @@ public final class ReportSummary {
         .put("max", writes.getPercentileMs(100));
     putClass(json.putObject("hot"), statistics.getTally(Series.HOT));
     putClass(json.putObject("exact"), statistics.getTally(Series.EXACT));
+    putUnaffected(json, statistics, statistics.getTally(Series.UNAFFECTED));
     putReads(json.putObject("reads"), statistics);
     putPeerFigures(json, statistics.getPeers());
     json.put("offered_tps", divide(writes.getOfferedCount(), measuredS));
@@ -112,6 +113,12 @@ public final class ReportSummary {
         .put("p99_ms", tally.getPercentileMs(99));
   }
 
+  private static void putUnaffected(ObjectNode json, RunStatistics statistics, Tally tally) {
+    if (!statistics.getAffectedOrganizations().isEmpty()) {
+      putClass(json.putObject("unaffected"), tally);
+    }
+  }
+
   private static void putReads(ObjectNode json, RunStatistics statistics) {
     Tally point = statistics.getTally(Series.POINT_READS);
     Tally range = statistics.getTally(Series.RANGE_READS);
@@ -151,11 +158,13 @@ public final class ReportSummary {
   private static void putWindows(ArrayNode json, RunStatistics statistics) {
     for (RunStatistics.Window window : statistics.getWindows()) {
       int second = json.size();
-      putCounts(json.addObject().put("start_s", second), window.arrivals)
+      ObjectNode windowJson = json.addObject().put("start_s", second);
+      putCounts(windowJson, window.arrivals)
           .put("p99_ms", window.arrivals.getPercentileMs(99))
           .put("admitted_p99_ms", window.arrivals.getAdmittedPercentileMs(99))
           .put("notified_commits", window.notifiedCommitCount)
           .set("stage_mean_ms", window.committedStages.summarizeMeans());
+      putUnaffected(windowJson, statistics, window.unaffected);
     }
   }
 

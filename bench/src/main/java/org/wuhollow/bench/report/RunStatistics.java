@@ -24,6 +24,8 @@ public final class RunStatistics {
     WRITES,
     HOT,
     EXACT,
+    /** Writes that no organization of {@code --affected} calls or guards. */
+    UNAFFECTED,
     POINT_READS,
     RANGE_READS,
     REFUSAL_DELAY,
@@ -43,6 +45,7 @@ public final class RunStatistics {
   /** One second: the writes that arrived in it, and the number of commits notified in it. */
   public static final class Window {
     public final Tally arrivals = Tally.createCompact();
+    public final Tally unaffected = Tally.createCompact();
     public final StageTally committedStages = new StageTally();
     public long notifiedCommitCount;
   }
@@ -56,8 +59,17 @@ public final class RunStatistics {
   private final List<Window> windows = new ArrayList<>();
   private final List<PhaseStatistics> phases = new ArrayList<>();
   private final StageStatistics stages = new StageStatistics();
+  private List<String> affectedOrganizations = List.of();
   private String lastMessage = "";
   private String lastTemplate = "";
+
+  public void setAffectedOrganizations(List<String> names) {
+    affectedOrganizations = names;
+  }
+
+  List<String> getAffectedOrganizations() {
+    return affectedOrganizations;
+  }
 
   public Tally getTally(Series name) {
     return series.computeIfAbsent(name, _ -> new Tally());
@@ -164,24 +176,29 @@ public final class RunStatistics {
     ObjectNode functionsJson = json.putObject("functions");
     functions.forEach((name, tally) -> functionsJson.set(name, tally.toJson()));
     json.set("stages", stages.toJson());
+    json.set("affected_organizations", Report.MAPPER.valueToTree(affectedOrganizations));
     json.set("reasons", Report.MAPPER.valueToTree(reasons));
     json.set("peers", Report.MAPPER.valueToTree(peers));
     json.putArray("phases").addAll(phases.stream().map(PhaseStatistics::toJson).toList());
     ArrayNode windowsJson = json.putArray("windows");
     for (Window window : windows) {
-      windowsJson.add(
-          window
-              .arrivals
-              .toJson()
-              .put("notified", window.notifiedCommitCount)
-              .<ObjectNode>set("stages", window.committedStages.toJson()));
+      ObjectNode windowJson = window.arrivals.toJson().put("notified", window.notifiedCommitCount);
+      windowJson.set("stages", window.committedStages.toJson());
+      if (!affectedOrganizations.isEmpty()) {
+        windowJson.set("unaffected", window.unaffected.toJson());
+      }
+      windowsJson.add(windowJson);
     }
     return json;
   }
 
   void addJson(JsonNode json) throws IOException {
+    affectedOrganizations =
+        json.path("affected_organizations").valueStream().map(JsonNode::asText).toList();
     for (Series name : Series.values()) {
-      getTally(name).addJson(json.required(toFieldName(name)));
+      if (name != Series.UNAFFECTED || !affectedOrganizations.isEmpty()) {
+        getTally(name).addJson(json.required(toFieldName(name)));
+      }
     }
     for (Counter counter : Counter.values()) {
       addCount(counter, json.required(toFieldName(counter)).asLong());
@@ -207,6 +224,9 @@ public final class RunStatistics {
     for (int second = 0; second < windowsJson.size(); second++) {
       Window window = getWindow(second);
       window.arrivals.addJson(windowsJson.get(second));
+      if (!affectedOrganizations.isEmpty()) {
+        window.unaffected.addJson(windowsJson.get(second).required("unaffected"));
+      }
       window.committedStages.addJson(windowsJson.get(second).required("stages"));
       window.notifiedCommitCount += windowsJson.get(second).required("notified").asLong();
     }

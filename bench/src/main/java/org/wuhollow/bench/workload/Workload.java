@@ -19,6 +19,8 @@ public record Workload(
     double chainFraction,
     double raceFraction,
     double duplicateFraction,
+    double referenceFraction,
+    long preloadedReferenceCount,
     MemoBytes memoBytes,
     Reads reads) {
   public static final int MAX_KEY_COUNT = 1_000_000_000;
@@ -94,6 +96,8 @@ public record Workload(
         chainFraction,
         raceFraction,
         duplicateFraction,
+        referenceFraction,
+        preloadedReferenceCount,
         memoBytes,
         new Reads(reads.pointRate * rateScale, reads.rangeRate * rateScale));
   }

@@ -16,6 +16,7 @@ public final class WorkloadParser {
   private static final double MAX_ZIPF = 10;
   private static final double MAX_WEIGHT = 1e9;
   private static final int MAX_MEMO_BYTES = 1 << 20;
+  private static final long MAX_REFERENCE_COUNT = 100_000_000_000L;
 
   private WorkloadParser() {}
 
@@ -66,6 +67,8 @@ public final class WorkloadParser {
             "chain_fraction",
             "race_fraction",
             "duplicate_fraction",
+            "reference_fraction",
+            "preloaded_reference_count",
             "memo_bytes",
             "reads");
     fields.requireField("phases");
@@ -86,6 +89,8 @@ public final class WorkloadParser {
         fields.readFraction("chain_fraction", 0),
         fields.readFraction("race_fraction", 0),
         fields.readFraction("duplicate_fraction", 0),
+        fields.readFraction("reference_fraction", 1),
+        fields.readLong("preloaded_reference_count", 0, 0, MAX_REFERENCE_COUNT),
         new Workload.MemoBytes(memoP50, memo.readInt("p99", memoP50, memoP50, MAX_MEMO_BYTES)),
         new Workload.Reads(
             reads.readNumber("point_rate", 0, 0, Workload.MAX_RATE),

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -129,6 +130,35 @@ class GeneratorTest {
   void succeedsAtTheEndsOfEachRange(String fields) throws IOException {
     Workload workload = parseWorkload(fields);
     assertAllSucceeded(new SimulatedRun(workload, 14, directory).runWorkload(workload, 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 1", "'reference_fraction: 0.25', 0.25", "'reference_fraction: 0', 0"})
+  void givesOperationsRandomUuidsThatNoLaterRunRepeats(String fields, double expectedShare)
+      throws IOException {
+    Workload workload = parseWorkload(fields);
+    var run = new SimulatedRun(workload, 4, directory);
+    run.runWorkload(workload, 2);
+    run.runWorkload(workload, 2);
+    List<String> references = run.references.stream().filter(text -> !text.isEmpty()).toList();
+    assertThat((double) references.size() / run.references.size())
+        .isCloseTo(expectedShare, within(expectedShare * (1 - expectedShare) / 10));
+    assertThat(references)
+        .doesNotHaveDuplicates()
+        .allMatch(text -> UUID.fromString(text).version() == 4);
+  }
+
+  @Test
+  void countsTheOperationsThatAnAffectedOrganizationNeitherCallsNorGuards() throws IOException {
+    Workload workload = parseWorkload("");
+    var run = new SimulatedRun(workload, 14, directory);
+    // trader1 and bank1
+    run.affectedOrganizations.set(0);
+    run.affectedOrganizations.set(2);
+    RunStatistics statistics = run.runWorkload(workload, 1);
+    assertThat(statistics.getTally(Series.UNAFFECTED).getCount(Outcome.COMMITTED))
+        .isEqualTo(run.unaffectedCount)
+        .isBetween(3000L, 8000L);
   }
 
   @Test

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -51,11 +53,17 @@ final class SimulatedRun {
   private record LedgerChange(long height, RecordChange.Receipt receipt) {}
 
   final List<Call> calls = new ArrayList<>();
+  final List<String> references = new ArrayList<>();
+  final BitSet affectedOrganizations = new BitSet();
   final GrainRecords records;
   long preloadedKeyCount;
   double unresolvedShare;
 
+  /** Commits that involve none of affectedOrganizations, by the guards in the state. */
+  long unaffectedCount;
+
   private final ContractHarness harness = new ContractHarness(new GrainContract());
+  private final Map<String, List<Integer>> storedGuards = new HashMap<>();
   private final List<Caller> callers = new ArrayList<>();
   private final List<LedgerChange> ledger = new ArrayList<>();
   private final List<Dispatcher> followers = new ArrayList<>();
@@ -97,6 +105,7 @@ final class SimulatedRun {
           row -> {
             preloadedKeyCount++;
             String key = StateKeys.getContractKey(row.key()).toStringUtf8();
+            storedGuards.put(key, row.storedGuards().toList());
             harness.putEntry(
                 new StateEntry(key, row.value().toByteArray(), row.storedGuards().toList()));
           });
@@ -137,7 +146,8 @@ final class SimulatedRun {
             new ContractSender(),
             new Dispatcher.Timing(() -> nowNanos, 0, Runnable::run),
             statistics,
-            new RunRecorder(statistics, model.population().getMembers(), workload));
+            new RunRecorder(
+                statistics, model.population().getMembers(), workload, affectedOrganizations));
     scheduleArrival(writes, dispatcher::dispatchWrite);
     double readRate = workload.reads().pointRate();
     var readPhase = new Workload.Phase(workload.getDurationS(), readRate, readRate, false);
@@ -163,12 +173,17 @@ final class SimulatedRun {
   }
 
   private void commitCall(Call call) {
+    var partyIds = new BitSet();
+    partyIds.set(call.organization() + 1);
     var outcome =
         harness.invoke(
             callers.get(call.organization()), call.kind().getFunctionName(), formatArguments(call));
     long blockHeight = ++height;
     for (var access : outcome.result().keys()) {
       String key = new String(access.key(), UTF_8);
+      if (access.change() != null) {
+        addGuards(key, partyIds);
+      }
       if (access.change() != null && key.startsWith("receipt/")) {
         var write =
             new Change.Write(
@@ -179,6 +194,19 @@ final class SimulatedRun {
             .ifPresent(change -> publishChange((RecordChange.Receipt) change, blockHeight));
       }
     }
+    unaffectedCount += partyIds.get(1, partyIds.length()).intersects(affectedOrganizations) ? 0 : 1;
+  }
+
+  /** Adds the guards that the key names, and its stored guards before and after the change. */
+  private void addGuards(String key, BitSet guardIds) {
+    String[] parts = key.split("/", 4);
+    guardIds.set(Integer.parseInt(parts[1]));
+    if (parts[0].equals("account")) {
+      guardIds.set(Integer.parseInt(parts[2]));
+    }
+    storedGuards.getOrDefault(key, List.of()).forEach(guardIds::set);
+    storedGuards.put(key, harness.findEntry(key).map(StateEntry::guards).orElse(List.of()));
+    storedGuards.get(key).forEach(guardIds::set);
   }
 
   /** A host can see a block before or after the result of its own operation in it. */
@@ -197,8 +225,10 @@ final class SimulatedRun {
 
   private final class ContractSender implements CallSender {
     @Override
-    public void sendWrite(Call call, boolean isDuplicated, Consumer<CallResult> callback) {
+    public void sendWrite(
+        Call call, String reference, boolean isDuplicated, Consumer<CallResult> callback) {
       calls.add(call);
+      references.add(reference);
       boolean isUnresolved = random.nextDouble() < unresolvedShare;
       boolean isLost = isUnresolved && random.nextBoolean();
       runLater(

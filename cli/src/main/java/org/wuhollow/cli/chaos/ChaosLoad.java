@@ -36,6 +36,7 @@ final class ChaosLoad implements AutoCloseable {
             null,
             OPERATION_TIMEOUT,
             getHistoryFile(directory),
+            List.of(),
             List.of());
     benchmark = new Benchmark(options, _ -> {});
     run = new FutureTask<>(benchmark::runWorkload);

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -63,6 +65,13 @@ final class BenchCommand implements Callable<Integer> {
       description = "Timeout of each operation and read (default: ${DEFAULT-VALUE}).")
   private int timeoutSeconds = 30;
 
+  @Option(
+      names = "--affected",
+      paramLabel = "ORG",
+      split = ",",
+      description = "Also report the operations that these organizations neither call nor guard.")
+  private List<String> affectedOrganizations = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (workloadFile == null) {
@@ -79,7 +88,8 @@ final class BenchCommand implements Callable<Integer> {
             startTime,
             Duration.ofSeconds(timeoutSeconds),
             historyFile,
-            target.listPeers());
+            target.listPeers(),
+            affectedOrganizations);
     if (options.peers().isEmpty()) {
       output.printProgress("no node directory or --metrics-url: the peers' figures will be null");
     }
