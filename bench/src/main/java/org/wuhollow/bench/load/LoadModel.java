@@ -42,7 +42,7 @@ record LoadModel(
   }
 
   private static void checkHeap(int slotCount) {
-    long requiredMib = ((long) slotCount * ReceiptStates.BYTES_PER_SLOT / (1 << 20)) * 5 / 4 + 64;
+    long requiredMib = (((long) slotCount * ReceiptTable.MAX_BYTES_PER_SLOT) >> 20) + 64;
     long availableMib = Runtime.getRuntime().maxMemory() >> 20;
     if (requiredMib > availableMib) {
       throw new BenchException(

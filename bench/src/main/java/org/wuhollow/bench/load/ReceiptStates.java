@@ -2,7 +2,6 @@ package org.wuhollow.bench.load;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 import org.wuhollow.bench.preload.Population;
 import org.wuhollow.bench.preload.ReceiptState;
 import org.wuhollow.bench.preload.ReceiptState.Status;
@@ -13,7 +12,6 @@ import org.wuhollow.bench.preload.ReceiptState.Status;
  */
 @SuppressWarnings("EnumOrdinal") // Ordinals never leave the process.
 final class ReceiptStates {
-  static final int BYTES_PER_SLOT = 19;
 
   private static final Status[] STATUSES = Status.values();
   private static final int FIELD_BITS = 12;
@@ -24,9 +22,6 @@ final class ReceiptStates {
   private final Population population;
 
   private final BitSet changedSlots;
-
-  /** Each slot's actor and status. A draw tests hundreds of slots, too many to derive. */
-  private final short[] poolIds;
 
   /**
    * The rows of the changed slots. From the highest bits to the lowest, a row holds generation,
@@ -39,18 +34,11 @@ final class ReceiptStates {
     this.population = population;
     int slotCount = population.getPlan().receiptCount();
     changedSlots = new BitSet(slotCount);
-    poolIds = new short[slotCount];
+
     pages = new long[Math.ceilDiv(slotCount, SLOTS_PER_PAGE)][];
     Arrays.parallelSetAll(
         pages,
         page -> new long[ROW_LENGTH * Math.min(SLOTS_PER_PAGE, slotCount - page * SLOTS_PER_PAGE)]);
-    IntStream.range(0, slotCount)
-        .parallel()
-        .forEach(slot -> storePoolId(slot, population.deriveReceipt(slot).state()));
-  }
-
-  boolean hasActorAndStatus(int slot, int actor, Status status) {
-    return poolIds[slot] == toPoolId(actor, status);
   }
 
   ReceiptState getState(int slot) {
@@ -78,7 +66,7 @@ final class ReceiptStates {
 
   void storeState(int slot, ReceiptState state, long height) {
     changedSlots.set(slot);
-    storePoolId(slot, state);
+
     long packed = (long) state.generation() << 2 | state.status().ordinal();
     packed = packed << FIELD_BITS | state.bank();
     packed = packed << FIELD_BITS | state.buyer();
@@ -87,14 +75,6 @@ final class ReceiptStates {
     page[offset] = packed << FIELD_BITS | state.holder();
     page[offset + 1] =
         (long) Math.toIntExact(height) << Integer.SIZE | Integer.toUnsignedLong(state.quantity());
-  }
-
-  private void storePoolId(int slot, ReceiptState state) {
-    poolIds[slot] = toPoolId(state.getActor(), state.status());
-  }
-
-  private static short toPoolId(int actor, Status status) {
-    return (short) (actor << 2 | status.ordinal());
   }
 
   private static int findRowOffset(int slot) {

@@ -1,7 +1,7 @@
 package org.wuhollow.bench.load;
 
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.wuhollow.bench.preload.Population;
 import org.wuhollow.bench.preload.ReceiptState;
@@ -14,8 +14,9 @@ import org.wuhollow.bench.sampling.Permutation;
  */
 @SuppressWarnings("EnumOrdinal") // Ordinals index arrays that never leave the process.
 final class ReceiptTable {
-  /** Bounds the preparation time. The listed slots are a uniform sample of the preload. */
-  private static final int MAX_LISTED_COUNT = (1 << 20) - 1;
+
+  /** A row, an index, two bits, and an entry in a pool if the actor is local. */
+  static final int MAX_BYTES_PER_SLOT = 25;
 
   private static final Status[] STATUSES = Status.values();
 
@@ -23,7 +24,6 @@ final class ReceiptTable {
   private final BitSet busySlots;
   private final BitSet localOrganizations;
   private final Permutation ranking;
-  private final int listedCount;
 
   /** Indexed by actor and status. Only the pools of local organizations are filled. */
   private final ReceiptPool[][] pools;
@@ -40,18 +40,26 @@ final class ReceiptTable {
     busySlots = new BitSet(slotCount + 1);
     // Clearing the highest bit would scan the set for the next one.
     busySlots.set(slotCount);
-    listedCount = Math.min(slotCount, MAX_LISTED_COUNT);
+
     idleCounts = new int[organizationCount][STATUSES.length];
     pools = new ReceiptPool[organizationCount][STATUSES.length];
-    int[] positions = new int[listedCount];
+    int[] indexesByRank = new int[slotCount];
     for (int actor = 0; actor < organizationCount; actor++) {
       for (Status status : STATUSES) {
-        pools[actor][status.ordinal()] =
-            new ReceiptPool(slotCount, zipf, positions, createRankFilter(actor, status));
+        pools[actor][status.ordinal()] = new ReceiptPool(zipf, indexesByRank);
       }
     }
-    for (int rank = 0; rank < listedCount; rank++) {
-      listSlot(ranking.getIndex(rank));
+    // Deriving is most of the work. Each element holds a pool's number until its rank is listed.
+    Arrays.parallelSetAll(
+        indexesByRank,
+        rank -> {
+          ReceiptState state = population.deriveReceipt(ranking.getIndex(rank)).state();
+          return state.getActor() * STATUSES.length + state.status().ordinal();
+        });
+    for (int rank = 0; rank < slotCount; rank++) {
+      int poolNumber = indexesByRank[rank];
+      indexesByRank[rank] = 0;
+      listRank(rank, poolNumber / STATUSES.length, STATUSES[poolNumber % STATUSES.length]);
     }
   }
 
@@ -76,7 +84,6 @@ final class ReceiptTable {
     return localOrganizations.get(organization);
   }
 
-  /** Counts listed slots only. */
   int getIdleCount(int actor, Status status) {
     return idleCounts[actor][status.ordinal()];
   }
@@ -99,17 +106,17 @@ final class ReceiptTable {
   }
 
   void markBusy(int slot) {
-    if (ranking.getRank(slot) < listedCount) {
-      ReceiptState state = getState(slot);
-      idleCounts[state.getActor()][state.status().ordinal()]--;
-    }
+    ReceiptState state = getState(slot);
+    idleCounts[state.getActor()][state.status().ordinal()]--;
     busySlots.set(slot);
   }
 
   void markIdle(int slot) {
-    unlistSlot(slot);
+    int rank = ranking.getRank(slot);
+    ReceiptState state = getState(slot);
+    removeFromPool(rank, state);
     busySlots.clear(slot);
-    listSlot(slot);
+    listRank(rank, state.getActor(), state.status());
   }
 
   /**
@@ -117,43 +124,33 @@ final class ReceiptTable {
    * closes the parent and creates the child at one height, so the generation is compared first.
    */
   boolean applyChange(int slot, ReceiptState state, long height) {
-    int generation = getState(slot).generation();
+    ReceiptState previous = getState(slot);
+    int generation = previous.generation();
     if (state.generation() < generation
         || (state.generation() == generation && height <= getHeight(slot))) {
       return false;
     }
-    unlistSlot(slot);
+
+    int rank = ranking.getRank(slot);
+    removeFromPool(rank, previous);
     states.storeState(slot, state, height);
-    listSlot(slot);
+    if (!isBusy(slot)) {
+      idleCounts[previous.getActor()][previous.status().ordinal()]--;
+      listRank(rank, state.getActor(), state.status());
+    }
     return true;
   }
 
-  private IntPredicate createRankFilter(int actor, Status status) {
-    return rank -> {
-      int slot = ranking.getIndex(rank);
-      return states.hasActorAndStatus(slot, actor, status) && !isBusy(slot);
-    };
-  }
-
-  private void listSlot(int slot) {
-    int rank = ranking.getRank(slot);
-    if (rank < listedCount && !isBusy(slot)) {
-      ReceiptState state = getState(slot);
-      idleCounts[state.getActor()][state.status().ordinal()]++;
-      if (isLocal(state.getActor())) {
-        pools[state.getActor()][state.status().ordinal()].addRank(rank);
-      }
+  private void listRank(int rank, int actor, Status status) {
+    idleCounts[actor][status.ordinal()]++;
+    if (isLocal(actor)) {
+      pools[actor][status.ordinal()].addRank(rank);
     }
   }
 
-  private void unlistSlot(int slot) {
-    int rank = ranking.getRank(slot);
-    if (rank < listedCount) {
-      ReceiptState state = getState(slot);
+  private void removeFromPool(int rank, ReceiptState state) {
+    if (isLocal(state.getActor())) {
       pools[state.getActor()][state.status().ordinal()].removeRank(rank);
-      if (!isBusy(slot)) {
-        idleCounts[state.getActor()][state.status().ordinal()]--;
-      }
     }
   }
 }
