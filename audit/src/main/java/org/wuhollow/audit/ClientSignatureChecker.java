@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.format.Authorization;
 import org.wuhollow.audit.format.Proposal;
 import org.wuhollow.audit.format.SignatureVerifier;
 import org.wuhollow.audit.state.StateValue;
@@ -84,14 +85,12 @@ final class ClientSignatureChecker implements AuditObserver {
 
   private void verifySignature(Check check) {
     Transaction transaction = check.transaction;
-    if (check.keys.stream()
-        .noneMatch(
-            key ->
-                verifier.verify(
-                    key,
-                    SignatureVerifier.TRANSACTION,
-                    transaction.id(),
-                    transaction.clientSignature()))) {
+    if (!(transaction.authorization() instanceof Authorization.Direct(ByteString signature))
+        || check.keys.stream()
+            .noneMatch(
+                key ->
+                    verifier.verify(
+                        key, SignatureVerifier.TRANSACTION, transaction.id(), signature))) {
       findings.addFailure(
           check.validated,
           String.format(

@@ -116,7 +116,13 @@ final class FakeLedger {
         .hasSizeLessThanOrEqualTo(configuration.getLimits().getMaxBundleTransactions());
     List<Hash> leafHashes = bundle.entries().stream().map(this::computeLeafHash).toList();
     for (Endorsement endorsement : bundle.endorsements()) {
-      assertThat(verifier.verify(configuration, endorsement, leafHashes)).isTrue();
+      assertThat(
+              verifier.verify(
+                  configuration,
+                  endorsement,
+                  bundle.computeSessionDigest(configuration.getNetworkId()),
+                  leafHashes))
+          .isTrue();
     }
     int index = firstIndex;
     for (int position = 0; position < leafHashes.size(); position++) {
@@ -140,7 +146,7 @@ final class FakeLedger {
       case BundleEntry.Transaction transaction ->
           BundleEntry.computeLeafHash(
               transaction.computeId(configuration.getNetworkId()),
-              transaction.signature(),
+              transaction.authorization(),
               transaction.result());
     };
   }
@@ -155,8 +161,7 @@ final class FakeLedger {
     }
     ValidityFlag flag = ValidityFlag.CANCELLED;
     if (!transaction.isCancellation()) {
-      TransactionResult result =
-          TransactionResult.decode(proposal.contractId(), transaction.result());
+      TransactionResult result = TransactionResult.decode(proposal, transaction.result());
       ContractDefinition contract = configuration.findContract(proposal.contractId());
       if (result.contractVersion() != contract.getVersion()) {
         return;

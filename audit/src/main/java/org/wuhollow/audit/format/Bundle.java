@@ -3,14 +3,19 @@ package org.wuhollow.audit.format;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A bundle's framing. Proposals and results stay encoded, since each is judged by itself. */
 @SuppressWarnings("ArrayRecordComponent")
-public record Bundle(List<Entry> entries, List<Endorsement> endorsements) {
+public record Bundle(
+    List<Entry> entries, List<Endorsement> endorsements, @Nullable Session session) {
   private static final int SALT_BYTES = 16;
+  private static final int SESSION_KEY_BYTES = 32;
   private static final int MAX_LEAF_COUNT = 65_536;
 
   /** An entry; {@code transaction} is null for one that was endorsed and then dropped. */
@@ -18,72 +23,135 @@ public record Bundle(List<Entry> entries, List<Endorsement> endorsements) {
 
   /** A transaction as it was signed. */
   public record Transaction(
-      ByteString id, byte[] proposal, ByteString clientSignature, byte[] result) {}
+      ByteString id, byte[] proposal, Authorization authorization, byte[] result) {}
+
+  /** A session key's signature of the digest of a list of transaction IDs. */
+  public record Session(ByteString key, ByteString signature, ByteString idsDigest) {}
 
   /** An endorsement, with the Merkle root that its subset and its path lead to. */
   public record Endorsement(int peerId, BitSet subset, ByteString root, ByteString signature) {}
 
-  public static Bundle decode(byte[] encoded, ByteString networkId) {
+  /** An endorsement before the session that follows it is known. */
+  private record SignedSubset(
+      int peerId, BitSet subset, List<Sibling> path, ByteString signature) {}
+
+  private record Sibling(ByteString hash, boolean isLeft) {}
+
+  public static Bundle decode(byte[] encoded, ByteString networkId, int rulesVersion) {
     Decoder decoder = new Decoder(encoded);
     int transactionCount = decoder.readInt();
     List<Entry> entries = decoder.readList(item -> readEntry(item, networkId));
-    require(
-        entries.stream().filter(entry -> entry.transaction != null).count() == transactionCount,
-        "transaction_count is wrong");
-    List<Endorsement> endorsements = decoder.readList(item -> readEndorsement(item, entries));
-    decoder.requireEnd();
-    for (int i = 1; i < endorsements.size(); i++) {
+    List<Transaction> transactions =
+        entries.stream().map(Entry::transaction).filter(Objects::nonNull).toList();
+    require(transactions.size() == transactionCount, "transaction_count is wrong");
+    List<SignedSubset> subsets = decoder.readList(item -> readSignedSubset(item, entries.size()));
+    for (int i = 1; i < subsets.size(); i++) {
       require(
-          endorsements.get(i - 1).peerId < endorsements.get(i).peerId,
+          subsets.get(i - 1).peerId < subsets.get(i).peerId,
           "endorsements are not strictly ascending");
     }
-    return new Bundle(entries, endorsements);
+    List<ByteString> delegatedIds =
+        transactions.stream()
+            .filter(transaction -> !(transaction.authorization instanceof Authorization.Direct))
+            .map(Transaction::id)
+            .toList();
+    Session session =
+        delegatedIds.isEmpty() && !decoder.hasRemaining()
+            ? null
+            : readSession(decoder, delegatedIds);
+    require(session == null || rulesVersion > 1, "rules version 1 has no sessions");
+    decoder.requireEnd();
+    return new Bundle(
+        entries,
+        subsets.stream().map(signed -> resolveRoot(signed, entries, session)).toList(),
+        session);
   }
 
   private static Entry readEntry(Decoder decoder, ByteString networkId) {
     int kind = decoder.readByte();
-    require(kind <= 1, "an entry has an unknown kind");
     if (kind == 0) {
       return new Entry(readRaw(decoder, Digest.BYTES), null);
     }
     ByteString nonce = Digest.compute(Digest.NONCE, readRaw(decoder, SALT_BYTES));
     byte[] proposal = decoder.readBytes();
-    ByteString signature = readRaw(decoder, SignatureVerifier.SIGNATURE_BYTES);
-    byte[] result = decoder.readBytes();
     ByteString id =
         Digest.compute(Digest.TRANSACTION_ID, networkId, nonce, ByteString.copyFrom(proposal));
-    return new Entry(
-        Digest.compute(Digest.LEAF, id, signature, ByteString.copyFrom(result)),
-        new Transaction(id, proposal, signature, result));
+    Digest leaf = new Digest(kind == 1 ? Digest.LEAF : Digest.DELEGATED_LEAF);
+    leaf.addRaw(id);
+    if (kind != 1) {
+      leaf.addUvarint(kind);
+    }
+    int authorizationOffset = decoder.getOffset();
+    Authorization authorization =
+        switch (kind) {
+          case 1 -> new Authorization.Direct(readSignature(decoder));
+          case 2 ->
+              new Authorization.InlineDelegation(decoder.readUvarint(), readSignature(decoder));
+          case 3 -> new Authorization.RecordedDelegation(decoder.readUvarint());
+          default -> throw new BadDataException("an entry has an unknown kind");
+        };
+    leaf.addRaw(decoder.copyConsumedBytes(authorizationOffset));
+    byte[] result = decoder.readBytes();
+    leaf.addRaw(result);
+    return new Entry(leaf.finish(), new Transaction(id, proposal, authorization, result));
   }
 
-  private static Endorsement readEndorsement(Decoder decoder, List<Entry> entries) {
+  private static Session readSession(Decoder decoder, List<ByteString> delegatedIds) {
+    ByteString key = readRaw(decoder, SESSION_KEY_BYTES);
+    ByteString signature = readSignature(decoder);
+    Digest ids = new Digest(Digest.SESSION_IDS);
+    Iterator<ByteString> present = delegatedIds.iterator();
+    int signedCount = 0;
+    for (int remaining = decoder.readInt(); remaining > 0; remaining--, signedCount++) {
+      int index = decoder.readInt();
+      for (; signedCount < index && present.hasNext(); signedCount++) {
+        ids.addRaw(present.next());
+      }
+      require(signedCount == index, "an omitted ID is out of order or out of range");
+      ids.addRaw(decoder.readRaw(Digest.BYTES));
+    }
+    present.forEachRemaining(ids::addRaw);
+    return new Session(key, signature, ids.finish());
+  }
+
+  private static SignedSubset readSignedSubset(Decoder decoder, int entryCount) {
     int peerId = decoder.readInt();
-    BitSet subset = BitSet.valueOf(decoder.readRaw(Math.ceilDiv(entries.size(), Byte.SIZE)));
+    BitSet subset = BitSet.valueOf(decoder.readRaw(Math.ceilDiv(entryCount, Byte.SIZE)));
     require(
-        !subset.isEmpty() && subset.length() <= entries.size(),
+        !subset.isEmpty() && subset.length() <= entryCount,
         "a subset is empty or passes the last entry");
-    Digest subsetDigest = new Digest(Digest.SUBSET);
-    subset.stream().forEach(index -> subsetDigest.addRaw(entries.get(index).leafHash));
-    ByteString root = readPath(decoder, subsetDigest.finish());
-    return new Endorsement(
-        peerId, subset, root, readRaw(decoder, SignatureVerifier.SIGNATURE_BYTES));
-  }
-
-  /** Reads an inclusion proof and returns the root that it gives for {@code leaf}. */
-  private static ByteString readPath(Decoder decoder, ByteString leaf) {
     int index = decoder.readInt();
     int width = decoder.readInt();
     require(index < width && width <= MAX_LEAF_COUNT, "leaf_index or leaf_count is out of range");
-    ByteString node = leaf;
+    List<Sibling> path = new ArrayList<>();
     for (; width > 1; width = (width + 1) / 2, index /= 2) {
-      if (index % 2 == 1) {
-        node = Digest.compute(Digest.MERKLE_NODE, readRaw(decoder, Digest.BYTES), node);
-      } else if (index + 1 < width) {
-        node = Digest.compute(Digest.MERKLE_NODE, node, readRaw(decoder, Digest.BYTES));
+      if (index % 2 == 1 || index + 1 < width) {
+        path.add(new Sibling(readRaw(decoder, Digest.BYTES), index % 2 == 1));
       }
     }
-    return node;
+    return new SignedSubset(peerId, subset, path, readSignature(decoder));
+  }
+
+  private static Endorsement resolveRoot(
+      SignedSubset signed, List<Entry> entries, @Nullable Session session) {
+    Digest subsetDigest = new Digest(session == null ? Digest.SUBSET : Digest.SESSION_SUBSET);
+    if (session != null) {
+      subsetDigest.addRaw(
+          Digest.compute(Digest.SESSION, session.key, session.signature, session.idsDigest));
+    }
+    signed.subset.stream().forEach(index -> subsetDigest.addRaw(entries.get(index).leafHash));
+    ByteString node = subsetDigest.finish();
+    for (Sibling sibling : signed.path) {
+      node =
+          sibling.isLeft
+              ? Digest.compute(Digest.MERKLE_NODE, sibling.hash, node)
+              : Digest.compute(Digest.MERKLE_NODE, node, sibling.hash);
+    }
+    return new Endorsement(signed.peerId, signed.subset, node, signed.signature);
+  }
+
+  private static ByteString readSignature(Decoder decoder) {
+    return readRaw(decoder, SignatureVerifier.SIGNATURE_BYTES);
   }
 
   private static ByteString readRaw(Decoder decoder, int length) {

@@ -56,6 +56,11 @@ public final class Decoder {
     return Arrays.copyOfRange(data, offset - length, offset);
   }
 
+  /** Returns the bytes from {@code startOffset} up to the current offset. */
+  public byte[] copyConsumedBytes(int startOffset) {
+    return Arrays.copyOfRange(data, startOffset, offset);
+  }
+
   public byte[] readBytes() {
     return readRaw(readInt());
   }

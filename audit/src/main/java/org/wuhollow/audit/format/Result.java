@@ -3,6 +3,7 @@ package org.wuhollow.audit.format;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +17,22 @@ public record Result(
     List<KeyEntry> keys,
     List<RangeRead> ranges,
     List<Event> events,
-    byte[] returnValue) {
+    byte[] returnValue,
+    Kind kind,
+    long notBeforeMs,
+    long notAfterMs) {
   public static final long NOT_READ = -1;
 
   private static final int MAX_KEY_BYTES = 512;
   private static final int READ_BIT = 0x08;
+  private static final int MIN_POINTED_ARGUMENT_BYTES = 16;
+
+  /** What the result records. */
+  public enum Kind {
+    EXECUTION,
+    REJECTION,
+    REFERENCE_CANCELLATION
+  }
 
   /** What a transaction does to a key. */
   public sealed interface Change {}
@@ -46,18 +58,52 @@ public record Result(
   /** An event that the contract emitted. */
   public record Event(String name, byte[] payload) {}
 
-  public static Result decode(byte[] encoded) {
+  public static Result decode(byte[] encoded, Proposal proposal, int rulesVersion) {
     Decoder decoder = new Decoder(encoded);
+    List<ByteString> unusedArguments =
+        new ArrayList<>(rulesVersion == 1 ? List.of() : proposal.rawArguments());
+    int contractVersion = decoder.readInt();
+    long identityVersion = decoder.readUvarint();
+    List<Integer> required = decoder.readIds();
+    List<KeyEntry> keys = decoder.readList(item -> readKeyEntry(item, unusedArguments));
+    List<RangeRead> ranges = decoder.readList(Result::readRange);
+    List<Event> events = decoder.readList(item -> new Event(item.readText(), item.readBytes()));
+    byte[] returnValue = decoder.readBytes();
+    Kind kind = Kind.EXECUTION;
+    long notBeforeMs = 0;
+    long notAfterMs = Long.MAX_VALUE;
+    if (rulesVersion > 1 && decoder.hasRemaining()) {
+      int trailer = decoder.readByte();
+      require((trailer >= 1 && trailer <= 4) || trailer == 8, "the trailer is unknown");
+      if (trailer == 1 || trailer == 3) {
+        notBeforeMs = decoder.readUvarint();
+        require(notBeforeMs > 0, "not_before_ms is 0");
+      }
+      if (trailer == 2 || trailer == 3) {
+        notAfterMs = decoder.readUvarint();
+        require(notAfterMs < Long.MAX_VALUE, "not_after_ms is 2^63-1");
+      }
+      if (trailer >= 4) {
+        kind = trailer == 4 ? Kind.REJECTION : Kind.REFERENCE_CANCELLATION;
+        require(keys.isEmpty() && ranges.isEmpty() && events.isEmpty(), "a record has effects");
+        require(
+            !proposal.reference().isEmpty() && proposal.isReferenceCall() == (trailer == 8),
+            "a record does not fit its proposal");
+      }
+    }
+    decoder.requireEnd();
     Result result =
         new Result(
-            decoder.readInt(),
-            decoder.readUvarint(),
-            decoder.readIds(),
-            decoder.readList(Result::readKeyEntry),
-            decoder.readList(Result::readRange),
-            decoder.readList(item -> new Event(item.readText(), item.readBytes())),
-            decoder.readBytes());
-    decoder.requireEnd();
+            contractVersion,
+            identityVersion,
+            required,
+            keys,
+            ranges,
+            events,
+            returnValue,
+            kind,
+            notBeforeMs,
+            notAfterMs);
     for (int i = 1; i < result.keys.size(); i++) {
       require(
           Arrays.compareUnsigned(result.keys.get(i - 1).key, result.keys.get(i).key) < 0,
@@ -66,7 +112,7 @@ public record Result(
     return result;
   }
 
-  private static KeyEntry readKeyEntry(Decoder decoder) {
+  private static KeyEntry readKeyEntry(Decoder decoder, List<ByteString> unusedArguments) {
     byte[] key = decoder.readBytes(1, MAX_KEY_BYTES);
     int operation = decoder.readByte();
     require(operation != 0, "a key is neither read nor changed");
@@ -78,9 +124,22 @@ public record Result(
           case 2 -> new Write(decoder.readIds(), decoder.readBytes());
           case 3 -> new Delete();
           case 4 -> readDeltas(decoder);
+          case 5 -> new Write(null, readPointerValue(decoder, unusedArguments));
+          case 6 -> new Write(decoder.readIds(), readPointerValue(decoder, unusedArguments));
           default -> throw new BadDataException("a key has the unknown operation " + operation);
         };
     return new KeyEntry(key, readVersion, change);
+  }
+
+  private static byte[] readPointerValue(Decoder decoder, List<ByteString> unusedArguments) {
+    ByteString prefix = ByteString.copyFrom(decoder.readBytes());
+    int index = decoder.readInt();
+    require(index < unusedArguments.size(), "a value points to no argument");
+    ByteString argument = unusedArguments.set(index, ByteString.EMPTY);
+    require(
+        argument.size() >= MIN_POINTED_ARGUMENT_BYTES,
+        "a value points to a short or used argument");
+    return prefix.concat(argument).concat(ByteString.copyFrom(decoder.readBytes())).toByteArray();
   }
 
   private static Add readDeltas(Decoder decoder) {

@@ -21,7 +21,7 @@ import org.wuhollow.protocol.SignedHeader;
 
 /** One configuration, indexed. Immutable. */
 public final class Epoch {
-  private static final int RULES_VERSION = 1;
+  private static final int RULES_VERSION = 2;
 
   private final Configuration configuration;
   private final ByteString hash;
@@ -32,7 +32,7 @@ public final class Epoch {
 
   public Epoch(Configuration configuration, ByteString hash) {
     BadDataException.require(
-        configuration.getRulesVersion() == RULES_VERSION,
+        configuration.getRulesVersion() >= 1 && configuration.getRulesVersion() <= RULES_VERSION,
         "the configuration has rules_version "
             + configuration.getRulesVersion()
             + ", which needs a newer audit");

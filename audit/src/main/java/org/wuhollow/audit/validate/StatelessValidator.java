@@ -65,7 +65,7 @@ public final class StatelessValidator {
     Bundle bundle;
     try {
       require(encoded.length <= limits.getMaxBundleBytes(), "the bundle exceeds max_bundle_bytes");
-      bundle = Bundle.decode(encoded, networkId);
+      bundle = Bundle.decode(encoded, networkId, epoch.getConfiguration().getRulesVersion());
       require(
           bundle.entries().size() <= limits.getMaxBundleTransactions(),
           "the bundle exceeds max_bundle_transactions");
@@ -91,18 +91,24 @@ public final class StatelessValidator {
     for (int i = 0; i < bundle.entries().size(); i++) {
       Bundle.Transaction transaction = bundle.entries().get(i).transaction();
       if (transaction != null) {
-        candidates.add(validateTransaction(epoch, height, transaction, endorserIds.get(i)));
+        candidates.add(
+            validateTransaction(epoch, height, transaction, bundle.session(), endorserIds.get(i)));
       }
     }
     return candidates;
   }
 
   private static Candidate validateTransaction(
-      Epoch epoch, long height, Bundle.Transaction encoded, Set<Integer> endorserIds) {
+      Epoch epoch,
+      long height,
+      Bundle.Transaction encoded,
+      Bundle.@Nullable Session session,
+      Set<Integer> endorserIds) {
     Limits limits = epoch.getConfiguration().getLimits();
     Transaction transaction;
     try {
-      transaction = decodeTransaction(encoded, limits);
+      transaction =
+          decodeTransaction(encoded, session, limits, epoch.getConfiguration().getRulesVersion());
     } catch (BadDataException e) {
       return Candidate.reject(ValidityFlag.MALFORMED, null);
     }
@@ -121,18 +127,25 @@ public final class StatelessValidator {
             ValidityFlag.ENDORSEMENT_MISSING, proposal.organizationId(), transaction);
   }
 
-  private static Transaction decodeTransaction(Bundle.Transaction encoded, Limits limits) {
+  private static Transaction decodeTransaction(
+      Bundle.Transaction encoded,
+      Bundle.@Nullable Session session,
+      Limits limits,
+      int rulesVersion) {
     require(
         encoded.proposal().length + encoded.result().length <= limits.getMaxTransactionBytes(),
         "the transaction exceeds max_transaction_bytes");
-    Result result = encoded.result().length == 0 ? null : Result.decode(encoded.result());
+    Proposal proposal = Proposal.decode(encoded.proposal(), rulesVersion);
+    Result result =
+        encoded.result().length == 0
+            ? null
+            : Result.decode(encoded.result(), proposal, rulesVersion);
     require(
         result == null
             || result.ranges().stream().mapToLong(Result.RangeRead::rowLimit).sum()
                 <= limits.getMaxRangeRows(),
         "the ranges exceed max_range_rows");
-    return new Transaction(
-        encoded.id(), Proposal.decode(encoded.proposal()), encoded.clientSignature(), result);
+    return new Transaction(encoded.id(), proposal, encoded.authorization(), session, result);
   }
 
   private static Candidate validateResult(

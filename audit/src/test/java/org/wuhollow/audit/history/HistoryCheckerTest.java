@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.wuhollow.audit.Findings;
+import org.wuhollow.audit.format.Authorization;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Proposal;
 import org.wuhollow.audit.state.StateValue;
@@ -352,12 +353,13 @@ class HistoryCheckerTest {
 
   private static ValidatedTransaction createTransaction(
       String name, ValidityFlag flag, long height, List<String> arguments, List<String> keys) {
-    var proposal = new Proposal(1, "b0", 1, 0, arguments, ByteString.EMPTY, 0, 10);
+    var proposal = new Proposal(1, "b0", 1, 0, arguments, List.of(), ByteString.EMPTY, 0, 10, -1);
     return new ValidatedTransaction(
         height,
         0,
         new Verdict(flag, Verdict.NO_SUBJECT),
-        new Transaction(toId(name), proposal, ByteString.EMPTY, null),
+        new Transaction(
+            toId(name), proposal, new Authorization.Direct(ByteString.EMPTY), null, null),
         null,
         keys.stream().map(key -> new AppliedChange(1, key.getBytes(UTF_8), null, null)).toList());
   }

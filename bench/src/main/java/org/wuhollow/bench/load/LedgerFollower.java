@@ -133,8 +133,8 @@ final class LedgerFollower implements AutoCloseable {
     int index = 0;
     for (BundleEntry entry : Bundle.decode(bundle).entries()) {
       if (entry instanceof BundleEntry.Transaction transaction && isValid(flags, index++)) {
-        int contractId = Proposal.decode(transaction.proposal()).contractId();
-        for (KeyEntry key : TransactionResult.decode(contractId, transaction.result()).keys()) {
+        Proposal proposal = Proposal.decode(transaction.proposal());
+        for (KeyEntry key : TransactionResult.decode(proposal, transaction.result()).keys()) {
           records.decodeChange(key).ifPresent(changes::add);
         }
       }

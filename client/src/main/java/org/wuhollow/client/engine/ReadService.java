@@ -82,7 +82,7 @@ final class ReadService {
         loop,
         queries,
         query -> {
-          ByteString bytes = query.contractCall().encodeProposal(organizationId, timestampMs, 0);
+          ByteString bytes = query.contractCall().encodeProposal(organizationId, timestampMs, 0, 0);
           SigningKey key = query.contractCall().identity().signingKey();
           ByteString signature = key.sign(SignatureDomain.QUERY, networkId, bytes);
           return new Item(

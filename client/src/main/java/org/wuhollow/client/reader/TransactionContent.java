@@ -62,7 +62,7 @@ public record TransactionContent(
             ? contract.getFunctions(proposal.functionId())
             : FunctionDefinition.newBuilder().setName("#" + proposal.functionId()).build();
     TransactionResult result =
-        resultBytes.isEmpty() ? null : TransactionResult.decode(proposal.contractId(), resultBytes);
+        resultBytes.isEmpty() ? null : TransactionResult.decode(proposal, resultBytes);
     return new TransactionContent(
         Proposal.computeTransactionId(
             configuration.getNetworkId(), Proposal.computeNonce(salt), proposalBytes),

@@ -36,8 +36,7 @@ public record TransactionView(
       result =
           entry == null || entry.isCancellation()
               ? null
-              : TransactionResult.decode(
-                  Proposal.decode(entry.proposal()).contractId(), entry.result());
+              : TransactionResult.decode(Proposal.decode(entry.proposal()), entry.result());
     } catch (MalformedDataException e) {
       content = null;
       result = null;

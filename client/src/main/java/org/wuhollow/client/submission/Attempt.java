@@ -7,6 +7,7 @@ import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 
@@ -30,7 +31,8 @@ final class Attempt {
     this.operation = operation;
     this.proposal = proposal;
     this.resultBytes = resultBytes;
-    this.result = TransactionResult.decode(operation.call.contractId(), resultBytes);
+    this.result =
+        TransactionResult.decode(Proposal.decode(proposal.message().getProposal()), resultBytes);
     this.leafHash = proposal.computeLeafHash(resultBytes);
   }
 

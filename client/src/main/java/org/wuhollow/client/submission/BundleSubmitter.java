@@ -68,7 +68,8 @@ final class BundleSubmitter {
           entries.set(
               i,
               new BundleEntry.BareHash(
-                  BundleEntry.computeLeafHash(id, transaction.signature(), transaction.result())));
+                  BundleEntry.computeLeafHash(
+                      id, transaction.authorization(), transaction.result())));
         }
       }
     }

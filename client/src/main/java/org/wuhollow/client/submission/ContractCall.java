@@ -98,7 +98,8 @@ public record ContractCall(
     return call;
   }
 
-  public ByteString encodeProposal(int organizationId, long timestampMs, long expiryHeight) {
+  public ByteString encodeProposal(
+      int organizationId, long timestampMs, long expiryHeight, long checkedHeight) {
     return new Proposal(
             organizationId,
             identity.name(),
@@ -107,7 +108,8 @@ public record ContractCall(
             arguments,
             reference,
             timestampMs,
-            expiryHeight)
+            expiryHeight,
+            reference.isEmpty() ? Proposal.UNCHECKED : checkedHeight)
         .encode();
   }
 

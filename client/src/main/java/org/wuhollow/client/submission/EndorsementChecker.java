@@ -30,7 +30,7 @@ final class EndorsementChecker {
     }
     try {
       Endorsement endorsement = Endorsement.fromRootSignature(rootSignature, subset);
-      return VERIFIER.verify(configuration, endorsement, leafHashes) ? endorsement : null;
+      return VERIFIER.verify(configuration, endorsement, null, leafHashes) ? endorsement : null;
     } catch (MalformedDataException e) {
       return null;
     }

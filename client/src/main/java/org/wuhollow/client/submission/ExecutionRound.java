@@ -61,13 +61,19 @@ final class ExecutionRound implements PeerCall.Listener {
     Hash networkId = configuration.getNetworkId();
     int organizationId = topology.getOrganizationId();
     long timestampMs = topology.getLoop().getWallClockMs();
+    long checkedHeight = topology.getHeight();
     enterStage(Stage.SIGNING, "");
     ParallelMapper.map(
         topology.getLoop(),
         operations,
         operation ->
             SaltedProposal.sign(
-                operation.call, networkId, organizationId, timestampMs, expiryHeight),
+                operation.call,
+                networkId,
+                organizationId,
+                timestampMs,
+                expiryHeight,
+                checkedHeight),
         this::sendProposals);
   }
 

@@ -17,12 +17,18 @@ record SaltedProposal(
       ThreadLocal.withInitial(SaltedProposal::createRandom);
 
   static SaltedProposal sign(
-      ContractCall call, Hash networkId, int organizationId, long timestampMs, long expiryHeight) {
+      ContractCall call,
+      Hash networkId,
+      int organizationId,
+      long timestampMs,
+      long expiryHeight,
+      long checkedHeight) {
     byte[] saltBytes = new byte[Proposal.SALT_BYTES];
     RANDOM.get().nextBytes(saltBytes);
     ByteString salt = ByteString.copyFrom(saltBytes);
     Hash nonce = Proposal.computeNonce(salt);
-    ByteString proposal = call.encodeProposal(organizationId, timestampMs, expiryHeight);
+    ByteString proposal =
+        call.encodeProposal(organizationId, timestampMs, expiryHeight, checkedHeight);
     Hash transactionId = Proposal.computeTransactionId(networkId, nonce, proposal);
     SignedProposal message =
         SignedProposal.newBuilder()

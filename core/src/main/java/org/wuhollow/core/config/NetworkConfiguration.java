@@ -24,7 +24,7 @@ import org.wuhollow.protocol.SignedConfigurationUpdate;
 /** A validated configuration of one network, indexed for look-up. Immutable. */
 public final class NetworkConfiguration {
   public static final int GENESIS_FORMAT_VERSION = 1;
-  public static final int RULES_VERSION = 1;
+  public static final int RULES_VERSION = 2;
   public static final int MAX_ORDERERS = 64;
   public static final String RAFT = "raft";
   public static final String BFT = "bft";
@@ -166,12 +166,16 @@ public final class NetworkConfiguration {
         configuration.getRulesVersion() > 0,
         "rules_version is %d, but must be at least 1",
         configuration.getRulesVersion());
-    if (configuration.getRulesVersion() != RULES_VERSION) {
+    if (configuration.getRulesVersion() > RULES_VERSION) {
       throw new UnsupportedVersionException(
           "rules_version of configuration " + configuration.getNumber(),
           configuration.getRulesVersion(),
           RULES_VERSION);
     }
+  }
+
+  public int getRulesVersion() {
+    return getMessage().getRulesVersion();
   }
 
   public Genesis getGenesis() {

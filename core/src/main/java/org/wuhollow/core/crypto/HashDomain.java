@@ -16,7 +16,13 @@ public enum HashDomain {
   STATE_CHUNK(0x0b),
   STATE_FILE(0x0c),
   CONSENSUS(0x0d),
-  BLOCK_SUMMARY(0x10);
+  BLOCK_SUMMARY(0x10),
+  SESSION_IDS(0x11),
+  SESSION(0x12),
+  SESSION_SUBSET(0x13),
+  DELEGATED_LEAF(0x14),
+  REQUEST(0x15),
+  REFERENCE(0x16);
 
   final byte code;
 

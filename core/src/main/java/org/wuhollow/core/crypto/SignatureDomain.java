@@ -14,7 +14,9 @@ public enum SignatureDomain {
   CONSENSUS(0x46),
   SNAPSHOT(0x47),
   GENESIS_APPROVAL(0x48),
-  ATTESTATION(0x49);
+  ATTESTATION(0x49),
+  DELEGATION(0x4a),
+  SESSION(0x4b);
 
   /** ACCP throws for a message above 1 MiB, so a longer payload than this is signed by its hash. */
   private static final int MAX_DIRECT_PAYLOAD_BYTES = 512 << 10;

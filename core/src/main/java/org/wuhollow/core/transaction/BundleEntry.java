@@ -11,8 +11,15 @@ public sealed interface BundleEntry {
   record BareHash(Hash leafHash) implements BundleEntry {}
 
   /** A transaction, or with an empty {@code result} its cancellation. */
-  record Transaction(ByteString salt, ByteString proposal, ByteString signature, ByteString result)
+  record Transaction(
+      ByteString salt, ByteString proposal, Authorization authorization, ByteString result)
       implements BundleEntry {
+    /** Creates a transaction that its identity signed directly. */
+    public Transaction(
+        ByteString salt, ByteString proposal, ByteString signature, ByteString result) {
+      this(salt, proposal, new Authorization.Direct(signature), result);
+    }
+
     public Hash computeId(Hash networkId) {
       return Proposal.computeTransactionId(networkId, Proposal.computeNonce(salt), proposal);
     }
@@ -22,6 +29,17 @@ public sealed interface BundleEntry {
     }
   }
 
+  static Hash computeLeafHash(Hash transactionId, Authorization authorization, ByteString result) {
+    return authorization instanceof Authorization.Direct(ByteString signature)
+        ? computeLeafHash(transactionId, signature, result)
+        : new Hasher(HashDomain.DELEGATED_LEAF)
+            .update(transactionId)
+            .update(authorization.encode())
+            .update(result)
+            .finish();
+  }
+
+  /** Returns the leaf hash of a transaction that its identity signed directly. */
   static Hash computeLeafHash(Hash transactionId, ByteString signature, ByteString result) {
     return new Hasher(HashDomain.TRANSACTION_LEAF)
         .update(transactionId)

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -34,19 +35,28 @@ public record Endorsement(int peerId, BitSet subset, MerkleProof proof, ByteStri
         signed.getSignature());
   }
 
+  /** Returns the digest for a request without a session. */
   public static Hash computeSubsetDigest(List<Hash> subsetLeafHashes) {
-    Hasher hasher = new Hasher(HashDomain.SUBSET);
+    return computeSubsetDigest(null, subsetLeafHashes);
+  }
+
+  public static Hash computeSubsetDigest(
+      @Nullable Hash sessionDigest, List<Hash> subsetLeafHashes) {
+    Hasher hasher =
+        sessionDigest == null
+            ? new Hasher(HashDomain.SUBSET)
+            : new Hasher(HashDomain.SESSION_SUBSET).update(sessionDigest);
     subsetLeafHashes.forEach(hasher::update);
     return hasher.finish();
   }
 
   /** Returns the root that {@code signature} must sign, given the leaf hashes of all entries. */
-  public Hash computeRoot(List<Hash> leafHashes) {
+  public Hash computeRoot(@Nullable Hash sessionDigest, List<Hash> leafHashes) {
     List<Hash> covered = new ArrayList<>(subset.cardinality());
     for (int i = subset.nextSetBit(0); i >= 0; i = subset.nextSetBit(i + 1)) {
       covered.add(leafHashes.get(i));
     }
-    return proof.computeRoot(computeSubsetDigest(covered));
+    return proof.computeRoot(computeSubsetDigest(sessionDigest, covered));
   }
 
   static Endorsement decode(int entryCount, ByteReader reader) {

@@ -26,11 +26,14 @@ public final class EndorsementVerifier {
 
   /** Returns false also if the endorsement names no peer of {@code configuration}. */
   public boolean verify(
-      NetworkConfiguration configuration, Endorsement endorsement, List<Hash> leafHashes) {
+      NetworkConfiguration configuration,
+      Endorsement endorsement,
+      @Nullable Hash sessionDigest,
+      List<Hash> leafHashes) {
     return verifyRoot(
         configuration,
         endorsement.peerId(),
-        endorsement.computeRoot(leafHashes),
+        endorsement.computeRoot(sessionDigest, leafHashes),
         endorsement.signature());
   }
 

@@ -29,7 +29,14 @@ public final class FlagDescriber {
       case CANCELLED -> "its creator cancelled the transaction";
       case IDENTITY_CHANGED ->
           "the creator's identity was revoked or changed before the transaction was ordered";
-      case REFERENCE_USED -> "an earlier valid transaction has the same reference";
+      case REFERENCE_USED -> "an earlier transaction holds the reference";
+      case REJECTED ->
+          result == null
+              ? "the contract rejected the operation"
+              : result.returnValue().toStringUtf8();
+      case REFERENCE_CANCELLED -> "the caller cancelled the reference";
+      case OUTSIDE_TIME_BOUNDS -> "the block's time is outside the bounds that the contract set";
+      case TIMESTAMP_OUT_OF_RANGE -> "the transaction's timestamp is too far from the block's time";
       case GUARD_MISSING -> key + " has a guard that is not among the required organizations";
       case READ_CONFLICT -> "an earlier transaction changed " + key + " after it was read";
       case RANGE_CONFLICT ->

@@ -24,27 +24,37 @@ public record KeyEntry(ByteString stateKey, long readVersion, @Nullable Change c
   private static final int DELETE = 3;
   private static final int ADD = 4;
 
+  /** Added to the kind of a write whose value points to an argument. */
+  private static final int POINTER = 4;
+
   public boolean isRead() {
     return readVersion != NOT_READ;
   }
 
-  static KeyEntry decode(int contractId, ByteReader reader) {
+  static KeyEntry decode(int contractId, ArgumentPointers pointers, ByteReader reader) {
     ByteString stateKey = StateKeys.create(contractId, StateKeys.readKey(reader, 1));
     int operation = reader.readByte();
     if (operation == NONE) {
       throw new MalformedDataException("a key entry has neither a read nor a change");
     }
     long readVersion = (operation & READ_BIT) != 0 ? reader.readUvarint() : NOT_READ;
-    return new KeyEntry(stateKey, readVersion, decodeChange(operation & ~READ_BIT, reader));
+    return new KeyEntry(
+        stateKey, readVersion, decodeChange(operation & ~READ_BIT, pointers, reader));
   }
 
-  private static @Nullable Change decodeChange(int kind, ByteReader reader) {
+  private static @Nullable Change decodeChange(
+      int kind, ArgumentPointers pointers, ByteReader reader) {
     return switch (kind) {
       case NONE -> null;
       case WRITE -> new Change.Write(reader.readBytesCopy(), null);
       case WRITE_WITH_GUARDS -> {
         OrganizationSet guards = OrganizationSet.decode(reader);
         yield new Change.Write(reader.readBytesCopy(), guards);
+      }
+      case WRITE + POINTER -> new Change.Write(pointers.decodeValue(reader), null);
+      case WRITE_WITH_GUARDS + POINTER -> {
+        OrganizationSet guards = OrganizationSet.decode(reader);
+        yield new Change.Write(pointers.decodeValue(reader), guards);
       }
       case DELETE -> new Change.Delete();
       case ADD -> {
@@ -58,7 +68,9 @@ public record KeyEntry(ByteString stateKey, long readVersion, @Nullable Change c
     };
   }
 
-  void encode(ByteWriter writer) {
+  void encode(ArgumentPointers pointers, ByteWriter writer) {
+    ByteString pointerValue =
+        change instanceof Change.Write write ? pointers.encodeValue(write.value()) : null;
     int kind =
         switch (change) {
           case null -> NONE;
@@ -68,7 +80,7 @@ public record KeyEntry(ByteString stateKey, long readVersion, @Nullable Change c
         };
     writer
         .writeBytes(StateKeys.getContractKey(stateKey))
-        .writeByte(kind | (isRead() ? READ_BIT : 0));
+        .writeByte((pointerValue == null ? kind : kind + POINTER) | (isRead() ? READ_BIT : 0));
     if (isRead()) {
       writer.writeUvarint(readVersion);
     }
@@ -76,7 +88,11 @@ public record KeyEntry(ByteString stateKey, long readVersion, @Nullable Change c
       if (write.guards() != null) {
         write.guards().encode(writer);
       }
-      writer.writeBytes(write.value());
+      if (pointerValue == null) {
+        writer.writeBytes(write.value());
+      } else {
+        writer.writeRaw(pointerValue);
+      }
     } else if (change instanceof Change.Add add) {
       writer.writeList(add.deltas(), Delta::encode);
     }

@@ -20,6 +20,8 @@ import org.wuhollow.protocol.FunctionDefinition;
  *
  * @param arguments UTF-8 values by parameter index; empty where the argument is omitted
  * @param reference the caller's idempotency key, or empty
+ * @param checkedHeight the height up to which the creator's endorser must have found the reference
+ *     unused; {@link #UNCHECKED} without a reference, and under rules version 1
  */
 public record Proposal(
     int organizationId,
@@ -29,14 +31,50 @@ public record Proposal(
     List<Optional<ByteString>> arguments,
     ByteString reference,
     long timestampMs,
-    long expiryHeight) {
+    long expiryHeight,
+    long checkedHeight) {
+  public static final long UNCHECKED = -1;
   public static final String ADMIN_IDENTITY = "admin";
   public static final int SALT_BYTES = 16;
   public static final int MAX_ARGUMENTS = 64;
   public static final int MAX_REFERENCE_BYTES = 128;
   public static final int MAX_IDENTITY_LENGTH = 64;
 
+  /** Stands for the length of a reference that is a packed UUID. */
+  private static final int PACKED_REFERENCE = MAX_REFERENCE_BYTES + 1;
+
+  private static final int REFERENCE_FUNCTION_ID = Integer.MAX_VALUE;
+
+  /** Creates a proposal without a checked height. */
+  public Proposal(
+      int organizationId,
+      String identity,
+      int contractId,
+      int functionId,
+      List<Optional<ByteString>> arguments,
+      ByteString reference,
+      long timestampMs,
+      long expiryHeight) {
+    this(
+        organizationId,
+        identity,
+        contractId,
+        functionId,
+        arguments,
+        reference,
+        timestampMs,
+        expiryHeight,
+        UNCHECKED);
+  }
+
   public Proposal {
+    if (checkedHeight != UNCHECKED
+        && (reference.isEmpty() || checkedHeight < 0 || checkedHeight > expiryHeight)) {
+      throw new MalformedDataException(
+          "checked_height "
+              + checkedHeight
+              + " needs a reference and an expiry_height at or above it");
+    }
     if (organizationId < 1) {
       throw new MalformedDataException("organization_id is below 1: " + organizationId);
     }
@@ -52,6 +90,46 @@ public record Proposal(
       throw new MalformedDataException(
           "the reference has " + reference.size() + " bytes; the limit is " + MAX_REFERENCE_BYTES);
     }
+  }
+
+  /** As a transaction this cancels the reference, and as a query it asks for its holder. */
+  public static Proposal createReferenceCall(
+      int organizationId,
+      String identity,
+      ByteString reference,
+      long timestampMs,
+      long expiryHeight,
+      long checkedHeight) {
+    return new Proposal(
+        organizationId,
+        identity,
+        StateKeys.IDENTITY_CONTRACT_ID,
+        REFERENCE_FUNCTION_ID,
+        List.of(),
+        reference,
+        timestampMs,
+        expiryHeight,
+        checkedHeight);
+  }
+
+  public boolean isReferenceCall() {
+    return contractId == StateKeys.IDENTITY_CONTRACT_ID
+        && functionId == REFERENCE_FUNCTION_ID
+        && !reference.isEmpty();
+  }
+
+  /** Returns a hash that all repeats of one request share, whichever identity sends them. */
+  public Hash computeRequestHash() {
+    int argumentCount = arguments.size();
+    while (argumentCount > 0 && arguments.get(argumentCount - 1).isEmpty()) {
+      argumentCount--;
+    }
+    ByteWriter writer =
+        new ByteWriter()
+            .writeByte(contractId)
+            .writeUvarint(functionId)
+            .writeList(arguments.subList(0, argumentCount), Proposal::encodeArgument);
+    return new Hasher(HashDomain.REQUEST).update(writer).finish();
   }
 
   public static boolean isIdentityName(String name) {
@@ -82,19 +160,54 @@ public record Proposal(
         .finish();
   }
 
+  /** Decodes a proposal of any rules version. */
   public static Proposal decode(ByteString bytes) {
     ByteReader reader = new ByteReader(bytes);
-    Proposal proposal =
-        new Proposal(
-            reader.readInt(),
-            reader.readBytes().toString(StandardCharsets.ISO_8859_1),
-            reader.readByte(),
-            reader.readInt(),
-            reader.readList("argument count", MAX_ARGUMENTS, Proposal::decodeArgument),
-            reader.readBytes(),
-            reader.readUvarint(),
-            reader.readUvarint());
+    int organizationId = reader.readInt();
+    String identity = reader.readBytes().toString(StandardCharsets.ISO_8859_1);
+    int contractId = reader.readByte();
+    int functionId = reader.readInt();
+    List<Optional<ByteString>> arguments =
+        reader.readList("argument count", MAX_ARGUMENTS, Proposal::decodeArgument);
+    int referenceLength = reader.readInt("reference length", 0, PACKED_REFERENCE);
+    boolean isPacked = referenceLength == PACKED_REFERENCE;
+    ByteString reference =
+        isPacked
+            ? ReferenceCodec.unpackUuid(reader.readRaw(ReferenceCodec.PACKED_BYTES))
+            : reader.readRaw(referenceLength);
+    long timestampMs = reader.readUvarint();
+    long expiryHeight = reader.readUvarint();
+    boolean isChecked = reader.getRemaining() > 0;
+    long checkedHeight =
+        isChecked
+            ? expiryHeight
+                - reader.readInt(
+                    "checked_distance", 0, Math.clamp(expiryHeight, 0, Integer.MAX_VALUE))
+            : UNCHECKED;
     reader.requireEnd();
+    if (isPacked ? !isChecked : isChecked && ReferenceCodec.packUuid(reference) != null) {
+      throw new MalformedDataException("a UUID is packed exactly if a checked_distance follows");
+    }
+    return new Proposal(
+        organizationId,
+        identity,
+        contractId,
+        functionId,
+        arguments,
+        reference,
+        timestampMs,
+        expiryHeight,
+        checkedHeight);
+  }
+
+  /** Decodes a proposal that is well formed under {@code rulesVersion}. */
+  public static Proposal decode(ByteString bytes, int rulesVersion) {
+    Proposal proposal = decode(bytes);
+    if (!proposal.reference.isEmpty()
+        && (proposal.checkedHeight == UNCHECKED) != (rulesVersion == 1)) {
+      throw new MalformedDataException(
+          "the reference is not encoded for rules version " + rulesVersion);
+    }
     return proposal;
   }
 
@@ -107,16 +220,24 @@ public record Proposal(
   }
 
   public ByteString encode() {
-    return new ByteWriter()
-        .writeUvarint(organizationId)
-        .writeBytes(identity.getBytes(StandardCharsets.ISO_8859_1))
-        .writeByte(contractId)
-        .writeUvarint(functionId)
-        .writeList(arguments, Proposal::encodeArgument)
-        .writeBytes(reference)
-        .writeUvarint(timestampMs)
-        .writeUvarint(expiryHeight)
-        .toByteString();
+    ByteWriter writer =
+        new ByteWriter()
+            .writeUvarint(organizationId)
+            .writeBytes(identity.getBytes(StandardCharsets.ISO_8859_1))
+            .writeByte(contractId)
+            .writeUvarint(functionId)
+            .writeList(arguments, Proposal::encodeArgument);
+    byte[] packed = checkedHeight == UNCHECKED ? null : ReferenceCodec.packUuid(reference);
+    if (packed == null) {
+      writer.writeBytes(reference);
+    } else {
+      writer.writeUvarint(PACKED_REFERENCE).writeRaw(packed);
+    }
+    writer.writeUvarint(timestampMs).writeUvarint(expiryHeight);
+    if (checkedHeight != UNCHECKED) {
+      writer.writeUvarint(expiryHeight - checkedHeight);
+    }
+    return writer.toByteString();
   }
 
   public ByteString createIdentityKey() {

@@ -12,6 +12,16 @@ public final class ValidityFlags {
         && flag.getNumber() < ValidityFlag.DUPLICATE_VALUE;
   }
 
+  /** Returns whether a transaction with this flag becomes the holder of its reference. */
+  public static boolean takesReference(ValidityFlag flag, int rulesVersion) {
+    return switch (flag) {
+      case VALID -> true;
+      case REJECTED, REFERENCE_CANCELLED, DELTA_NOT_INTEGER, DELTA_OUT_OF_BOUNDS ->
+          rulesVersion > 1;
+      default -> false;
+    };
+  }
+
   public static boolean hasSubject(ValidityFlag flag) {
     return switch (flag) {
       case ENDORSEMENT_MISSING,

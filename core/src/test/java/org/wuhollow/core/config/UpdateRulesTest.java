@@ -86,7 +86,7 @@ class UpdateRulesTest {
 
   @Test
   void haltsOnlyAtApprovedUnknownRules() {
-    next.setRulesVersion(2);
+    next.setRulesVersion(NetworkConfiguration.RULES_VERSION + 1);
     assertRefused("do not satisfy", 101);
     assertThatThrownBy(() -> network.applyUpdate(signUpdate(101, 102, 103)))
         .isInstanceOf(UnsupportedVersionException.class);

@@ -1,11 +1,13 @@
 package org.wuhollow.core.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
@@ -72,15 +74,123 @@ class EncodingTest {
   @Test
   void roundTrips() {
     assertThat(Proposal.decode(PROPOSAL.encode())).isEqualTo(PROPOSAL);
-    assertThat(TransactionResult.decode(1, RESULT.encode())).isEqualTo(RESULT);
+    assertThat(TransactionResult.decode(PROPOSAL, RESULT.encode())).isEqualTo(RESULT);
     assertThat(Bundle.decode(BUNDLE.encode())).isEqualTo(BUNDLE);
   }
 
   @Test
   void acceptsOnlyCanonicalMutations() {
     assertCanonical(PROPOSAL.encode(), bytes -> Proposal.decode(bytes).encode());
-    assertCanonical(RESULT.encode(), bytes -> TransactionResult.decode(1, bytes).encode());
+    assertCanonical(RESULT.encode(), bytes -> TransactionResult.decode(PROPOSAL, bytes).encode());
     assertCanonical(BUNDLE.encode(), bytes -> Bundle.decode(bytes).encode());
+  }
+
+  @Test
+  void packsOnlyLowercaseUuidsAndOnlyUnderRulesVersion2() {
+    String uuid = "0f8fad5b-d9cb-469f-a165-70867728950e";
+    Proposal packed = createProposal(uuid, 7, TEXT);
+    Proposal uppercase = createProposal(uuid.toUpperCase(Locale.ROOT), 7, TEXT);
+    Proposal version1 = createProposal(uuid, Proposal.UNCHECKED, TEXT);
+    assertThat(uppercase.encode().size() - packed.encode().size()).isEqualTo(19);
+    assertThat(Proposal.decode(packed.encode(), 2)).isEqualTo(packed);
+    assertThat(Proposal.decode(uppercase.encode(), 2)).isEqualTo(uppercase);
+    assertThat(Proposal.decode(version1.encode(), 1)).isEqualTo(version1);
+    assertThatThrownBy(() -> Proposal.decode(packed.encode(), 1))
+        .isInstanceOf(MalformedDataException.class);
+    assertThatThrownBy(() -> Proposal.decode(version1.encode(), 2))
+        .isInstanceOf(MalformedDataException.class);
+    assertCanonical(packed.encode(), bytes -> Proposal.decode(bytes).encode());
+  }
+
+  @Test
+  void storesAnArgumentInsideAValueOnce() {
+    ByteString memo = ByteString.copyFromUtf8("m".repeat(1000));
+    Proposal proposal = createProposal("r", 0, memo);
+    Change write = new Change.Write(TEXT.concat(memo).concat(TEXT), null);
+    TransactionResult result =
+        new TransactionResult(
+            1,
+            1,
+            OrganizationSet.of(1),
+            List.of(
+                new KeyEntry(StateKeys.create(1, "a"), 0, write),
+                new KeyEntry(StateKeys.create(1, "b"), 0, write)),
+            List.of(),
+            List.of(),
+            TEXT);
+    ByteString encoded = result.encode(proposal.arguments());
+    assertThat(encoded.size()).isBetween(1000, 1100);
+    assertThat(TransactionResult.decode(proposal, encoded)).isEqualTo(result);
+    assertThatThrownBy(() -> TransactionResult.decode(proposal, encoded, 1))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
+  @Test
+  void trailersRoundTripOnlyUnderRulesVersion2() {
+    for (TransactionResult result :
+        List.of(
+            TransactionResult.createRecord(ResultKind.REJECTION, 1, 2, "no such receipt"),
+            new TransactionResult(
+                1,
+                1,
+                OrganizationSet.of(1),
+                List.of(),
+                List.of(),
+                List.of(),
+                TEXT,
+                ResultKind.EXECUTION,
+                new TimeBounds(3, 4)))) {
+      assertThat(TransactionResult.decode(PROPOSAL, result.encode())).isEqualTo(result);
+      assertThatThrownBy(() -> TransactionResult.decode(PROPOSAL, result.encode(), 1))
+          .isInstanceOf(MalformedDataException.class);
+      assertCanonical(result.encode(), bytes -> TransactionResult.decode(PROPOSAL, bytes).encode());
+    }
+  }
+
+  @Test
+  void sessionDigestSurvivesDroppedEntries() {
+    List<BundleEntry> entries =
+        List.of(
+            createDelegatedEntry(1, new Authorization.InlineDelegation(9, SIGNATURE)),
+            createDelegatedEntry(2, new Authorization.RecordedDelegation(70_000)),
+            createDelegatedEntry(3, new Authorization.RecordedDelegation(70_001)));
+    List<Hash> ids = new Bundle(entries, List.of()).computeDelegatedIds(HASH);
+    SessionSignature session = SessionSignature.sign(ConfigurationFixture.createKey(1), HASH, ids);
+    Bundle whole = new Bundle(entries, List.of(), session);
+    SessionSignature middleOnly =
+        session
+            .retainIds(ids, id -> !id.equals(ids.get(0)))
+            .retainIds(ids.subList(1, 3), ids.get(1)::equals);
+    Bundle part = Bundle.decode(new Bundle(entries.subList(1, 2), List.of(), middleOnly).encode());
+    assertThat(part.computeSessionDigest(HASH)).isEqualTo(whole.computeSessionDigest(HASH));
+    assertThat(new Bundle(entries.reversed(), List.of(), session).computeSessionDigest(HASH))
+        .isNotEqualTo(whole.computeSessionDigest(HASH));
+    assertThat(Bundle.decode(whole.encode())).isEqualTo(whole);
+    assertThatThrownBy(() -> Bundle.decode(new Bundle(entries, List.of()).encode()))
+        .isInstanceOf(MalformedDataException.class);
+    assertCanonical(part.encode(), bytes -> Bundle.decode(bytes).encode());
+  }
+
+  private static BundleEntry createDelegatedEntry(int checkedHeight, Authorization authorization) {
+    return new BundleEntry.Transaction(
+        ByteString.copyFrom(new byte[16]),
+        createProposal("r", checkedHeight, TEXT).encode(),
+        authorization,
+        TEXT);
+  }
+
+  private static Proposal createProposal(
+      String reference, long checkedHeight, ByteString argument) {
+    return new Proposal(
+        1,
+        "clerk",
+        1,
+        0,
+        List.of(Optional.of(argument)),
+        ByteString.copyFromUtf8(reference),
+        5,
+        100,
+        checkedHeight);
   }
 
   @Test

@@ -187,7 +187,7 @@ final class GeneratedLedger implements AutoCloseable {
             .map(
                 entry ->
                     BundleEntry.computeLeafHash(
-                        entry.computeId(networkId), entry.signature(), entry.result()))
+                        entry.computeId(networkId), entry.authorization(), entry.result()))
             .toList();
     MerkleTree tree = new MerkleTree(List.of(Endorsement.computeSubsetDigest(leafHashes)));
     BitSet subset = new BitSet();

@@ -102,7 +102,7 @@ public final class Endorser {
       return BundleEntry.computeLeafHash(id, signed.getSignature(), ByteString.EMPTY);
     }
     TransactionResult result = executeProposal(snapshot, proposal, id, signed.getSignature());
-    ByteString resultBytes = result.encode();
+    ByteString resultBytes = result.encode(proposal.arguments());
     checkSize(signed.getProposal().size() + resultBytes.size(), configuration);
     Hash leafHash = BundleEntry.computeLeafHash(id, signed.getSignature(), resultBytes);
     boolean hasExpectation = !signed.getExpectedLeafHash().isEmpty();

@@ -154,7 +154,7 @@ final class Generation {
                   ? contract.getFunctions(proposal.functionId()).getName()
                   : "";
           buffer.addTransaction(
-              function, TransactionResult.decode(contract.getId(), entry.result()), timeMs);
+              function, TransactionResult.decode(proposal, entry.result()), timeMs);
         }
       }
     }

@@ -136,8 +136,7 @@ final class HistoricalState implements StateReader {
     BundleEntry.Transaction transaction = findValidEntry(block, index);
     if (transaction != null) {
       Proposal proposal = Proposal.decode(transaction.proposal());
-      for (KeyEntry entry :
-          TransactionResult.decode(proposal.contractId(), transaction.result()).keys()) {
+      for (KeyEntry entry : TransactionResult.decode(proposal, transaction.result()).keys()) {
         if (entry.stateKey().equals(stateKey) && entry.change() instanceof Change.Write write) {
           FunctionDefinition function =
               proposal.functionId() < contract.getFunctionsCount()

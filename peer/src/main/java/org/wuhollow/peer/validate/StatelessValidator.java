@@ -55,12 +55,14 @@ final class StatelessValidator {
         case BundleEntry.BareHash(Hash leafHash) -> leafHashes.add(leafHash);
         case BundleEntry.Transaction entry -> {
           ids[i] = entry.computeId(configuration.getNetworkId());
-          leafHashes.add(BundleEntry.computeLeafHash(ids[i], entry.signature(), entry.result()));
+          leafHashes.add(
+              BundleEntry.computeLeafHash(ids[i], entry.authorization(), entry.result()));
         }
       }
     }
+    Hash sessionDigest = bundle.computeSessionDigest(configuration.getNetworkId());
     for (Endorsement endorsement : bundle.endorsements()) {
-      if (!endorsementVerifier.verify(configuration, endorsement, leafHashes)) {
+      if (!endorsementVerifier.verify(configuration, endorsement, sessionDigest, leafHashes)) {
         return rejectBundle(bytes, ValidityFlag.BAD_ENDORSEMENT);
       }
     }
@@ -80,7 +82,10 @@ final class StatelessValidator {
     }
     try {
       Bundle bundle = Bundle.decode(bytes);
-      return bundle.entries().size() > limits.getMaxBundleTransactions() ? null : bundle;
+      return bundle.entries().size() > limits.getMaxBundleTransactions()
+              || (bundle.session() != null && configuration.getRulesVersion() == 1)
+          ? null
+          : bundle;
     } catch (MalformedDataException e) {
       return null;
     }
@@ -98,11 +103,11 @@ final class StatelessValidator {
     Proposal proposal;
     TransactionResult result;
     try {
-      proposal = Proposal.decode(entry.proposal());
+      proposal = Proposal.decode(entry.proposal(), configuration.getRulesVersion());
       result =
           entry.isCancellation()
               ? null
-              : TransactionResult.decode(proposal.contractId(), entry.result());
+              : TransactionResult.decode(proposal, entry.result(), configuration.getRulesVersion());
     } catch (MalformedDataException e) {
       return Verdict.of(ValidityFlag.MALFORMED);
     }

@@ -139,14 +139,16 @@ class SessionServiceTest {
     assertThat(response.getOutcomes(0).getFailure().getCode())
         .isEqualTo(Failure.Code.RESULT_MISMATCH);
     ByteString result = response.getOutcomes(1).getResult();
-    assertThat(TransactionResult.decode(0, result).requiredOrganizations())
+    assertThat(
+            TransactionResult.decode(Proposal.decode(accepted.getProposal()), result)
+                .requiredOrganizations())
         .isEqualTo(OrganizationSet.of(1));
     Hash leafHash =
         BundleEntry.computeLeafHash(
             computeId(accepted.getProposal()), accepted.getSignature(), result);
     Endorsement endorsement =
         Endorsement.fromRootSignature(response.getRootSignature(), BitSet.valueOf(new long[] {1}));
-    assertThat(new EndorsementVerifier().verify(configuration, endorsement, List.of(leafHash)))
+    assertThat(new EndorsementVerifier().verify(configuration, endorsement, null, List.of(leafHash)))
         .isTrue();
   }
 

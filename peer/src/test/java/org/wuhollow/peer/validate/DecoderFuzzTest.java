@@ -63,7 +63,9 @@ class DecoderFuzzTest {
     BundleEntry.Transaction entry = transaction.toEntry(chain.getGenesis().getNetworkId());
     Block block = chain.appendTransactions(transaction, transaction, transaction);
     assertCanonical(entry.proposal(), bytes -> Proposal.decode(bytes).encode());
-    assertCanonical(entry.result(), bytes -> TransactionResult.decode(1, bytes).encode());
+    assertCanonical(
+        entry.result(),
+        bytes -> TransactionResult.decode(Proposal.decode(entry.proposal()), bytes).encode());
     assertCanonical(
         chain.endorse(List.of(transaction)).encode(), bytes -> Bundle.decode(bytes).encode());
     assertCanonical(block.getPayloads(1), bytes -> Batches.encode(Batches.decode(bytes)));

@@ -1,0 +1,86 @@
+package org.wuhollow.core.transaction;
+
+import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.codec.MalformedDataException;
+
+/**
+ * Encodes or decodes the values of one result that point to an argument instead of repeating it.
+ * Each argument serves once, so the values are never larger than their transaction.
+ */
+final class ArgumentPointers {
+  private static final int MIN_ARGUMENT_BYTES = 16;
+
+  private final List<Optional<ByteString>> arguments;
+
+  /** Bit i is set once a value points to argument i. */
+  private long usedArguments;
+
+  ArgumentPointers(List<Optional<ByteString>> arguments) {
+    this.arguments = arguments;
+  }
+
+  /** Returns {@code value} encoded around its longest available argument, or null without one. */
+  @Nullable ByteString encodeValue(ByteString value) {
+    int bestIndex = 0;
+    int bestOffset = 0;
+    int bestLength = 0;
+    for (int i = 0; i < arguments.size(); i++) {
+      ByteString argument = findAvailableArgument(i);
+      if (argument != null && argument.size() > bestLength && argument.size() <= value.size()) {
+        int offset = findOffset(value, argument);
+        if (offset >= 0) {
+          bestIndex = i;
+          bestOffset = offset;
+          bestLength = argument.size();
+        }
+      }
+    }
+    if (bestLength == 0) {
+      return null;
+    }
+    usedArguments |= 1L << bestIndex;
+    return new ByteWriter()
+        .writeBytes(value.substring(0, bestOffset))
+        .writeUvarint(bestIndex)
+        .writeBytes(value.substring(bestOffset + bestLength))
+        .toByteString();
+  }
+
+  ByteString decodeValue(ByteReader reader) {
+    ByteString prefix = reader.readBytes();
+    int index = reader.readInt("argument_index", 0, arguments.size() - 1);
+    ByteString argument = findAvailableArgument(index);
+    if (argument == null) {
+      throw new MalformedDataException("argument " + index + " is too short or already used");
+    }
+    usedArguments |= 1L << index;
+    return new ByteWriter()
+        .writeRaw(prefix)
+        .writeRaw(argument)
+        .writeRaw(reader.readBytes())
+        .toByteString();
+  }
+
+  private @Nullable ByteString findAvailableArgument(int index) {
+    ByteString argument = arguments.get(index).orElse(ByteString.EMPTY);
+    return argument.size() >= MIN_ARGUMENT_BYTES && (usedArguments & (1L << index)) == 0
+        ? argument
+        : null;
+  }
+
+  /** Tries only the first match of the argument's start, since a full search can be quadratic. */
+  private static int findOffset(ByteString value, ByteString argument) {
+    int offset =
+        value
+            .toString(StandardCharsets.ISO_8859_1)
+            .indexOf(
+                argument.substring(0, MIN_ARGUMENT_BYTES).toString(StandardCharsets.ISO_8859_1));
+    return offset >= 0 && value.substring(offset).startsWith(argument) ? offset : -1;
+  }
+}
