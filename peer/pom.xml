@@ -11,6 +11,10 @@
   <description>Endorsement, validation, commit and queries</description>
   <dependencies>
     <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-node</artifactId>
     </dependency>

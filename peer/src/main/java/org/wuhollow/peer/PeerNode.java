@@ -31,6 +31,7 @@ import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.recovery.Recovery;
+import org.wuhollow.peer.reference.OrganizationReferences;
 import org.wuhollow.peer.report.InspectionService;
 import org.wuhollow.peer.session.SessionService;
 import org.wuhollow.peer.snapshot.RecoveryService;
@@ -56,6 +57,7 @@ public final class PeerNode implements AutoCloseable {
   private volatile LongSupplier knownHeight = () -> 0;
   private volatile boolean isServing;
   private volatile Supplier<List<Map<String, Object>>> hotKeys = List::of;
+  private volatile Supplier<List<Long>> missingReferenceHeights = List::of;
 
   private PeerNode(NodeContext context, UnaryOperator<BindableService> serviceDecorator)
       throws IOException, InterruptedException {
@@ -164,6 +166,9 @@ public final class PeerNode implements AutoCloseable {
     if (self == null) {
       return;
     }
+    var references = new OrganizationReferences(context, self.getOrganizationId(), ledger);
+    resources.push(references);
+    missingReferenceHeights = references::listMissingHeights;
     SessionService sessions =
         SessionService.start(
             context,
@@ -189,7 +194,12 @@ public final class PeerNode implements AutoCloseable {
             () -> sumFileBytes(StateStores.getStateDirectory(context.getDirectory())));
     resources.push(recoveryService);
     List<BindableService> services =
-        List.of(synchronizer.getDeliveryService(), sessions, inspection, recoveryService);
+        List.of(
+            synchronizer.getDeliveryService(),
+            sessions,
+            inspection,
+            recoveryService,
+            references.getService());
     try {
       resources.push(context.startServer(services.stream().map(serviceDecorator).toList()));
     } catch (IOException e) {
@@ -201,11 +211,13 @@ public final class PeerNode implements AutoCloseable {
   private NodeStatus createStatus(Synchronizer.SyncStatus sync) {
     ChainHead head = ledger.getHead();
     boolean isMember = head.configuration().findPeer(context.getNodeId()) != null;
-    boolean isReady = isServing && isMember && ledger.isReady();
+    List<Long> missingHeights = missingReferenceHeights.get();
+    boolean isReady = isServing && isMember && ledger.isReady() && missingHeights.isEmpty();
     Map<String, Object> details = new LinkedHashMap<>(recovery.getProgress().describe());
     details.put("is_in_configuration", isMember);
     details.put("configuration_number", head.configuration().getNumber());
     details.put("first_height", ledger.getFirstHeight());
+    details.put("missing_reference_heights", missingHeights);
     details.put("received_height", sync.receivedHeight());
     details.put("known_height", sync.knownHeight());
     details.put("source_node_id", sync.sourceId());

@@ -148,7 +148,8 @@ class SessionServiceTest {
             computeId(accepted.getProposal()), accepted.getSignature(), result);
     Endorsement endorsement =
         Endorsement.fromRootSignature(response.getRootSignature(), BitSet.valueOf(new long[] {1}));
-    assertThat(new EndorsementVerifier().verify(configuration, endorsement, null, List.of(leafHash)))
+    assertThat(
+            new EndorsementVerifier().verify(configuration, endorsement, null, List.of(leafHash)))
         .isTrue();
   }
 

@@ -1,0 +1,63 @@
+package org.wuhollow.peer.reference;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+
+/**
+ * A split-block Bloom filter outside the heap. A key sets one bit in each word of one cache line.
+ * With 16 bits per key, about 0.1% of absent keys pass.
+ */
+final class BloomFilter implements AutoCloseable {
+  private static final int LINE_WORDS = 8;
+  private static final int LINE_BYTES = LINE_WORDS * Long.BYTES;
+  private static final int KEYS_PER_LINE = 32;
+  private static final ValueLayout.OfLong WORD =
+      ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
+
+  private final Arena arena = Arena.ofShared();
+  private final MemorySegment lines;
+
+  BloomFilter(long keyCapacity) {
+    lines = arena.allocate(computeSizeBytes(keyCapacity), LINE_BYTES);
+  }
+
+  static long computeSizeBytes(long keyCapacity) {
+    return (keyCapacity / KEYS_PER_LINE + 1) * LINE_BYTES;
+  }
+
+  MemorySegment getBytes() {
+    return lines;
+  }
+
+  void addKey(ReferenceKey key) {
+    long firstWord = getFirstWord(key);
+    for (int i = 0; i < LINE_WORDS; i++) {
+      lines.setAtIndex(
+          WORD, firstWord + i, lines.getAtIndex(WORD, firstWord + i) | getMask(key, i));
+    }
+  }
+
+  boolean mayContain(ReferenceKey key) {
+    long firstWord = getFirstWord(key);
+    long missingBits = 0;
+    for (int i = 0; i < LINE_WORDS; i++) {
+      missingBits |= getMask(key, i) & ~lines.getAtIndex(WORD, firstWord + i);
+    }
+    return missingBits == 0;
+  }
+
+  @Override
+  public void close() {
+    arena.close();
+  }
+
+  private long getFirstWord(ReferenceKey key) {
+    return Math.unsignedMultiplyHigh(key.high(), lines.byteSize() / LINE_BYTES) * LINE_WORDS;
+  }
+
+  private static long getMask(ReferenceKey key, int wordIndex) {
+    return 1L << ((key.low() >>> (6 * wordIndex)) & 63);
+  }
+}

@@ -1,0 +1,167 @@
+package org.wuhollow.peer.reference;
+
+import io.grpc.BindableService;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.peer.ledger.CommittedBlock;
+import org.wuhollow.peer.ledger.CommittedTransaction;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.OrderedConfigurationUpdate;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.storage.DamagedLogException;
+
+/** Connects the reference index to a peer's ledger, its endorser and its organization's peers. */
+public final class OrganizationReferences implements ReferenceChecker, AutoCloseable {
+  public static final String DIRECTORY_NAME = "reference-index";
+
+  private final Ledger ledger;
+  private final int organizationId;
+  private final ReferenceIndex index;
+  private final ReferenceService service;
+  private final HolderDescriber describer = new HolderDescriber(this::findBlock);
+
+  /** Call it on the commit thread, or while no block is being committed. */
+  public OrganizationReferences(NodeContext context, int organizationId, Ledger ledger) {
+    this.ledger = ledger;
+    this.organizationId = organizationId;
+    var owner = new RunHeader.Owner(ledger.getConfiguration().getNetworkId(), organizationId);
+    List<GapSource> gapSources =
+        List.of(
+            new StateKeySource(
+                ledger, organizationId, findLastVersion1Height(context.getGenesisConfiguration())),
+            selectByGapLength(
+                new StoredBlockSource(this::findBlock, owner),
+                new OrganizationPeerSource(
+                    () -> listOtherPeers(context.getNodeId()),
+                    context.getTransport()::createChannel)));
+    try {
+      var runs =
+          new RunDirectory(
+              context.getFileSystem(), context.getDataDirectory().resolve(DIRECTORY_NAME), owner);
+      index = new ReferenceIndex(runs, ledger.getHeight(), gapSources, context::reportFatalError);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open the reference index: " + e.getMessage(), e);
+    }
+    service = new ReferenceService(index, organizationId);
+    ledger.addCommitListener(this::indexBlock);
+    Gauge.builder("wuhollow.reference.index.entries", index::countFlushedHolders)
+        .register(context.getMeterRegistry());
+  }
+
+  public BindableService getService() {
+    return service;
+  }
+
+  /**
+   * Returns the first and last height of the lowest gap, or no heights if the index is complete.
+   */
+  public List<Long> listMissingHeights() {
+    return index.findGap().map(gap -> List.of(gap.first(), gap.last())).orElse(List.of());
+  }
+
+  @Override
+  public @Nullable Failure checkReference(Proposal proposal, long height) {
+    if (proposal.reference().isEmpty()) {
+      return null;
+    }
+    if (proposal.checkedHeight() > height) {
+      return createFailure(
+          Failure.Code.BEHIND,
+          "checked_height " + proposal.checkedHeight() + " is above the peer's height " + height);
+    }
+    try {
+      return index
+          .findHolder(ReferenceKey.of(proposal.reference()), height)
+          .map(holder -> describer.describeHolder(holder, proposal))
+          .orElse(null);
+    } catch (ReferenceIndex.IncompleteException e) {
+      return createFailure(
+          Failure.Code.UNAVAILABLE, "the peer's reference index is incomplete: " + e.getMessage());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return createFailure(Failure.Code.UNAVAILABLE, "the peer is stopping");
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    service.close();
+    index.close();
+  }
+
+  /** Blocks are about 70 times the size of a run for the same heights, but need no other peer. */
+  private static GapSource selectByGapLength(GapSource blocks, GapSource peers) {
+    return (gap, runs) ->
+        gap.last() - gap.first() < 4 * RecentHolders.MAX_TABLE_BLOCKS
+            ? blocks.fillGap(gap, runs) || peers.fillGap(gap, runs)
+            : peers.fillGap(gap, runs) || blocks.fillGap(gap, runs);
+  }
+
+  private static Failure createFailure(Failure.Code code, String message) {
+    return Failure.newBuilder().setCode(code).setMessage(message).build();
+  }
+
+  private void indexBlock(CommittedBlock block) {
+    List<Holder> holders = new ArrayList<>();
+    for (CommittedTransaction transaction : block.transactions()) {
+      if (transaction.proposal().organizationId() == organizationId) {
+        Holder holder =
+            Holder.fromTransaction(
+                transaction.proposal(),
+                transaction.id(),
+                transaction.flag(),
+                Versions.of(block.height(), transaction.index()));
+        if (holder != null) {
+          holders.add(holder);
+        }
+      }
+    }
+    try {
+      index.addBlock(block.height(), block.storedBlock().getFlags().size(), holders);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Optional<StoredBlock> findBlock(long height) {
+    try {
+      return height < ledger.getFirstHeight()
+          ? Optional.empty()
+          : Optional.of(ledger.readBlock(height));
+    } catch (DamagedLogException repairedInBackground) {
+      return Optional.empty();
+    }
+  }
+
+  private List<NodeDefinition> listOtherPeers(int ownNodeId) {
+    return ledger.getConfiguration().getPeers(organizationId).stream()
+        .filter(peer -> peer.getId() != ownNodeId)
+        .toList();
+  }
+
+  private long findLastVersion1Height(NetworkConfiguration genesis) {
+    if (genesis.getRulesVersion() > 1) {
+      return 0;
+    }
+    NetworkConfiguration configuration = genesis;
+    for (OrderedConfigurationUpdate update :
+        ledger.listOrderedUpdates(ledger.getConfiguration().getNumber())) {
+      configuration = configuration.applyUpdate(update.getUpdate());
+      if (configuration.getRulesVersion() > 1) {
+        return update.getHeight();
+      }
+    }
+    return ledger.getHeight();
+  }
+}

@@ -1,0 +1,102 @@
+package org.wuhollow.peer.reference;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.wuhollow.core.codec.Checksums;
+import org.wuhollow.storage.FileHandle;
+
+/** A file of 4 KiB pages, each of which ends in a checksum. Reads are thread-safe. */
+final class PageFile implements Closeable {
+  static final int PAGE_BYTES = 4096;
+  static final int CONTENT_BYTES = PAGE_BYTES - Integer.BYTES;
+  static final int BATCH_PAGES = 64;
+
+  /** Syncing in steps keeps the writeback from delaying the block log's fsync. */
+  private static final int SYNC_INTERVAL_PAGES = 1024;
+
+  private final Path path;
+  private final FileHandle handle;
+  private final HeightSpan span;
+  private long unsyncedPageCount;
+
+  PageFile(Path path, FileHandle handle, HeightSpan span) {
+    this.path = path;
+    this.handle = handle;
+    this.span = span;
+  }
+
+  /** Returns a view of the content of one of {@code pages}. */
+  static ByteBuffer getContent(ByteBuffer pages, int index) {
+    return pages.slice(index * PAGE_BYTES, CONTENT_BYTES);
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  HeightSpan getSpan() {
+    return span;
+  }
+
+  long countPages() throws IOException {
+    return handle.getSize() / PAGE_BYTES;
+  }
+
+  /** Throws {@link DamagedRunException} if a page cannot be read or fails its checksum. */
+  ByteBuffer readPages(long firstPage, int pageCount) {
+    ByteBuffer pages = ByteBuffer.allocate(pageCount * PAGE_BYTES);
+    try {
+      handle.readFully(firstPage * PAGE_BYTES, pages);
+    } catch (IOException e) {
+      throw new DamagedRunException(this, "page " + firstPage + " is unreadable: " + e);
+    }
+    verifyPages(firstPage, pages.flip());
+    return pages;
+  }
+
+  void verifyPages(long firstPage, ByteBuffer pages) {
+    for (int i = 0; i < pages.limit() / PAGE_BYTES; i++) {
+      if (pages.getInt(i * PAGE_BYTES + CONTENT_BYTES)
+          != computeChecksum(firstPage + i, getContent(pages, i))) {
+        throw new DamagedRunException(
+            this, "the checksum of page " + (firstPage + i) + " does not match");
+      }
+    }
+  }
+
+  /** Sets the checksums in {@code pages}, and writes them. */
+  void writePages(long firstPage, ByteBuffer pages) throws IOException {
+    int pageCount = pages.limit() / PAGE_BYTES;
+    for (int i = 0; i < pageCount; i++) {
+      pages.putInt(
+          i * PAGE_BYTES + CONTENT_BYTES, computeChecksum(firstPage + i, getContent(pages, i)));
+    }
+    handle.write(firstPage * PAGE_BYTES, pages);
+    unsyncedPageCount += pageCount;
+    if (unsyncedPageCount >= SYNC_INTERVAL_PAGES) {
+      sync();
+    }
+  }
+
+  void sync() throws IOException {
+    unsyncedPageCount = 0;
+    handle.sync();
+  }
+
+  @Override
+  public void close() throws IOException {
+    handle.close();
+  }
+
+  private int computeChecksum(long page, ByteBuffer content) {
+    return Checksums.computeCrc32c(
+        ByteBuffer.allocate(3 * Long.BYTES)
+            .putLong(span.first())
+            .putLong(span.last())
+            .putLong(page)
+            .flip(),
+        content);
+  }
+}

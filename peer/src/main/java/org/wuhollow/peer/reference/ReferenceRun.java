@@ -1,0 +1,160 @@
+package org.wuhollow.peer.reference;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable file with the holders of a span of heights, sorted by key. Thread-safe until it is
+ * closed. Every read can throw {@link DamagedRunException}.
+ */
+final class ReferenceRun implements Closeable {
+  /**
+   * Keys are uniform, so interpolation needs about three reads. Bisection bounds the worst case.
+   */
+  private static final int MAX_INTERPOLATION_STEPS = 8;
+
+  private final PageFile file;
+  private final RunHeader header;
+
+  /** Null until it is loaded, which a start does not wait for. */
+  private volatile @Nullable BloomFilter filter;
+
+  ReferenceRun(PageFile file, RunHeader header) {
+    this.file = file;
+    this.header = header;
+  }
+
+  HeightSpan getSpan() {
+    return file.getSpan();
+  }
+
+  long getHolderCount() {
+    return header.holderCount();
+  }
+
+  long countPages() {
+    return header.countPages();
+  }
+
+  boolean hasFilter() {
+    return filter != null;
+  }
+
+  void loadFilter() {
+    var loaded = new BloomFilter(header.filterCapacity());
+    try {
+      PageCursor pages = new PageCursor(header.getFirstFilterPage());
+      for (MemorySegment rest = loaded.getBytes(); rest.byteSize() > 0; ) {
+        long length = Math.min(rest.byteSize(), PageFile.CONTENT_BYTES);
+        rest =
+            rest.copyFrom(MemorySegment.ofBuffer(pages.readNextPage()).asSlice(0, length))
+                .asSlice(length);
+      }
+    } catch (RuntimeException e) {
+      loaded.close();
+      throw e;
+    }
+    filter = loaded;
+  }
+
+  @Nullable Holder findHolder(ReferenceKey key) {
+    BloomFilter loaded = filter;
+    return loaded == null || loaded.mayContain(key) ? searchPages(key) : null;
+  }
+
+  /** Returns at most {@code maxCount} whole pages. */
+  ByteBuffer readPages(long firstPage, int maxCount) {
+    return file.readPages(firstPage, Math.clamp(countPages() - firstPage, 0, maxCount));
+  }
+
+  Iterator<Holder> iterateInKeyOrder() {
+    PageCursor pages = new PageCursor(1);
+    return new Iterator<>() {
+      private ByteBuffer page = ByteBuffer.allocate(0);
+      private long nextIndex;
+
+      @Override
+      public boolean hasNext() {
+        return nextIndex < header.holderCount();
+      }
+
+      @Override
+      public Holder next() {
+        int indexInPage = (int) (nextIndex++ % RunHeader.HOLDERS_PER_PAGE);
+        page = indexInPage == 0 ? pages.readNextPage() : page;
+        return Holder.read(page, indexInPage);
+      }
+    };
+  }
+
+  @Override
+  public void close() throws IOException {
+    BloomFilter loaded = filter;
+    if (loaded != null) {
+      loaded.close();
+    }
+    file.close();
+  }
+
+  private @Nullable Holder searchPages(ReferenceKey key) {
+    long startPage = 1;
+    long endPage = header.getFirstFilterPage();
+    double startQuantile = 0;
+    double endQuantile = 1;
+    for (int step = 0; startPage < endPage; step++) {
+      double fraction =
+          step < MAX_INTERPOLATION_STEPS
+              ? (key.getQuantile() - startQuantile) / (endQuantile - startQuantile)
+              : 0.5;
+      long page =
+          Math.clamp(startPage + (long) (fraction * (endPage - startPage)), startPage, endPage - 1);
+      ByteBuffer records = file.readPages(page, 1);
+      int count = header.countHolders(page);
+      ReferenceKey firstKey = Holder.readKey(records, 0);
+      ReferenceKey lastKey = Holder.readKey(records, count - 1);
+      if (key.compareTo(firstKey) < 0) {
+        endPage = page;
+        endQuantile = firstKey.getQuantile();
+      } else if (key.compareTo(lastKey) > 0) {
+        startPage = page + 1;
+        startQuantile = lastKey.getQuantile();
+      } else {
+        return searchRecords(records, count, key);
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Holder searchRecords(ByteBuffer records, int count, ReferenceKey key) {
+    for (int i = 0; i < count; i++) {
+      if (Holder.readKey(records, i).equals(key)) {
+        return Holder.read(records, i);
+      }
+    }
+    return null;
+  }
+
+  /** Reads pages in order, a batch at a time. */
+  private final class PageCursor {
+    private long nextPage;
+    private ByteBuffer batch = ByteBuffer.allocate(0);
+    private int indexInBatch;
+
+    PageCursor(long firstPage) {
+      nextPage = firstPage;
+    }
+
+    ByteBuffer readNextPage() {
+      if (indexInBatch * PageFile.PAGE_BYTES == batch.limit()) {
+        batch = readPages(nextPage, PageFile.BATCH_PAGES);
+        indexInBatch = 0;
+      }
+      nextPage++;
+      return PageFile.getContent(batch, indexInBatch++);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package org.wuhollow.peer.reference;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
+import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.peer.concurrent.Throttle;
+import org.wuhollow.protocol.ReadReferencePagesRequest;
+import org.wuhollow.protocol.ReferencePages;
+import org.wuhollow.protocol.ReferenceServiceGrpc;
+import org.wuhollow.transport.CallerIdentity;
+
+/** Serves runs to the other peers of this peer's organization. */
+final class ReferenceService extends ReferenceServiceGrpc.ReferenceServiceImplBase
+    implements AutoCloseable {
+  private static final int RESPONSE_PAGES = 256;
+  private static final int MAX_PENDING_REQUESTS = 8;
+
+  private final ReferenceIndex index;
+  private final int organizationId;
+  private final ExecutorService executor = Threads.createPool("reference-reader", 1);
+  private final Semaphore permits = new Semaphore(MAX_PENDING_REQUESTS);
+  private final Throttle throttle = new Throttle(1, 60 << 20);
+
+  ReferenceService(ReferenceIndex index, int organizationId) {
+    this.index = index;
+    this.organizationId = organizationId;
+  }
+
+  @Override
+  public void readReferencePages(
+      ReadReferencePagesRequest request, StreamObserver<ReferencePages> responses) {
+    CallerIdentity caller = CallerIdentity.getCurrent();
+    if (!caller.isNode() || caller.organizationId() != organizationId) {
+      failRequest(
+          responses,
+          Status.PERMISSION_DENIED,
+          "only the nodes of this peer's organization may read its references");
+    } else if (request.getFirstPage() < 0) {
+      failRequest(responses, Status.INVALID_ARGUMENT, "first_page exceeds 2^63-1");
+    } else if (!permits.tryAcquire()) {
+      failRequest(
+          responses, Status.RESOURCE_EXHAUSTED, MAX_PENDING_REQUESTS + " requests are pending");
+    } else {
+      executor.execute(() -> answerRequest(request, responses));
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  private void answerRequest(
+      ReadReferencePagesRequest request, StreamObserver<ReferencePages> responses) {
+    long startNanos = System.nanoTime();
+    try {
+      Optional<ReferencePages> pages =
+          index.readRun(request.getHeight(), run -> readPages(run, request.getFirstPage()));
+      if (pages.isEmpty()) {
+        failRequest(
+            responses, Status.UNAVAILABLE, "no run covers height " + request.getHeight() + " yet");
+        return;
+      }
+      responses.onNext(pages.get());
+      responses.onCompleted();
+      throttle.pauseAfter(startNanos, pages.get().getPages().size());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      permits.release();
+    }
+  }
+
+  private static ReferencePages readPages(ReferenceRun run, long firstPage) {
+    return ReferencePages.newBuilder()
+        .setFirstHeight(run.getSpan().first())
+        .setLastHeight(run.getSpan().last())
+        .setPageCount(run.countPages())
+        .setHeaderPage(UnsafeByteOperations.unsafeWrap(run.readPages(0, 1)))
+        .setPages(UnsafeByteOperations.unsafeWrap(run.readPages(firstPage, RESPONSE_PAGES)))
+        .build();
+  }
+
+  private static void failRequest(StreamObserver<?> responses, Status status, String description) {
+    responses.onError(status.withDescription(description).asRuntimeException());
+  }
+}

@@ -1,0 +1,229 @@
+package org.wuhollow.peer.reference;
+
+import com.google.common.collect.Iterators;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.storage.FileSystem;
+
+/**
+ * The runs of one organization. Their spans can overlap or leave gaps, but none contains another.
+ * The file names are the only catalog. Thread-safe, except that only one thread may remove runs,
+ * and only that thread may use a run outside {@link #readRuns}.
+ */
+final class RunDirectory implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(RunDirectory.class);
+  private static final String TEMPORARY_SUFFIX = ".tmp";
+
+  /** Writes all pages of a run. */
+  @FunctionalInterface
+  interface Content {
+    void writeTo(PageFile file) throws IOException, InterruptedException;
+  }
+
+  private final FileSystem fileSystem;
+  private final Path directory;
+  private final RunHeader.Owner owner;
+  private final AtomicLong temporaryFileCount = new AtomicLong();
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+  private final Queue<ReferenceRun> redundantRuns = new ConcurrentLinkedQueue<>();
+
+  /** Ascending by height. */
+  private volatile List<ReferenceRun> runs = List.of();
+
+  RunDirectory(FileSystem fileSystem, Path directory, RunHeader.Owner owner) throws IOException {
+    this.fileSystem = fileSystem;
+    this.directory = directory;
+    this.owner = owner;
+    fileSystem.createDirectories(directory);
+    for (String name : fileSystem.listNames(directory)) {
+      Optional<HeightSpan> span = HeightSpan.parseFileName(name);
+      try {
+        if (span.isPresent()) {
+          publishRun(openRun(directory.resolve(name), span.get()));
+        } else if (name.endsWith(TEMPORARY_SUFFIX)) {
+          fileSystem.deleteIfExists(directory.resolve(name));
+        }
+      } catch (DamagedRunException e) {
+        removeDamagedRun(e);
+      }
+    }
+  }
+
+  List<ReferenceRun> listRuns() {
+    return runs;
+  }
+
+  /** No run is closed while {@code reader} runs. */
+  <T> Optional<T> readRuns(Function<List<ReferenceRun>, Optional<T>> reader) {
+    lock.readLock().lock();
+    try {
+      return reader.apply(runs);
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+
+  /** Returns the lowest span from height 1 to {@code lastHeight} that {@code runs} do not cover. */
+  static Optional<HeightSpan> findGap(List<ReferenceRun> runs, long lastHeight) {
+    long firstMissing = 1;
+    long lastMissing = lastHeight;
+    for (ReferenceRun run : runs) {
+      if (run.getSpan().first() > firstMissing) {
+        lastMissing = Math.min(lastHeight, run.getSpan().first() - 1);
+        break;
+      }
+      firstMissing = run.getSpan().last() + 1;
+    }
+    return firstMissing > lastMissing
+        ? Optional.empty()
+        : Optional.of(new HeightSpan(firstMissing, lastMissing));
+  }
+
+  void addTable(HeightSpan span, HolderTable table) throws IOException, InterruptedException {
+    addRun(span, encodeTable(table));
+  }
+
+  /** Adds one run for {@code tables}, which together may exceed the memory. */
+  void addTables(HeightSpan span, Iterator<HolderTable> tables)
+      throws IOException, InterruptedException {
+    List<Path> paths = new ArrayList<>();
+    List<ReferenceRun> parts = new ArrayList<>();
+    try {
+      while (tables.hasNext()) {
+        paths.add(writeTemporaryFile(span, encodeTable(tables.next())));
+        parts.add(openRun(paths.getLast(), span));
+      }
+      addMergedRun(span, parts, RunWriter.Pacer.NONE);
+    } finally {
+      for (ReferenceRun part : parts) {
+        part.close();
+      }
+      for (Path path : paths) {
+        fileSystem.deleteIfExists(path);
+      }
+    }
+  }
+
+  void addMergedRun(HeightSpan span, List<ReferenceRun> inputs, RunWriter.Pacer pacer)
+      throws IOException, InterruptedException {
+    Iterator<Holder> holders =
+        Iterators.mergeSorted(
+            inputs.stream().map(ReferenceRun::iterateInKeyOrder).toList(),
+            Holder.BY_KEY_THEN_POSITION);
+    long maxCount = inputs.stream().mapToLong(ReferenceRun::getHolderCount).sum();
+    addRun(span, file -> new RunWriter(file, pacer).writeRun(owner, holders, maxCount));
+  }
+
+  /** Adds a run durably. It replaces those whose spans it contains. */
+  void addRun(HeightSpan span, Content content) throws IOException, InterruptedException {
+    Path path = directory.resolve(span.toFileName());
+    fileSystem.rename(writeTemporaryFile(span, content), path);
+    fileSystem.syncDirectory(directory);
+    ReferenceRun run = openRun(path, span);
+    try {
+      run.loadFilter();
+    } catch (DamagedRunException e) {
+      run.close();
+      throw e;
+    }
+    publishRun(run);
+  }
+
+  /** Closes and deletes the runs that others have replaced. */
+  void removeRedundantRuns() throws IOException {
+    for (ReferenceRun run = redundantRuns.poll(); run != null; run = redundantRuns.poll()) {
+      run.close();
+      HeightSpan span = run.getSpan();
+      if (runs.stream().noneMatch(other -> other.getSpan().equals(span))) {
+        fileSystem.deleteIfExists(directory.resolve(span.toFileName()));
+      }
+    }
+  }
+
+  void removeDamagedRun(DamagedRunException damage) throws IOException {
+    LOG.warn("{}. Its references are indexed again.", damage.getMessage());
+    replaceRuns(damage.getSpan()::equals, List.of());
+    fileSystem.deleteIfExists(directory.resolve(damage.getSpan().toFileName()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    removeRedundantRuns();
+    replaceRuns(_ -> true, List.of());
+    while (!redundantRuns.isEmpty()) {
+      redundantRuns.remove().close();
+    }
+  }
+
+  private Content encodeTable(HolderTable table) {
+    return file ->
+        new RunWriter(file, RunWriter.Pacer.NONE)
+            .writeRun(owner, table.iterateInKeyOrder(), table.getSize());
+  }
+
+  private Path writeTemporaryFile(HeightSpan span, Content content)
+      throws IOException, InterruptedException {
+    Path path = directory.resolve(temporaryFileCount.incrementAndGet() + TEMPORARY_SUFFIX);
+    try (var file = new PageFile(path, fileSystem.openForWriting(path), span)) {
+      content.writeTo(file);
+      file.sync();
+      return path;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      fileSystem.deleteIfExists(path);
+      throw e;
+    }
+  }
+
+  private ReferenceRun openRun(Path path, HeightSpan span) throws IOException {
+    var file = new PageFile(path, fileSystem.openForReading(path), span);
+    try {
+      return new ReferenceRun(file, RunHeader.read(file, owner));
+    } catch (IOException | RuntimeException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  private void publishRun(ReferenceRun run) {
+    lock.writeLock().lock();
+    try {
+      if (runs.stream().anyMatch(other -> other.getSpan().contains(run.getSpan()))) {
+        redundantRuns.add(run);
+      } else {
+        replaceRuns(run.getSpan()::contains, List.of(run));
+      }
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  private void replaceRuns(Predicate<HeightSpan> isRemoved, List<ReferenceRun> added) {
+    lock.writeLock().lock();
+    try {
+      List<ReferenceRun> remaining = new ArrayList<>(added);
+      for (ReferenceRun run : runs) {
+        (isRemoved.test(run.getSpan()) ? redundantRuns : remaining).add(run);
+      }
+      remaining.sort(Comparator.comparingLong(run -> run.getSpan().first()));
+      runs = List.copyOf(remaining);
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+}

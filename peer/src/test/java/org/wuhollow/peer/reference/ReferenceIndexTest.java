@@ -1,0 +1,236 @@
+package org.wuhollow.peer.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.storage.FileHandle;
+import org.wuhollow.testsupport.InMemoryFileSystem;
+
+class ReferenceIndexTest {
+  private static final Path DIRECTORY = Path.of("/data/reference-index");
+  private static final RunHeader.Owner OWNER = new RunHeader.Owner(new Hash(1, 2, 3, 4), 7);
+  private static final int HOLDERS_PER_BLOCK = 1_000;
+
+  private final InMemoryFileSystem fileSystem = new InMemoryFileSystem();
+  private final Queue<Throwable> fatalErrors = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean areBlocksOnline = new AtomicBoolean();
+
+  @AfterEach
+  void checkFatalErrors() {
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void findsEveryHolderAcrossFlushesMergesAndARestart() throws Exception {
+    try (ReferenceIndex index = openIndex(0)) {
+      for (int height = 1; height <= 400; height++) {
+        addBlocks(index, height, height);
+        assertHolder(index, 1 + height / 2, height);
+        assertHolder(index, height, height);
+      }
+      waitUntil(
+          () ->
+              listRunNames().stream()
+                  .anyMatch(
+                      name ->
+                          name.startsWith("0".repeat(19) + "1-")
+                              && HeightSpan.parseFileName(name).orElseThrow().last() > 200));
+    }
+    try (ReferenceIndex index = openIndex(400)) {
+      for (int height = 1; height <= 400; height++) {
+        for (Holder holder : createHolders(height).subList(0, 100)) {
+          assertThat(index.findHolder(holder.key(), 400)).contains(holder);
+        }
+      }
+      for (Holder unused : createHolders(401)) {
+        assertThat(index.findHolder(unused.key(), 400)).isEmpty();
+      }
+      assertThat(index.findHolder(createHolder(300, 0).key(), 299)).isEmpty();
+    }
+  }
+
+  @Test
+  void reportsNoReferenceAsUnusedUntilAGapIsFilled() throws Exception {
+    try (ReferenceIndex index = openIndex(0)) {
+      addBlocks(index, 1, 5);
+    }
+    try (ReferenceIndex index = openIndex(20)) {
+      addBlocks(index, 21, 22);
+      assertThat(index.findGap()).contains(new HeightSpan(6, 20));
+      assertIncomplete(index, 22);
+      areBlocksOnline.set(true);
+      waitUntil(() -> index.findGap().isEmpty());
+      for (int height = 1; height <= 22; height++) {
+        assertHolder(index, height, 22);
+      }
+    }
+  }
+
+  @Test
+  void damageToAnyPageNeverHidesAHolder() throws Exception {
+    try (ReferenceIndex index = openIndex(0)) {
+      addBlocks(index, 1, 1);
+    }
+    areBlocksOnline.set(true);
+    Random random = new Random(1);
+    long pageCount = new RunHeader(OWNER, HOLDERS_PER_BLOCK, HOLDERS_PER_BLOCK).countPages();
+    for (long page = 0; page < pageCount; page++) {
+      try (FileHandle file =
+          fileSystem.openForWriting(DIRECTORY.resolve(listRunNames().getFirst()))) {
+        file.write(page * PageFile.PAGE_BYTES + random.nextInt(16), ByteBuffer.allocate(500));
+      }
+      try (ReferenceIndex index = openIndex(1)) {
+        for (Holder holder : createHolders(1)) {
+          waitUntil(
+              () -> {
+                try {
+                  assertThat(index.findHolder(holder.key(), 1)).contains(holder);
+                  return true;
+                } catch (ReferenceIndex.IncompleteException e) {
+                  return false;
+                }
+              });
+        }
+      }
+    }
+  }
+
+  @Test
+  void refusesTheRunsOfAnotherOrganization() throws Exception {
+    try (var runs =
+        new RunDirectory(fileSystem, DIRECTORY, new RunHeader.Owner(OWNER.networkId(), 8))) {
+      runs.addTable(new HeightSpan(1, 3), new HolderTable());
+    }
+    try (ReferenceIndex index = openIndex(3)) {
+      assertIncomplete(index, 3);
+    }
+  }
+
+  @Test
+  void acceptsBlocksAgainAfterTheLedgerLostThem() throws Exception {
+    for (int height = 0; height < 6; height += 2) {
+      try (ReferenceIndex index = openIndex(height)) {
+        addBlocks(index, height + 1, height + 2);
+      }
+    }
+    try (ReferenceIndex index = openIndex(1)) {
+      assertThat(index.findHolder(createHolder(3, 0).key(), 1)).isEmpty();
+      addBlocks(index, 2, 8);
+    }
+    try (ReferenceIndex index = openIndex(8)) {
+      for (int height = 1; height <= 8; height++) {
+        assertHolder(index, height, 8);
+      }
+    }
+  }
+
+  @Test
+  void mergesKeepTheRunCountAndTheRewritesLogarithmic() {
+    Random random = new Random(1);
+    List<Long> sizes = new ArrayList<>();
+    long addedCount = 0;
+    long rewrittenCount = 0;
+    for (int i = 0; i < 3_000; i++) {
+      sizes.add(random.nextLong(30_000, 65_000));
+      addedCount += sizes.getLast();
+      for (List<Long> inputs = MergePolicy.selectRuns(sizes, size -> size);
+          !inputs.isEmpty();
+          inputs = MergePolicy.selectRuns(sizes, size -> size)) {
+        long total = inputs.stream().mapToLong(size -> size).sum();
+        inputs.clear();
+        inputs.add(total);
+        rewrittenCount += total;
+      }
+      assertThat(sizes).hasSizeLessThan(25);
+    }
+    assertThat(rewrittenCount).isLessThan(6 * addedCount);
+  }
+
+  private ReferenceIndex openIndex(long height) throws IOException {
+    return new ReferenceIndex(
+        new RunDirectory(fileSystem, DIRECTORY, OWNER),
+        height,
+        List.of(this::fillGap),
+        fatalErrors::add);
+  }
+
+  private boolean fillGap(HeightSpan gap, RunDirectory runs)
+      throws IOException, InterruptedException {
+    if (!areBlocksOnline.get()) {
+      return false;
+    }
+    runs.addTables(
+        gap,
+        LongStream.rangeClosed(gap.first(), gap.last())
+            .mapToObj(
+                height -> {
+                  var table = new HolderTable();
+                  createHolders(height).forEach(table::addHolder);
+                  return table;
+                })
+            .iterator());
+    return true;
+  }
+
+  private List<String> listRunNames() throws IOException {
+    return fileSystem.listNames(DIRECTORY).stream().filter(name -> name.endsWith(".run")).toList();
+  }
+
+  private static void addBlocks(ReferenceIndex index, int firstHeight, int lastHeight)
+      throws InterruptedException {
+    for (long height = firstHeight; height <= lastHeight; height++) {
+      index.addBlock(height, HOLDERS_PER_BLOCK, createHolders(height));
+    }
+  }
+
+  private static void assertHolder(ReferenceIndex index, int holderHeight, int height)
+      throws InterruptedException {
+    Holder expected = createHolder(holderHeight, height % HOLDERS_PER_BLOCK);
+    assertThat(index.findHolder(expected.key(), height)).contains(expected);
+  }
+
+  private static void assertIncomplete(ReferenceIndex index, long height) {
+    assertThatThrownBy(() -> index.findHolder(new ReferenceKey(0, 0), height))
+        .isInstanceOf(ReferenceIndex.IncompleteException.class);
+  }
+
+  private static List<Holder> createHolders(long height) {
+    return IntStream.range(0, HOLDERS_PER_BLOCK).mapToObj(i -> createHolder(height, i)).toList();
+  }
+
+  private static Holder createHolder(long height, int index) {
+    return new Holder(
+        ReferenceKey.of(ByteString.copyFromUtf8(height + "/" + index)),
+        Versions.of(height, index),
+        index % 2 == 0 ? ValidityFlag.VALID : ValidityFlag.REJECTED,
+        -index,
+        new Hash(height, index, -1, 5));
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+    while (!condition.call()) {
+      assertThat(deadlineNanos - System.nanoTime()).as("remaining timeout").isPositive();
+      Thread.sleep(5);
+    }
+  }
+}
