@@ -8,6 +8,8 @@ public enum ErrorCode {
   INVALID_REQUEST,
   /** The identity is unknown or revoked, or its key is wrong. */
   UNAUTHORIZED,
+  /** Another request, with a different contract, function or arguments, holds the reference. */
+  REFERENCE_REUSED,
   /** The contract threw an unexpected exception, or exceeded its time or memory. */
   CONTRACT_FAILED,
   /** Other transactions kept changing the keys until the retry budget or the timeout ran out. */
@@ -16,6 +18,8 @@ public enum ErrorCode {
   OVERLOADED,
   /** A node or organization that the call needs did not answer before the timeout. */
   UNAVAILABLE,
+  /** The client stopped waiting for the verdict of a transaction that can still commit. */
+  TIMEOUT,
   /** The client was closed. */
   CLOSED
 }

@@ -2,7 +2,10 @@ package org.wuhollow.client;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.wuhollow.client.grpc.ClientFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -14,8 +17,8 @@ import org.wuhollow.protocol.TransactionStatus;
  * network. All instances in a JVM share their threads; each connects to a node on first use.
  *
  * <p>A call that starts after another has completed sees at least that call's height, so a client
- * reads its own writes. Futures other than that of {@link #submit} fail with {@link
- * LedgerException}.
+ * reads its own writes. Futures other than those of {@link #submit} and {@link #cancel} fail with
+ * {@link LedgerException}.
  */
 public interface LedgerClient extends AutoCloseable {
   /** Opens a client with the genesis and TLS keys in {@code organizationDirectory}. */
@@ -23,8 +26,41 @@ public interface LedgerClient extends AutoCloseable {
     return ClientFactory.openClient(organizationDirectory);
   }
 
+  /**
+   * Opens a client whose futures complete on {@code callbackExecutor} instead of a virtual thread
+   * each. With {@code Runnable::run}, callbacks run on the event loop and must not block.
+   */
+  static LedgerClient open(Path organizationDirectory, Executor callbackExecutor)
+      throws IOException {
+    return ClientFactory.openClient(organizationDirectory, callbackExecutor);
+  }
+
   /** Endorses and orders {@code operation}, with retries, and applies it at most once. */
   CompletableFuture<Outcome> submit(Operation operation);
+
+  /**
+   * Settles {@code reference} as never applied, unless it is settled already. The outcome is that
+   * of whichever transaction holds the reference, so it can be {@link Outcome.AlreadyCommitted}.
+   */
+  CompletableFuture<Outcome> cancel(ClientIdentity identity, String reference, Duration timeout);
+
+  /** Cancels {@code reference} within {@link Operation#DEFAULT_TIMEOUT}. */
+  default CompletableFuture<Outcome> cancel(ClientIdentity identity, String reference) {
+    return cancel(identity, reference, Operation.DEFAULT_TIMEOUT);
+  }
+
+  /**
+   * Looks up the {@link Outcome.AlreadyCommitted} or {@link Outcome.Rejected} that holds {@code
+   * reference}. Empty means not settled so far: a pending transaction can still take it.
+   */
+  CompletableFuture<Optional<Outcome.Settled>> findOutcome(
+      ClientIdentity identity, String reference);
+
+  /**
+   * Executes {@code operation} at a peer of this organization. Ignores its reference, and orders
+   * nothing.
+   */
+  CompletableFuture<Simulation> simulate(Operation operation);
 
   /** Runs {@code query} at a peer of this organization. */
   CompletableFuture<QueryResult> evaluate(Query query);

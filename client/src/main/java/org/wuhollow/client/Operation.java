@@ -2,101 +2,117 @@ package org.wuhollow.client;
 
 import java.time.Duration;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.internal.GeneratedReference;
 
-/**
- * One business action, however many transactions it takes.
- *
- * @param reference the caller's idempotency key, unique within its organization and at most 128
- *     bytes of UTF-8, or empty for none
- * @param timeout when to stop trying; cancelling a pending transaction can take 3 s more
- * @param minHeight the lowest height at which the contract may run
- * @param isDuplicated also submits each endorsed transaction, unchanged, through a second orderer
- */
-public record Operation(
-    ClientIdentity identity,
-    String contract,
-    String function,
-    Map<String, String> arguments,
-    String reference,
-    Duration timeout,
-    long minHeight,
-    AttemptListener listener,
-    boolean isDuplicated) {
+/** One business action, however many transactions it takes. It is immutable. */
+public final class Operation {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
-  public Operation {
-    arguments = Map.copyOf(arguments);
+  private record Call(
+      ClientIdentity identity, String contract, String function, Map<String, String> arguments) {}
+
+  private final Call call;
+  private final String reference;
+  private final @Nullable GeneratedReference generatedReference;
+  private final Duration timeout;
+  private final long minHeight;
+  private final AttemptListener listener;
+
+  private Operation(
+      Call call,
+      String reference,
+      @Nullable GeneratedReference generatedReference,
+      Duration timeout,
+      long minHeight,
+      AttemptListener listener) {
     CallLimits.check(timeout, minHeight);
+    this.call = call;
+    this.reference = reference;
+    this.generatedReference = generatedReference;
+    this.timeout = timeout;
+    this.minHeight = minHeight;
+    this.listener = listener;
   }
 
   public static Operation of(
       ClientIdentity identity, String contract, String function, Map<String, String> arguments) {
-    return new Operation(
-        identity,
-        contract,
-        function,
-        arguments,
-        "",
-        DEFAULT_TIMEOUT,
-        0,
-        AttemptListener.NONE,
-        false);
+    Call call = new Call(identity, contract, function, Map.copyOf(arguments));
+    return new Operation(call, "", null, DEFAULT_TIMEOUT, 0, AttemptListener.NONE);
   }
 
+  /**
+   * Sets the caller's idempotency key: unique within its organization and at most 128 bytes of
+   * UTF-8, or empty for none.
+   */
   public Operation withReference(String reference) {
-    return new Operation(
-        identity,
-        contract,
-        function,
-        arguments,
-        reference,
-        timeout,
-        minHeight,
-        listener,
-        isDuplicated);
+    return new Operation(call, reference, null, timeout, minHeight, listener);
   }
 
+  /**
+   * Sets a random UUID as the reference. If the contract rejects the first submission, nothing is
+   * ordered, so pass {@link #reference} to another caller only after that submission has ended.
+   */
+  public Operation withGeneratedReference() {
+    GeneratedReference generated = new GeneratedReference();
+    return new Operation(call, generated.getText(), generated, timeout, minHeight, listener);
+  }
+
+  /** Sets when to stop trying. Cancelling a pending transaction can take 3 s more. */
   public Operation withTimeout(Duration timeout) {
-    return new Operation(
-        identity,
-        contract,
-        function,
-        arguments,
-        reference,
-        timeout,
-        minHeight,
-        listener,
-        isDuplicated);
+    return new Operation(call, reference, generatedReference, timeout, minHeight, listener);
   }
 
+  /** Sets the lowest height at which the contract may run. */
   public Operation withMinHeight(long minHeight) {
-    return new Operation(
-        identity,
-        contract,
-        function,
-        arguments,
-        reference,
-        timeout,
-        minHeight,
-        listener,
-        isDuplicated);
+    return new Operation(call, reference, generatedReference, timeout, minHeight, listener);
   }
 
   public Operation withListener(AttemptListener listener) {
-    return new Operation(
-        identity,
-        contract,
-        function,
-        arguments,
-        reference,
-        timeout,
-        minHeight,
-        listener,
-        isDuplicated);
+    return new Operation(call, reference, generatedReference, timeout, minHeight, listener);
   }
 
-  public Operation withDuplicateSubmission() {
-    return new Operation(
-        identity, contract, function, arguments, reference, timeout, minHeight, listener, true);
+  public ClientIdentity identity() {
+    return call.identity();
+  }
+
+  public String contract() {
+    return call.contract();
+  }
+
+  public String function() {
+    return call.function();
+  }
+
+  public Map<String, String> arguments() {
+    return call.arguments();
+  }
+
+  /** Returns "" if the operation has no reference. */
+  public String reference() {
+    return reference;
+  }
+
+  /** For the SDK's own use. */
+  public @Nullable GeneratedReference generatedReference() {
+    return generatedReference;
+  }
+
+  public Duration timeout() {
+    return timeout;
+  }
+
+  public long minHeight() {
+    return minHeight;
+  }
+
+  public AttemptListener listener() {
+    return listener;
+  }
+
+  @Override
+  public String toString() {
+    return "%s.%s%s by %s, reference \"%s\""
+        .formatted(contract(), function(), arguments(), identity(), reference);
   }
 }

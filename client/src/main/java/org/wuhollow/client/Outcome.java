@@ -4,35 +4,67 @@ import com.google.protobuf.ByteString;
 import org.wuhollow.core.crypto.Hash;
 
 /**
- * How an operation ended. After {@link Rejected}, {@link Failed} and {@link Refused} it has not
- * been applied and never will be. Only {@link Unresolved} leaves that open.
+ * How a call ended. With a reference, a {@link Settled} outcome holds for every call under that
+ * reference, earlier or later. {@link Unsettled} and {@link Failed} say nothing about other calls.
  */
 public sealed interface Outcome {
-  /** The number of distinct transactions of the operation that were sent to an orderer. */
+  /** The number of distinct transactions of this call that were sent to an orderer. */
   int orderedAttemptCount();
+
+  /** Final: every repeat under the same reference gets the same verdict. */
+  sealed interface Settled extends Outcome {
+    long height();
+  }
+
+  /** Not settled: repeat the operation with the same reference, or cancel the reference. */
+  sealed interface Unsettled extends Outcome {
+    ErrorCode code();
+
+    String message();
+  }
 
   /** Applied by this call, as transaction {@code index} of block {@code height}. */
   record Committed(
       Hash transactionId, long height, int index, ByteString returnValue, int orderedAttemptCount)
-      implements Outcome {}
-
-  /** Not applied by this call, because the earlier transaction named here holds its reference. */
-  record AlreadyCommitted(Hash transactionId, long height, int index, int orderedAttemptCount)
-      implements Outcome {}
-
-  /** A rule of the contract, or the bound of a delta, forbids the operation at {@code height}. */
-  record Rejected(String message, long height, int orderedAttemptCount) implements Outcome {}
-
-  /** Ended by something other than the contract's rules or the network's capacity. */
-  record Failed(ErrorCode code, String message, int orderedAttemptCount) implements Outcome {}
-
-  /** {@code OVERLOADED}, {@code UNAVAILABLE} or {@code CLOSED}: safe to submit again later. */
-  record Refused(ErrorCode code, String message, int orderedAttemptCount) implements Outcome {}
+      implements Settled {}
 
   /**
-   * The transaction has no final status yet and can still commit. Use {@link
-   * LedgerClient#getStatus}, or submit again with the same reference.
+   * Applied by the transaction of another call, which holds the reference.
+   *
+   * @param returnValue empty if that transaction was committed under rules version 1
+   */
+  record AlreadyCommitted(
+      Hash transactionId, long height, int index, ByteString returnValue, int orderedAttemptCount)
+      implements Settled {}
+
+  /**
+   * Never applied: a rule of the contract or the bound of a delta forbade it at {@code height}, or
+   * its reference was cancelled. Under a caller's reference, block {@code height} records that.
+   */
+  record Rejected(String message, long height, boolean isCancellation, int orderedAttemptCount)
+      implements Settled {}
+
+  /**
+   * The request is wrong: {@code INVALID_REQUEST}, {@code UNAUTHORIZED} or {@code
+   * REFERENCE_REUSED}. No transaction of this call can commit.
+   */
+  record Failed(ErrorCode code, String message, int orderedAttemptCount) implements Outcome {}
+
+  /**
+   * {@code OVERLOADED}, {@code UNAVAILABLE}, {@code CONFLICT}, {@code CONTRACT_FAILED} or {@code
+   * CLOSED}. No transaction of this call can commit.
+   */
+  record Refused(ErrorCode code, String message, int orderedAttemptCount) implements Unsettled {}
+
+  /**
+   * A transaction of this call has no final status yet and can still commit. Without a reference,
+   * use {@link LedgerClient#getStatus}.
    */
   record Unresolved(Hash transactionId, long expiryHeight, String message, int orderedAttemptCount)
-      implements Outcome {}
+      implements Unsettled {
+    @Override
+    public ErrorCode code() {
+      return ErrorCode.TIMEOUT;
+    }
+  }
 }

@@ -57,7 +57,7 @@ final class FakeNetwork implements Connector {
 
   LedgerClient openClient(NetworkConfiguration genesis, int organizationId, long seed) {
     return new DefaultLedgerClient(
-        loop, this, genesis, "member" + organizationId, new SplittableRandom(seed));
+        loop, loop::execute, this, genesis, "member" + organizationId, new SplittableRandom(seed));
   }
 
   FakePeer getPeer(int peerId) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.client.FakeNetwork.createIncrement;
 import static org.wuhollow.client.FakeNetwork.createQuery;
 
+import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.client.FakeNetwork.Completion;
+import org.wuhollow.client.internal.DuplicatingListener;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.Policies;
 import org.wuhollow.core.crypto.Hash;
@@ -153,13 +155,13 @@ class SubmissionTest extends SimulatedClientTest {
         runExpecting(
             Outcome.AlreadyCommitted.class, createIncrement("c").withReference("ticket-7"));
     Hash holderId = ((Outcome.Committed) loop.await(first)).transactionId();
-    assertThat(racing).isEqualTo(new Outcome.AlreadyCommitted(holderId, 1, 0, 1));
-    assertThat(later).isEqualTo(new Outcome.AlreadyCommitted(holderId, 1, 0, 0));
+    assertThat(racing).isEqualTo(new Outcome.AlreadyCommitted(holderId, 1, 0, ByteString.EMPTY, 1));
+    assertThat(later).isEqualTo(new Outcome.AlreadyCommitted(holderId, 1, 0, ByteString.EMPTY, 0));
   }
 
   @Test
   void submitsUnchangedDuplicateThroughSecondOrderer() {
-    runExpecting(Outcome.Committed.class, createIncrement("a").withDuplicateSubmission());
+    runExpecting(Outcome.Committed.class, DuplicatingListener.addTo(createIncrement("a")));
     assertThat(network.getOrderer(103).receivedBundles)
         .hasSize(1)
         .isEqualTo(network.getOrderer(101).receivedBundles);

@@ -31,6 +31,7 @@ import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
+import org.wuhollow.client.internal.DuplicatingListener;
 import org.wuhollow.client.reader.BlockSummary;
 import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.EventFilter;
@@ -197,9 +198,9 @@ class ReportEventProofTest {
     Outcome.Committed committed =
         commit(
             TRADER,
-            createOperation(TRADER, "register_site site=referenced location=x license=y")
-                .withReference("order 17")
-                .withDuplicateSubmission());
+            DuplicatingListener.addTo(
+                createOperation(TRADER, "register_site site=referenced location=x license=y")
+                    .withReference("order 17")));
     JsonNode status =
         cluster
             .runCommand(
@@ -310,8 +311,9 @@ class ReportEventProofTest {
         expectedIds.add(
             commit(
                     BANK,
-                    createOperation(BANK, "deposit_cash owner=trader1 amount=1 account=" + signal)
-                        .withDuplicateSubmission())
+                    DuplicatingListener.addTo(
+                        createOperation(
+                            BANK, "deposit_cash owner=trader1 amount=1 account=" + signal)))
                 .transactionId());
         long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
         while (stream.getCursor().height() < height) {

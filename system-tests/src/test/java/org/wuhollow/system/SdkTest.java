@@ -22,6 +22,7 @@ import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.Query;
 import org.wuhollow.client.QueryResult;
+import org.wuhollow.client.internal.DuplicatingListener;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.SigningKey;
@@ -74,12 +75,16 @@ class SdkTest {
   @Test
   void appliesReferenceAndDuplicateOnce() throws IOException {
     awaitCommit(client.submit(createOpening(admin, "once")));
-    Operation deposit = createDeposit("once").withReference("slip-1").withDuplicateSubmission();
+    Operation deposit = DuplicatingListener.addTo(createDeposit("once").withReference("slip-1"));
     Outcome.Committed committed = awaitCommit(client.submit(deposit));
     assertThat(client.submit(deposit).join())
         .isEqualTo(
             new Outcome.AlreadyCommitted(
-                committed.transactionId(), committed.height(), committed.index(), 0));
+                committed.transactionId(),
+                committed.height(),
+                committed.index(),
+                ByteString.EMPTY,
+                0));
     assertThat(client.getStatus(committed.transactionId(), 0).join().getFlag())
         .isEqualTo(ValidityFlag.VALID);
     assertThat(readBalance("once")).isEqualTo("1.00");

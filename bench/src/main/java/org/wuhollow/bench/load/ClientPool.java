@@ -34,6 +34,7 @@ import org.wuhollow.client.Outcome.Rejected;
 import org.wuhollow.client.Outcome.Unresolved;
 import org.wuhollow.client.Query;
 import org.wuhollow.client.QueryResult;
+import org.wuhollow.client.internal.DuplicatingListener;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.grain.GrainContract;
 import org.wuhollow.protocol.HistoryEvent;
@@ -123,20 +124,15 @@ final class ClientPool implements CallSender, AutoCloseable {
     CallHistory callHistory = recordCall(call, instance, identity);
     var listener = new TraceCapture(callHistory == null ? CallHistory.NONE : callHistory);
     var operation =
-        new Operation(
-            identity,
-            GrainContract.NAME,
-            call.kind().getFunctionName(),
-            call.arguments(),
-            reference,
-            timeout,
-            call.minHeight(),
-            listener,
-            isDuplicated);
+        Operation.of(identity, GrainContract.NAME, call.kind().getFunctionName(), call.arguments())
+            .withReference(reference)
+            .withTimeout(timeout)
+            .withMinHeight(call.minHeight())
+            .withListener(listener);
     var _ =
         instance
             .client
-            .submit(operation)
+            .submit(isDuplicated ? DuplicatingListener.addTo(operation) : operation)
             .thenAccept(
                 outcome -> {
                   CallResult result =

@@ -26,7 +26,7 @@ final class OutcomePrinter {
                 value.isEmpty() ? "" : System.lineSeparator() + value));
         yield ExitCodes.SUCCESS;
       }
-      case Outcome.AlreadyCommitted(var id, long height, int index, _) -> {
+      case Outcome.AlreadyCommitted(var id, long height, int index, _, _) -> {
         output.printResult(
             describeCommit("already_committed", id, height, index),
             String.format(
@@ -37,7 +37,7 @@ final class OutcomePrinter {
                 index));
         yield ExitCodes.SUCCESS;
       }
-      case Outcome.Rejected(var message, long height, _) ->
+      case Outcome.Rejected(var message, long height, _, _) ->
           printFailure(output, createDocument("rejected").put("height", height), message);
       case Outcome.Failed(var code, var message, _) ->
           printFailure(output, createDocument("failed").put("code", code.name()), message);

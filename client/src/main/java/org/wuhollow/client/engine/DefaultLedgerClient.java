@@ -3,13 +3,16 @@ package org.wuhollow.client.engine;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
@@ -17,6 +20,7 @@ import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.Query;
 import org.wuhollow.client.QueryResult;
+import org.wuhollow.client.Simulation;
 import org.wuhollow.client.connection.Connector;
 import org.wuhollow.client.routing.ConfigurationFollower;
 import org.wuhollow.client.routing.HeightWaiter;
@@ -44,6 +48,7 @@ public final class DefaultLedgerClient implements LedgerClient {
 
   private final BatchingWindow<Runnable> inbox;
   private final StoppableEventLoop loop;
+  private final Executor callbackExecutor;
   private final Connector connector;
   private final Topology topology;
   private final ConfigurationFollower follower;
@@ -56,6 +61,7 @@ public final class DefaultLedgerClient implements LedgerClient {
   /** Uses {@code random} for jitter only. */
   public DefaultLedgerClient(
       EventLoop sharedLoop,
+      Executor callbackExecutor,
       Connector connector,
       NetworkConfiguration configuration,
       String organizationName,
@@ -65,6 +71,7 @@ public final class DefaultLedgerClient implements LedgerClient {
             MAX_INBOX_BATCH_SIZE, tasks -> tasks.forEach(DefaultLedgerClient::runLogged));
     inbox.setInterval(INBOX_INTERVAL);
     this.loop = new StoppableEventLoop(sharedLoop);
+    this.callbackExecutor = callbackExecutor;
     this.connector = connector;
     this.topology = new Topology(loop, connector, configuration, organizationName, random);
     this.follower = new ConfigurationFollower(topology);
@@ -93,6 +100,27 @@ public final class DefaultLedgerClient implements LedgerClient {
                 () -> ContractCall.resolve(getConfiguration(), operation),
                 call::complete));
     return future;
+  }
+
+  @Override
+  public CompletableFuture<Outcome> cancel(
+      ClientIdentity identity, String reference, Duration timeout) {
+    return CompletableFuture.completedFuture(toOutcome(createRulesVersionError()));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Outcome.Settled>> findOutcome(
+      ClientIdentity identity, String reference) {
+    return CompletableFuture.failedFuture(createRulesVersionError());
+  }
+
+  @Override
+  public CompletableFuture<Simulation> simulate(Operation operation) {
+    return CompletableFuture.failedFuture(createRulesVersionError());
+  }
+
+  private static LedgerException createRulesVersionError() {
+    return new LedgerException(ErrorCode.UNAVAILABLE, "the call needs rules version 2");
   }
 
   @Override
@@ -236,7 +264,7 @@ public final class DefaultLedgerClient implements LedgerClient {
 
   private void deliver(Runnable completion) {
     openCallCount.decrementAndGet();
-    loop.executeCallback(completion);
+    callbackExecutor.execute(completion);
   }
 
   private static Outcome toOutcome(LedgerException error) {

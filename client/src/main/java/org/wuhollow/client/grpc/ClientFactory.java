@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.engine.DefaultLedgerClient;
@@ -29,14 +30,25 @@ public final class ClientFactory {
     return openClient(organizationDirectory, SharedEventLoop.selectNext());
   }
 
+  public static LedgerClient openClient(Path organizationDirectory, Executor callbackExecutor)
+      throws IOException {
+    return openClient(organizationDirectory, SharedEventLoop.selectNext(), callbackExecutor);
+  }
+
   public static LedgerClient openClient(Path organizationDirectory, EventLoop loop)
       throws IOException {
+    return openClient(organizationDirectory, loop, loop::executeCallback);
+  }
+
+  private static LedgerClient openClient(
+      Path organizationDirectory, EventLoop loop, Executor callbackExecutor) throws IOException {
     OrganizationDirectory directory = OrganizationDirectory.load(organizationDirectory);
     NetworkConfiguration configuration =
         UpdatesFile.applyUpdates(organizationDirectory, loadGenesis(directory));
     LedgerClient client =
         new DefaultLedgerClient(
             loop,
+            callbackExecutor,
             new GrpcConnector(directory, configuration),
             configuration,
             directory.getName(),

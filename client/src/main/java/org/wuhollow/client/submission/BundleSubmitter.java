@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.wuhollow.client.internal.DuplicatingListener;
 import org.wuhollow.client.routing.LatencyEstimator;
 import org.wuhollow.client.routing.Topology;
 import org.wuhollow.core.crypto.Hash;
@@ -47,7 +48,8 @@ final class BundleSubmitter {
     PendingBundle bundle = new PendingBundle(this, bytes, attempts, configurationNumber);
     bundle.submit();
     tracker.track(attempts, bundle::scheduleWatchHedge);
-    if (attempts.stream().anyMatch(attempt -> attempt.operation.request.isDuplicated())) {
+    if (attempts.stream()
+        .anyMatch(attempt -> attempt.operation.request.listener() instanceof DuplicatingListener)) {
       bundle.submitDuplicate(keepOnlyDuplicated(bytes, attempts));
     }
   }
@@ -56,7 +58,7 @@ final class BundleSubmitter {
   private ByteString keepOnlyDuplicated(ByteString bytes, List<Attempt> attempts) {
     Set<Hash> keptIds =
         attempts.stream()
-            .filter(attempt -> attempt.operation.request.isDuplicated())
+            .filter(attempt -> attempt.operation.request.listener() instanceof DuplicatingListener)
             .map(attempt -> attempt.proposal.transactionId())
             .collect(Collectors.toSet());
     Bundle bundle = Bundle.decode(bytes);

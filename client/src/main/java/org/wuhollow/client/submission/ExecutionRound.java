@@ -1,5 +1,6 @@
 package org.wuhollow.client.submission;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -196,7 +197,7 @@ final class ExecutionRound implements PeerCall.Listener {
     String message = failure.getMessage();
     switch (failure.getCode()) {
       case REJECTED ->
-          listener.finish(operation, new Outcome.Rejected(message, height, attemptCount));
+          listener.finish(operation, new Outcome.Rejected(message, height, false, attemptCount));
       case INVALID_REQUEST, UNAUTHORIZED, CONTRACT_FAILED ->
           listener.finish(
               operation, new Outcome.Failed(Failures.toErrorCode(failure), message, attemptCount));
@@ -206,7 +207,7 @@ final class ExecutionRound implements PeerCall.Listener {
         listener.finish(
             operation,
             new Outcome.AlreadyCommitted(
-                holderId, holder.getHeight(), holder.getIndex(), attemptCount));
+                holderId, holder.getHeight(), holder.getIndex(), ByteString.EMPTY, attemptCount));
       }
       case KEY_BUSY, RESULT_MISMATCH ->
           listener.retry(operation, RetryCause.createConflict(failure.getCode(), message, 0));

@@ -179,7 +179,8 @@ public final class OperationCoordinator {
           FlagDescriber.describe(
               flag, status.getFlagSubject(), attempt.result, topology.getConfiguration());
       if (flag == ValidityFlag.DELTA_OUT_OF_BOUNDS || flag == ValidityFlag.DELTA_NOT_INTEGER) {
-        finishOperation(operation, new Outcome.Rejected(message, status.getHeight(), attemptCount));
+        finishOperation(
+            operation, new Outcome.Rejected(message, status.getHeight(), false, attemptCount));
       } else {
         // Executing again also yields the holder of a used reference, or reports a revocation.
         retryOperation(operation, new RetryCause(RetryCause.Kind.CONFLICT, message, 0));

@@ -123,7 +123,7 @@ final class ContractRoutes {
               LedgerDocuments.describePosition(id, height, index).put("replayed", false),
               returnValue);
       case Outcome.AlreadyCommitted earlier -> describeReplay(operation, earlier);
-      case Outcome.Rejected(String message, long height, _) ->
+      case Outcome.Rejected(String message, long height, _, _) ->
           throw new Problem(ProblemCode.REJECTED, message).addExtension("height", height);
       case Outcome.Failed(ErrorCode code, String message, _) ->
           throw new Problem(ProblemCode.fromErrorCode(code), message);

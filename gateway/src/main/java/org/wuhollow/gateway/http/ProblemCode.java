@@ -33,12 +33,12 @@ public enum ProblemCode {
   public static ProblemCode fromErrorCode(ErrorCode code) {
     return switch (code) {
       case REJECTED -> REJECTED;
-      case INVALID_REQUEST -> INVALID_REQUEST;
+      case REFERENCE_REUSED, INVALID_REQUEST -> INVALID_REQUEST;
       case UNAUTHORIZED -> FORBIDDEN;
       case CONTRACT_FAILED -> CONTRACT_FAILED;
       case CONFLICT -> CONFLICT;
       case OVERLOADED -> OVERLOADED;
-      case UNAVAILABLE, CLOSED -> UNAVAILABLE;
+      case TIMEOUT, UNAVAILABLE, CLOSED -> UNAVAILABLE;
     };
   }
 

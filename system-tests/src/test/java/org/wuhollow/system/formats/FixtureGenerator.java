@@ -25,6 +25,7 @@ import org.wuhollow.bench.preload.Preloader;
 import org.wuhollow.cli.command.BundledDefinitions;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
+import org.wuhollow.client.internal.DuplicatingListener;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
@@ -154,7 +155,7 @@ final class FixtureGenerator {
         network,
         network.createOperation("open_account", Map.of("owner", "trader1", "account", "fixture")));
     Hash firstDepositId =
-        commitOperation(network, network.createDeposit(0).withDuplicateSubmission());
+        commitOperation(network, DuplicatingListener.addTo(network.createDeposit(0)));
     network.getClient().submitConfigurationUpdate(createUpdate(cluster)).join();
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
     for (int number = 1; number < DEPOSIT_COUNT - 1; number++) {

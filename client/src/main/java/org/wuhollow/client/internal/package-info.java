@@ -1,0 +1,2 @@
+/** The SDK's implementation. Nothing in or below this package is API. */
+package org.wuhollow.client.internal;
