@@ -156,6 +156,7 @@ public final class NodeContext implements AutoCloseable {
     TrafficCounters traffic = transport.getCounters();
     Gauge.builder("wuhollow.transport.connections", traffic::getConnectionCount).register(registry);
     registerTraffic("handshakes", traffic.openedConnections());
+    registerTraffic("evictions", traffic.evictedConnections());
     Map.of("sent", traffic.sent(), "received", traffic.received())
         .forEach(
             (name, direction) -> {

@@ -14,9 +14,7 @@ import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -31,31 +29,18 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
       Status.UNAUTHENTICATED.withDescription(
           "the connection's certificate has another identity, or none, in the current configuration");
 
-  private record QuotaKey(int organizationId, boolean isNode) {}
-
   private final CertificateVerifier verifier;
-  private final Map<QuotaKey, CallerQuota> quotas = new ConcurrentHashMap<>();
-  private final RequestMemory memory = new RequestMemory(TransportLimits.SHARED_PARTIAL_BYTES);
+  private final ConnectionAcceptor acceptor;
 
-  AuthenticationInterceptor(CertificateVerifier verifier) {
+  AuthenticationInterceptor(CertificateVerifier verifier, ConnectionAcceptor acceptor) {
     this.verifier = verifier;
+    this.acceptor = acceptor;
   }
 
   @Override
   public Attributes transportReady(Attributes attributes) {
-    SSLSession session = Objects.requireNonNull(attributes.get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
-    Connection connection = new Connection(session);
     // An exception from here closes the connection.
-    connection.quota.addConnection();
-    return attributes.toBuilder().set(CONNECTION, connection).build();
-  }
-
-  @Override
-  public void transportTerminated(@Nullable Attributes attributes) {
-    Connection connection = attributes == null ? null : attributes.get(CONNECTION);
-    if (connection != null) {
-      connection.quota.removeConnection();
-    }
+    return attributes.toBuilder().set(CONNECTION, new Connection(attributes)).build();
   }
 
   @Override
@@ -67,13 +52,7 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
       call.close(NOT_A_MEMBER, new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    Status quotaStatus =
-        Objects.requireNonNull(CallerQuota.CallTracer.CONTEXT_KEY.get())
-            .chargeCall(connection.quota);
-    if (!quotaStatus.isOk()) {
-      call.close(quotaStatus, new Metadata());
-      return new ServerCall.Listener<>() {};
-    }
+    Objects.requireNonNull(CallMeter.CONTEXT_KEY.get()).chargeCall(connection.memory);
     call.setOnReadyThreshold(TransportLimits.READY_THRESHOLD_BYTES);
     Context context = Context.current().withValue(CallerIdentity.CONTEXT_KEY, caller);
     var checkedCall = new CheckedCall<>(call, connection, caller);
@@ -94,15 +73,19 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
 
   private final class Connection {
     private final SSLSession session;
-    private final CallerQuota quota;
+    private final Budget.Lease memory;
     private volatile Verdict verdict = new Verdict(-1, null);
 
-    Connection(SSLSession session) {
-      this.session = session;
+    Connection(Attributes attributes) {
+      session = Objects.requireNonNull(attributes.get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
       CallerIdentity caller = Objects.requireNonNullElse(getIdentity(), new CallerIdentity(0, 0));
-      quota =
-          quotas.computeIfAbsent(
-              new QuotaKey(caller.organizationId(), caller.isNode()), _ -> new CallerQuota(memory));
+      memory =
+          acceptor
+              .admitCaller(
+                  attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR),
+                  attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
+                  caller)
+              .getMemoryLease();
     }
 
     @Nullable CallerIdentity getIdentity() {

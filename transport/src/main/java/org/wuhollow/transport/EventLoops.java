@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  * Each starts at its first use.
  */
 final class EventLoops {
-  private static final int THREAD_COUNT =
+  static final int THREAD_COUNT =
       Integer.getInteger(
           "wuhollow.eventLoopThreads",
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
@@ -65,7 +65,7 @@ final class EventLoops {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  static Class<? extends ServerChannel> getServerChannelType() {
-    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  static ServerChannel createServerChannel() {
+    return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 }

@@ -12,6 +12,7 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.ServerStreamTracer;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -24,19 +25,22 @@ public final class RpcServer implements AutoCloseable {
   private static final int TIMEOUT_SECONDS = 10;
 
   private final Server server;
+  private final ConnectionAcceptor acceptor;
 
   RpcServer(
       InetSocketAddress address,
       SslContext sslContext,
       CertificateVerifier verifier,
       TrafficTracing tracing,
+      ConnectionAcceptor acceptor,
       List<? extends BindableService> services)
       throws IOException {
-    var authentication = new AuthenticationInterceptor(verifier);
+    this.acceptor = acceptor;
+    var authentication = new AuthenticationInterceptor(verifier, acceptor);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(address)
             .sslContext(sslContext)
-            .channelType(EventLoops.getServerChannelType())
+            .channelFactory(this::createListener)
             .bossEventLoopGroup(EventLoops.GROUP)
             .workerEventLoopGroup(EventLoops.GROUP)
             .withOption(ChannelOption.SO_REUSEADDR, true)
@@ -55,7 +59,7 @@ public final class RpcServer implements AutoCloseable {
                 new ServerStreamTracer.Factory() {
                   @Override
                   public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
-                    return new CallerQuota.CallTracer();
+                    return new CallMeter();
                   }
                 })
             .addTransportFilter(authentication)
@@ -77,6 +81,12 @@ public final class RpcServer implements AutoCloseable {
     }
   }
 
+  private ServerChannel createListener() {
+    ServerChannel listener = EventLoops.createServerChannel();
+    listener.pipeline().addFirst(acceptor);
+    return listener;
+  }
+
   private static ServerServiceDefinition boundRequests(ServerServiceDefinition service) {
     var bounded = ServerServiceDefinition.builder(service.getServiceDescriptor().getName());
     service.getMethods().forEach(method -> bounded.addMethod(boundRequests(method)));
@@ -92,6 +102,11 @@ public final class RpcServer implements AutoCloseable {
                 descriptor.getResponseMarshaller())
             .build(),
         method.getServerCallHandler());
+  }
+
+  /** Returns the bytes that are charged to all connections. */
+  long getMemoryBytes() {
+    return acceptor.getMemoryBytes();
   }
 
   public int getPort() {

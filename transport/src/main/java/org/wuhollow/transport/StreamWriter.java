@@ -8,6 +8,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes to a gRPC stream from any thread, in order and without blocking on the network. Messages
@@ -17,6 +18,9 @@ public final class StreamWriter<T extends MessageLite> {
   /** Charged per queued message, so that empty messages are bounded too. */
   private static final int MESSAGE_OVERHEAD_BYTES = 32;
 
+  /** A message of small fields takes several times its serialized size on the heap. */
+  private static final int HEAP_BYTES_PER_BYTE = 3;
+
   private enum State {
     OPEN,
     COMPLETING,
@@ -25,13 +29,16 @@ public final class StreamWriter<T extends MessageLite> {
 
   private final CallStreamObserver<T> stream;
   private final long maxQueuedBytes;
+  private final Budget.@Nullable Lease memory;
   private final Queue<T> queue = new ArrayDeque<>();
   private long queuedBytes;
   private State state = State.OPEN;
   private volatile Runnable onDrained = () -> {};
 
-  private StreamWriter(CallStreamObserver<T> stream, long maxQueuedBytes) {
+  private StreamWriter(
+      CallStreamObserver<T> stream, long maxQueuedBytes, Budget.@Nullable Lease memory) {
     this.stream = stream;
+    this.memory = memory;
     this.maxQueuedBytes = maxQueuedBytes;
   }
 
@@ -43,7 +50,7 @@ public final class StreamWriter<T extends MessageLite> {
   public static <T extends MessageLite> StreamWriter<T> forServer(
       StreamObserver<T> responses, long maxQueuedBytes, Runnable onCancel) {
     var stream = (ServerCallStreamObserver<T>) responses;
-    var writer = new StreamWriter<>(stream, maxQueuedBytes);
+    var writer = new StreamWriter<>(stream, maxQueuedBytes, CallMeter.findCurrentLease());
     stream.setOnReadyHandler(writer::handleReady);
     stream.setOnCancelHandler(
         () -> {
@@ -59,7 +66,7 @@ public final class StreamWriter<T extends MessageLite> {
    */
   public static <T extends MessageLite> StreamWriter<T> forClient(
       ClientCallStreamObserver<T> requests, long maxQueuedBytes) {
-    var writer = new StreamWriter<>(requests, maxQueuedBytes);
+    var writer = new StreamWriter<>(requests, maxQueuedBytes, null);
     requests.setOnReadyHandler(writer::handleReady);
     return writer;
   }
@@ -80,9 +87,13 @@ public final class StreamWriter<T extends MessageLite> {
       if (state != State.OPEN || (!queue.isEmpty() && queuedBytes + sizeBytes > maxQueuedBytes)) {
         return false;
       }
-      queue.add(message);
-      queuedBytes += sizeBytes;
-      drainQueue();
+      if (isReady()) {
+        stream.onNext(message);
+      } else {
+        queue.add(message);
+        addQueuedBytes(sizeBytes);
+        drainQueue();
+      }
       return true;
     }
   }
@@ -119,7 +130,7 @@ public final class StreamWriter<T extends MessageLite> {
   public synchronized void discard() {
     state = State.CLOSED;
     queue.clear();
-    queuedBytes = 0;
+    addQueuedBytes(-queuedBytes);
   }
 
   private void handleReady() {
@@ -136,12 +147,21 @@ public final class StreamWriter<T extends MessageLite> {
   private void drainQueue() {
     while (!queue.isEmpty() && stream.isReady()) {
       T message = queue.remove();
-      queuedBytes -= getChargedBytes(message);
+      addQueuedBytes(-getChargedBytes(message));
       stream.onNext(message);
     }
     if (state == State.COMPLETING && queue.isEmpty()) {
       state = State.CLOSED;
       stream.onCompleted();
+    }
+  }
+
+  private void addQueuedBytes(long deltaBytes) {
+    queuedBytes += deltaBytes;
+    if (memory != null && deltaBytes > 0) {
+      memory.acquire(HEAP_BYTES_PER_BYTE * deltaBytes);
+    } else if (memory != null) {
+      memory.release(HEAP_BYTES_PER_BYTE * -deltaBytes);
     }
   }
 

@@ -7,7 +7,11 @@ import java.util.concurrent.atomic.LongAdder;
  * and TLS framing. Thread-safe.
  */
 public record TrafficCounters(
-    LongAdder openedConnections, LongAdder closedConnections, Direction sent, Direction received) {
+    LongAdder openedConnections,
+    LongAdder closedConnections,
+    LongAdder evictedConnections,
+    Direction sent,
+    Direction received) {
   /** The messages of one direction. */
   public record Direction(LongAdder messages, LongAdder bytes) {
     Direction() {
@@ -21,7 +25,7 @@ public record TrafficCounters(
   }
 
   TrafficCounters() {
-    this(new LongAdder(), new LongAdder(), new Direction(), new Direction());
+    this(new LongAdder(), new LongAdder(), new LongAdder(), new Direction(), new Direction());
   }
 
   public long getConnectionCount() {

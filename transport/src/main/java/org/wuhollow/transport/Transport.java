@@ -73,15 +73,26 @@ public final class Transport implements AutoCloseable {
     EventLoops.GROUP.forEach(eventLoop -> eventLoop.execute(task));
   }
 
-  public synchronized RpcServer startServer(
-      String host, int port, List<? extends BindableService> services) throws IOException {
+  public RpcServer startServer(String host, int port, List<? extends BindableService> services)
+      throws IOException {
+    return startServer(new InetSocketAddress(host, port), services, ServerLimits.forProcess());
+  }
+
+  synchronized RpcServer startServer(
+      InetSocketAddress address, List<? extends BindableService> services, ServerLimits limits)
+      throws IOException {
     SslContext sslContext =
         buildSslContext(SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE), 0);
     List<BindableService> allServices = new ArrayList<>(services);
     allServices.add(new DiagnosticService(verifier, keyManager, clock));
     var server =
         new RpcServer(
-            new InetSocketAddress(host, port), sslContext, verifier, tracing, allServices);
+            address,
+            sslContext,
+            verifier,
+            tracing,
+            new ConnectionAcceptor(limits, counters),
+            allServices);
     servers.add(server);
     return server;
   }

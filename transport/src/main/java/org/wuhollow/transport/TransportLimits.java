@@ -20,19 +20,6 @@ public final class TransportLimits {
   /** Protobuf fields in one message, nested ones included. */
   public static final int MAX_FIELD_COUNT = 1 << 19;
 
-  /** This and the next two apply to an organization's nodes and to its clients separately. */
-  static final int MAX_CONNECTIONS_PER_ORGANIZATION = 1_024;
-
-  static final int MAX_CALLS_PER_ORGANIZATION = 4_096;
-  static final int MAX_PARTIAL_BYTES_PER_ORGANIZATION = 2 * MAX_REQUEST_BYTES;
-
-  /** The threshold of {@link RequestMemory}. The JVM limits direct memory to the heap's size. */
-  static final long SHARED_PARTIAL_BYTES =
-      Math.max(Runtime.getRuntime().maxMemory() / 8, MAX_PARTIAL_BYTES_PER_ORGANIZATION);
-
-  /** A request of at most this size is exempt from the limit on partial bytes. */
-  static final int SMALL_REQUEST_BYTES = 4 << 10;
-
   /** Covers 1 Gbit/s over a round trip of 60 ms. */
   static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 

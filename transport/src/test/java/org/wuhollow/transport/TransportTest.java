@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.Status;
@@ -11,6 +12,7 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -28,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +69,8 @@ class TransportTest {
   private final CompletableFuture<StreamWriter<Block>> deliveryWriter = new CompletableFuture<>();
   private volatile NetworkConfiguration configuration;
   private int port;
+  private ServerLimits limits = ServerLimits.forProcess();
+  private volatile long handlerDelayMs;
 
   @BeforeEach
   void createConfiguration() {
@@ -307,24 +312,99 @@ class TransportTest {
   }
 
   @Test
-  void connectionsOfAnOrganizationsClientsAreBounded() throws Exception {
+  void clientsWithTheMostConnectionsLoseOneAtTheLimit() throws Exception {
+    limits = new ServerLimits(8, 8, 64 << 20, 1);
     startServer(issueNode(north, "orderer1"));
+    TrafficCounters serverCounters = transports.getFirst().getCounters();
+    callAs(issueNode(south, "south-peer1"));
+    callAs(north.issueClientCredential(now, VALIDITY));
+    List<Transport> bystanders = List.copyOf(transports.subList(1, 3));
     TlsCredential credential = south.issueClientCredential(now, VALIDITY);
-    for (int index = 0; index < TransportLimits.MAX_CONNECTIONS_PER_ORGANIZATION; index++) {
+    for (int index = 0; index < 30; index++) {
       callAs(credential);
     }
-    Transport connected = transports.getLast();
 
-    assertThatThrownBy(() -> callAs(credential)).isInstanceOf(StatusRuntimeException.class);
+    waitUntil(() -> serverCounters.getConnectionCount() == 8);
+    assertThat(serverCounters.evictedConnections().sum()).isEqualTo(24);
+    assertThat(bystanders)
+        .allMatch(transport -> transport.getCounters().closedConnections().sum() == 0);
+  }
+
+  @Test
+  void idleSocketsAreClosedAtTheLimitAndDoNotExcludeAMember() throws Exception {
+    limits = new ServerLimits(8, 8, 64 << 20, 1);
+    startServer(issueNode(north, "orderer1"));
+    List<Socket> sockets = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+    }
+
     assertThat(callAs(issueNode(south, "south-peer1")).nodeId()).isEqualTo(3);
-    assertThat(callAs(north.issueClientCredential(now, VALIDITY)).organizationId()).isEqualTo(1);
-    connected.close();
-    assertThat(getIdentity(openTransport(credential).getChannel(1), true).organizationId())
-        .isEqualTo(2);
+    for (Socket socket : sockets.subList(0, 92)) {
+      // The handshake timeout is twice as long.
+      socket.setSoTimeout(5_000);
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void clientThatReadsNoResponsesLosesItsConnection() throws Exception {
+    limits = new ServerLimits(8, 8, 2 << 20, 1);
+    RpcServer server = startServer(issueNode(north, "orderer1"));
+    callAs(north.issueClientCredential(now, VALIDITY));
+    Transport bystander = transports.getLast();
+    Transport unreading = openTransport(south.issueClientCredential(now, VALIDITY));
+    var _ =
+        DeliveryServiceGrpc.newBlockingStub(unreading.getChannel(1))
+            .deliver(DeliverRequest.getDefaultInstance());
+    StreamWriter<Block> writer = deliveryWriter.get(60, SECONDS);
+
+    waitUntil(() -> !writer.offer(createBlock(0)) && writer.isClosed());
+
+    waitUntil(() -> unreading.getCounters().closedConnections().sum() == 1);
+    assertThat(server.getMemoryBytes()).isLessThan(64 << 10);
+    assertThat(bystander.getCounters().closedConnections().sum()).isZero();
+  }
+
+  @Test
+  void responseThatFlowControlHoldsIsCharged() throws Exception {
+    RpcServer server = startServer(issueNode(north, "orderer1"));
+    var blocks =
+        DeliveryServiceGrpc.newBlockingStub(
+                openTransport(issueNode(south, "south-peer1")).getChannel(1))
+            .deliver(DeliverRequest.getDefaultInstance());
+    StreamWriter<Block> writer = deliveryWriter.get(60, SECONDS);
+    writer.offer(Block.getDefaultInstance());
+    writer.offer(Block.newBuilder().addPayloads(ByteString.copyFrom(new byte[20 << 20])).build());
+
+    waitUntil(() -> server.getMemoryBytes() > 10 << 20 && server.getMemoryBytes() < 15 << 20);
+    assertThat(List.of(blocks.next(), blocks.next())).hasSize(2);
+    waitUntil(() -> server.getMemoryBytes() < 64 << 10);
+  }
+
+  @Test
+  void callerThatExceedsItsEventLoopTimeWaits() throws Exception {
+    limits = new ServerLimits(8, 8, 64 << 20, 0.25);
+    startServer(issueNode(north, "orderer1"));
+    Channel channel = openTransport(south.issueClientCredential(now, VALIDITY)).getChannel(1);
+    getIdentity(channel, false);
+    handlerDelayMs = 25;
+    long startNanos = System.nanoTime();
+
+    for (int index = 0; index < 45; index++) {
+      getIdentity(channel, false);
+    }
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(2_200));
   }
 
   @Test
   void completeRequestsReleaseTheirBytes() throws IOException {
+    limits = new ServerLimits(8, 8, 32 << 20, 1);
     startServer(issueNode(north, "orderer1"));
     var stub =
         DeliveryServiceGrpc.newBlockingStub(
@@ -333,6 +413,13 @@ class TransportTest {
         HeadRequest.newBuilder().setNonce(ByteString.copyFrom(new byte[15 << 20])).build();
     for (int index = 0; index < 4; index++) {
       assertThat(stub.getHead(request).getFirstHeight()).isEqualTo(203);
+    }
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    for (int attempt = 0; !condition.getAsBoolean(); attempt++) {
+      assertThat(attempt).isLessThan(6_000);
+      Thread.sleep(5);
     }
   }
 
@@ -370,6 +457,7 @@ class TransportTest {
           @Override
           public void getHead(HeadRequest request, StreamObserver<HeadResponse> responses) {
             CallerIdentity caller = CallerIdentity.getCurrent();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(handlerDelayMs));
             responses.onNext(
                 HeadResponse.newBuilder()
                     .setFirstHeight(caller.organizationId() * 100L + caller.nodeId())
@@ -382,7 +470,8 @@ class TransportTest {
             deliveryWriter.complete(StreamWriter.forServer(responses, 1 << 20, () -> {}));
           }
         };
-    return openTransport(credential).startServer(HOST, port, List.of(service));
+    return openTransport(credential)
+        .startServer(new InetSocketAddress(HOST, port), List.of(service), limits);
   }
 
   private Transport openTransport(TlsCredential credential) throws IOException {

@@ -1,0 +1,155 @@
+package org.wuhollow.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
+import io.grpc.netty.shaded.io.netty.buffer.ByteBufHolder;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelDuplexHandler;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.channel.ChannelPromise;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first handler of an accepted socket. It measures the event-loop time of each read, which
+ * includes TLS, decoding and the service's handler, and stops reading while the account is in debt.
+ * Confined to the socket's event loop, except for {@link #abort}.
+ */
+final class ServerConnection extends ChannelDuplexHandler {
+  /** The TLS engine and the HTTP/2 state of an idle connection. */
+  private static final int CONNECTION_BYTES = 32 << 10;
+
+  private static final int FRAME_OVERHEAD_BYTES = 512;
+
+  /** A longer read is a collector pause or class loading, which is not the caller's doing. */
+  private static final long MAX_CHARGED_NANOS = Duration.ofMillis(50).toNanos();
+
+  private record DeferredRead(ByteBuf buffer, Budget.@Nullable Lease lease) {}
+
+  private final Channel socket;
+  private final Queue<DeferredRead> deferredReads = new ArrayDeque<>(1);
+  private TimeBudget timeBudget;
+  private Budget.@Nullable Lease memory;
+
+  ServerConnection(Channel socket, TimeBudget timeBudget) {
+    this.socket = socket;
+    this.timeBudget = timeBudget;
+  }
+
+  void assignBudgets(Budget.Lease slot, Budget.Lease memoryLease, TimeBudget memberTimeBudget) {
+    memory = memoryLease;
+    timeBudget = memberTimeBudget;
+    socket.pipeline().addLast(new ResponseMeter(memoryLease));
+    var _ =
+        socket
+            .closeFuture()
+            .addListener(
+                _ -> {
+                  slot.close();
+                  memoryLease.close();
+                });
+    slot.acquire(1);
+    memoryLease.acquire(CONNECTION_BYTES);
+  }
+
+  Budget.Lease getMemoryLease() {
+    return Objects.requireNonNull(memory);
+  }
+
+  /** Closes the socket below HTTP/2 and TLS, which would first wait for unsent responses. */
+  void abort() {
+    socket
+        .eventLoop()
+        .execute(
+            () -> {
+              ChannelHandlerContext context = socket.pipeline().context(this);
+              if (context != null) {
+                var _ = context.close();
+              }
+            });
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf buffer = (ByteBuf) message;
+    if (deferredReads.isEmpty() && timeBudget.getDelayNanos(System.nanoTime()) == 0) {
+      processRead(context, buffer);
+      return;
+    }
+    deferredReads.add(new DeferredRead(buffer, memory));
+    if (memory != null) {
+      memory.acquire(buffer.capacity());
+    }
+    if (deferredReads.size() == 1) {
+      socket.config().setAutoRead(false);
+      scheduleResumption(context);
+    }
+  }
+
+  /** TLS and HTTP/2 request reads by themselves when automatic reading is off. */
+  @Override
+  public void read(ChannelHandlerContext context) {
+    if (deferredReads.isEmpty()) {
+      context.read();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    deferredReads.forEach(read -> read.buffer().release());
+    deferredReads.clear();
+    context.fireChannelInactive();
+  }
+
+  private void scheduleResumption(ChannelHandlerContext context) {
+    long delayNanos = timeBudget.getDelayNanos(System.nanoTime());
+    var _ = context.executor().schedule(() -> resumeReading(context), delayNanos, NANOSECONDS);
+  }
+
+  private void resumeReading(ChannelHandlerContext context) {
+    while (!deferredReads.isEmpty() && timeBudget.getDelayNanos(System.nanoTime()) == 0) {
+      DeferredRead read = deferredReads.remove();
+      if (read.lease() != null) {
+        read.lease().release(read.buffer().capacity());
+      }
+      processRead(context, read.buffer());
+      context.fireChannelReadComplete();
+    }
+    if (deferredReads.isEmpty()) {
+      socket.config().setAutoRead(true);
+    } else {
+      scheduleResumption(context);
+    }
+  }
+
+  private void processRead(ChannelHandlerContext context, ByteBuf buffer) {
+    long startNanos = System.nanoTime();
+    context.fireChannelRead(buffer);
+    long endNanos = System.nanoTime();
+    timeBudget.chargeWork(Math.min(endNanos - startNanos, MAX_CHARGED_NANOS), endNanos);
+  }
+
+  /** Charges each frame from gRPC until the socket takes it, which flow control can delay. */
+  private static final class ResponseMeter extends ChannelOutboundHandlerAdapter {
+    private final Budget.Lease memory;
+
+    ResponseMeter(Budget.Lease memory) {
+      this.memory = memory;
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+      if (message instanceof ByteBufHolder frame) {
+        long sizeBytes = (long) frame.content().capacity() + FRAME_OVERHEAD_BYTES;
+        memory.acquire(sizeBytes);
+        var _ = promise.addListener(_ -> memory.release(sizeBytes));
+      }
+      var _ = context.write(message, promise);
+    }
+  }
+}
