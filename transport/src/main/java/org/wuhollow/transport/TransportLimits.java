@@ -2,9 +2,9 @@ package org.wuhollow.transport;
 
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
-import io.grpc.netty.shaded.io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.grpc.netty.shaded.io.netty.channel.RecvByteBufAllocator;
-import io.grpc.netty.shaded.io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
 import java.time.Duration;
 
 /** The sizes and timeouts of every connection. */

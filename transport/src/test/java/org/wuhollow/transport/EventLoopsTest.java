@@ -2,11 +2,15 @@ package org.wuhollow.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.OpenSsl;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class EventLoopsTest {
   @Test
@@ -21,5 +25,12 @@ class EventLoopsTest {
     } finally {
       var _ = group.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void nativeTlsAndEpollAreAvailable() {
+    OpenSsl.ensureAvailability();
+    Epoll.ensureAvailability();
   }
 }

@@ -471,7 +471,10 @@ class TransportTest {
           }
         };
     return openTransport(credential)
-        .startServer(new InetSocketAddress(HOST, port), List.of(service), limits);
+        .startServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+            List.of(service),
+            limits);
   }
 
   private Transport openTransport(TlsCredential credential) throws IOException {
