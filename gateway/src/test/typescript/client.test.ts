@@ -85,7 +85,7 @@ test("a replay returns the first result, and a report is paged at one height", a
     );
   const split = await splitReceipt();
   assert.equal(split.result?.serials.length, 4);
-  assert.deepEqual(await splitReceipt(), { ...split, replayed: true });
+  assert.deepEqual(await splitReceipt(), { ...split, replayed: true, attempts: 0 });
 
   const fetchPage = (cursor?: string) =>
     expectSuccess(

@@ -1,5 +1,6 @@
 package org.wuhollow.gateway;
 
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -7,31 +8,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
-import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.util.encoders.DecoderException;
-import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.wuhollow.gateway.server.HttpServer;
 
 /** A certificate chain and its unencrypted PKCS #8 key, both in PEM. */
 public record TlsFiles(Path certificateFile, Path keyFile) {
-  SslContextFactory.Server createContextFactory() throws IOException {
+  SslContext createContext() throws IOException {
     try {
-      Certificate[] chain = readChain();
+      X509Certificate[] chain = readChain();
       PrivateKey key = readKey(chain[0].getPublicKey().getAlgorithm());
       checkKeyPair(key, chain[0]);
-      KeyStore keyStore = KeyStore.getInstance("PKCS12");
-      keyStore.load(null, null);
-      keyStore.setKeyEntry("gateway", key, new char[0], chain);
-      SslContextFactory.Server factory = new SslContextFactory.Server();
-      factory.setKeyStore(keyStore);
-      factory.setKeyStorePassword("");
-      return factory;
+      return HttpServer.createTlsContext(key, List.of(chain));
     } catch (GeneralSecurityException | DecoderException e) {
       throw new IOException(
           "%s and %s are not a PEM certificate chain and its key: %s"
@@ -40,12 +36,12 @@ public record TlsFiles(Path certificateFile, Path keyFile) {
     }
   }
 
-  private Certificate[] readChain() throws IOException, GeneralSecurityException {
+  private X509Certificate[] readChain() throws IOException, GeneralSecurityException {
     try (InputStream input = Files.newInputStream(certificateFile)) {
-      Certificate[] chain =
-          CertificateFactory.getInstance("X.509")
-              .generateCertificates(input)
-              .toArray(Certificate[]::new);
+      X509Certificate[] chain =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toArray(X509Certificate[]::new);
       if (chain.length == 0) {
         throw new GeneralSecurityException("there is no certificate");
       }

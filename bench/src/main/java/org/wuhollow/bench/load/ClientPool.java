@@ -125,7 +125,6 @@ final class ClientPool implements CallSender, AutoCloseable {
     var listener = new TraceCapture(callHistory == null ? CallHistory.NONE : callHistory);
     var operation =
         Operation.of(identity, GrainContract.NAME, call.kind().getFunctionName(), call.arguments())
-            .withReference(reference)
             .withTimeout(timeout)
             .withMinHeight(call.minHeight())
             .withListener(listener);

@@ -1,6 +1,10 @@
 package org.wuhollow.gateway.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Map;
@@ -10,7 +14,9 @@ import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.ProblemCode;
 
-/** Maps the Authorization header to a caller. A revocation applies to the very next request. */
+/**
+ * Maps a token to a caller. Once {@link TokenStore#revokeToken} has returned, the token is refused.
+ */
 public final class Authenticator {
   private static final String SCHEME = "Bearer ";
 
@@ -19,12 +25,15 @@ public final class Authenticator {
     ClientIdentity loadIdentity(String name) throws IOException;
   }
 
+  /** A token that was not revoked at {@code checkedNanos}. */
+  private record Lease(String token, Caller caller, long checkedNanos) {}
+
   private final TokenStore store;
   private final IdentityLoader identityLoader;
   private final InstantSource clock;
 
   /** Holds only tokens that were in the store, so callers cannot make it grow. */
-  private final Map<String, Caller> callersByTokenHash = new ConcurrentHashMap<>();
+  private final Map<String, Lease> leasesByTokenId = new ConcurrentHashMap<>();
 
   public Authenticator(TokenStore store, IdentityLoader identityLoader, InstantSource clock) {
     this.store = store;
@@ -32,28 +41,26 @@ public final class Authenticator {
     this.clock = clock;
   }
 
-  public Caller authenticateCaller(@Nullable String authorization) throws IOException {
+  public Caller authenticateCaller(@Nullable String authorization) {
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new Problem(
           ProblemCode.UNAUTHENTICATED,
           "send the header 'Authorization: Bearer TOKEN'; 'wuhollow token create' makes a token");
     }
-    String text = authorization.substring(SCHEME.length()).strip();
-    String tokenHash = TokenStore.computeHash(text);
-    Caller caller = callersByTokenHash.get(tokenHash);
-    if (caller == null) {
-      TokenRecord stored =
-          store.findToken(text).orElseThrow(Authenticator::createUnknownTokenProblem);
-      caller =
-          new Caller(
-              stored.id(),
-              Instant.parse(stored.expires()),
-              stored.readOnly(),
-              identityLoader.loadIdentity(stored.identity()));
-      callersByTokenHash.put(tokenHash, caller);
+    return authenticateToken(authorization.substring(SCHEME.length()).strip());
+  }
+
+  public Caller authenticateToken(String text) {
+    long nowNanos = System.nanoTime();
+    Lease lease = findLease(text);
+    if (lease != null && nowNanos - lease.checkedNanos() < TokenStore.LEASE_DURATION.toNanos()) {
+      checkExpiry(lease.caller());
+      return lease.caller();
     }
+    Caller caller = lease == null ? loadCaller(text) : lease.caller();
     checkToken(caller);
+    leasesByTokenId.put(caller.tokenId(), new Lease(text, caller, nowNanos));
     return caller;
   }
 
@@ -62,6 +69,32 @@ public final class Authenticator {
     if (store.isRevoked(caller.tokenId())) {
       throw createUnknownTokenProblem();
     }
+    checkExpiry(caller);
+  }
+
+  private @Nullable Lease findLease(String text) {
+    Lease lease = leasesByTokenId.get(TokenStore.extractId(text));
+    return lease != null
+            && MessageDigest.isEqual(lease.token().getBytes(UTF_8), text.getBytes(UTF_8))
+        ? lease
+        : null;
+  }
+
+  private Caller loadCaller(String text) {
+    try {
+      TokenRecord stored =
+          store.findToken(text).orElseThrow(Authenticator::createUnknownTokenProblem);
+      return new Caller(
+          stored.id(),
+          Instant.parse(stored.expires()),
+          stored.readOnly(),
+          identityLoader.loadIdentity(stored.identity()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void checkExpiry(Caller caller) {
     if (!clock.instant().isBefore(caller.expiry())) {
       throw new Problem(
           ProblemCode.UNAUTHENTICATED,

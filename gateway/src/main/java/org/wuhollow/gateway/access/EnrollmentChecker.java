@@ -1,14 +1,12 @@
 package org.wuhollow.gateway.access;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.javalin.http.HttpStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
@@ -16,20 +14,31 @@ import org.wuhollow.client.Query;
 import org.wuhollow.client.QueryResult;
 import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.Problem;
-import org.wuhollow.gateway.http.ProblemResponses;
+import org.wuhollow.gateway.http.ProblemCode;
 import org.wuhollow.protocol.Organization;
 
 /**
- * Tells whether an identity is still enrolled. Peers check that for transactions and queries, but
- * reports, blocks and events carry no identity, so the gateway has to.
+ * Tells whether an identity is still enrolled, for what the gateway answers without a peer. While
+ * no peer answers, the last answer stands: the network's health stays visible to an enrolled
+ * identity, and a revoked one stays refused.
  */
 public final class EnrollmentChecker {
   private static final Duration CACHE_DURATION = Duration.ofSeconds(2);
-  private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
 
-  /** An answer, with the time at which it arrived or a refresh last failed. */
-  private record Enrollment(List<String> roles, long checkedNanos) {}
+  /**
+   * The last answer, with the time at which it arrived or a refresh last failed. Before the first
+   * answer, both {@code roles} and {@code refusal} are null.
+   */
+  private record Enrollment(
+      @Nullable List<String> roles, @Nullable String refusal, long checkedNanos) {
+    Optional<List<String>> findRoles() {
+      if (refusal != null) {
+        throw new Problem(ProblemCode.FORBIDDEN, refusal);
+      }
+      return Optional.ofNullable(roles);
+    }
+  }
 
   private final LedgerClient client;
 
@@ -41,61 +50,63 @@ public final class EnrollmentChecker {
     this.client = client;
   }
 
+  /** Throws if a peer has refused the identity. Returns empty if no peer has answered so far. */
+  public Optional<List<String>> findRoles(ClientIdentity identity) {
+    return enrollments.compute(identity, this::refreshEnrollment).join().findRoles();
+  }
+
+  public void checkNotRefused(ClientIdentity identity) {
+    var _ = findRoles(identity);
+  }
+
   /**
-   * Returns the identity's roles, or throws if it is not enrolled. While no peer answers, the last
-   * answer stands, so that the network's health stays visible and event streams stay open.
+   * Throws unless a peer has accepted the identity, and the client has reached {@code minHeight}.
    */
-  public List<String> checkEnrollment(ClientIdentity identity) {
-    try {
-      return enrollments.compute(identity, this::refreshEnrollment).join().roles();
-    } catch (CompletionException e) {
-      throw ProblemResponses.toProblem(e);
+  public void checkEnrollment(ClientIdentity identity, long minHeight, Duration timeout) {
+    if (minHeight > client.getHeight() || findRoles(identity).isEmpty()) {
+      CompletableFuture<Enrollment> enrollment = fetchEnrollment(identity, minHeight, timeout);
+      enrollment.join();
+      enrollments.put(identity, enrollment);
     }
   }
 
   private CompletableFuture<Enrollment> refreshEnrollment(
       ClientIdentity identity, @Nullable CompletableFuture<Enrollment> known) {
-    if (known == null || known.isCompletedExceptionally()) {
-      return fetchEnrollment(identity, FIRST_TIMEOUT);
-    }
-    if (known.state() != Future.State.SUCCESS
-        || System.nanoTime() - known.resultNow().checkedNanos() < CACHE_DURATION.toNanos()) {
+    if (known != null
+        && (!known.isDone()
+            || System.nanoTime() - known.resultNow().checkedNanos() < CACHE_DURATION.toNanos())) {
       return known;
     }
-    return fetchEnrollment(identity, REFRESH_TIMEOUT)
+    Enrollment last = known == null ? new Enrollment(null, null, 0) : known.resultNow();
+    return fetchEnrollment(identity, 0, REFRESH_TIMEOUT)
         .exceptionally(
             failure -> {
-              Problem problem = ProblemResponses.toProblem(failure);
-              if (problem.getCode().getStatus() != HttpStatus.SERVICE_UNAVAILABLE.getCode()) {
-                throw problem;
-              }
-              return new Enrollment(known.resultNow().roles(), System.nanoTime());
+              Problem problem = Problem.fromFailure(failure);
+              return problem.getCode() == ProblemCode.FORBIDDEN
+                  ? new Enrollment(null, problem.getMessage(), System.nanoTime())
+                  : new Enrollment(last.roles(), last.refusal(), System.nanoTime());
             });
   }
 
   /** The identity signs the query itself, so a peer refuses it after a revocation. */
-  private CompletableFuture<Enrollment> fetchEnrollment(ClientIdentity identity, Duration timeout) {
+  private CompletableFuture<Enrollment> fetchEnrollment(
+      ClientIdentity identity, long minHeight, Duration timeout) {
     boolean isAdmin = identity.name().equals(ClientIdentity.ADMIN_NAME);
     Query query =
         isAdmin
             ? Query.of(identity, "identity", "list_identities", Map.of("limit", "1"))
             : Query.of(identity, "identity", "get_identity", Map.of("name", identity.name()));
     return client
-        .evaluate(query.withTimeout(timeout))
-        .thenApply(result -> new Enrollment(parseRoles(isAdmin, result), System.nanoTime()));
+        .evaluate(query.withMinHeight(minHeight).withTimeout(timeout))
+        .thenApply(result -> new Enrollment(parseRoles(isAdmin, result), null, System.nanoTime()));
   }
 
   private List<String> parseRoles(boolean isAdmin, QueryResult result) {
+    if (!isAdmin) {
+      return Json.decode(result.value()).path("roles").valueStream().map(JsonNode::asText).toList();
+    }
     Organization organization =
         client.getConfiguration().findOrganization(client.getOrganizationId());
-    List<String> organizationRoles = organization == null ? List.of() : organization.getRolesList();
-    return isAdmin
-        ? organizationRoles
-        : Json.putResult(Json.createObject(), result.value())
-            .at("/result/roles")
-            .valueStream()
-            .map(JsonNode::asText)
-            .filter(organizationRoles::contains)
-            .toList();
+    return organization == null ? List.of() : organization.getRolesList();
   }
 }

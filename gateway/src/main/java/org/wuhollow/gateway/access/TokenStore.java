@@ -31,10 +31,14 @@ import org.wuhollow.transport.PublicFiles;
 
 /** An organization's tokens, one file each, so that commands and gateways need no lock. */
 public final class TokenStore {
+  /** How long a gateway accepts a token after it has last checked the token's file. */
+  static final Duration LEASE_DURATION = Duration.ofMillis(250);
+
+  private static final String PREFIX = "whl_";
   private static final int ID_BYTES = 8;
   private static final int SECRET_BYTES = 32;
   private static final Pattern ID = Pattern.compile("[0-9a-f]{16}");
-  private static final Pattern TOKEN = Pattern.compile("whl_(" + ID + ")_[0-9a-f]{64}");
+  private static final Pattern TOKEN = Pattern.compile(PREFIX + "(" + ID + ")_[0-9a-f]{64}");
   private static final String FILE_SUFFIX = ".json";
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -52,7 +56,7 @@ public final class TokenStore {
   public CreatedToken createToken(String identity, boolean isReadOnly, Duration validity)
       throws IOException {
     String id = generateHex(ID_BYTES);
-    String text = "whl_" + id + "_" + generateHex(SECRET_BYTES);
+    String text = PREFIX + id + "_" + generateHex(SECRET_BYTES);
     Instant now = clock.instant().truncatedTo(ChronoUnit.SECONDS);
     TokenRecord stored =
         new TokenRecord(
@@ -70,12 +74,22 @@ public final class TokenStore {
     return new CreatedToken(text, stored);
   }
 
+  /** Returns once no gateway on this directory accepts the token any more. */
   public void revokeToken(String id) throws IOException {
-    if (!ID.matcher(id).matches() || !Files.deleteIfExists(getFile(id))) {
+    if (!ID.matcher(id).matches() || !Files.exists(getFile(id))) {
       throw new IllegalArgumentException(
           "no token has that ID; 'wuhollow token list' shows the IDs");
     }
-    PublicFiles.forceToDisk(directory);
+    revokeTokens(List.of(id));
+  }
+
+  /** Revokes all tokens of {@code identity}, so that enrolling its name again restores none. */
+  public void revokeIdentityTokens(String identity) throws IOException {
+    revokeTokens(
+        listTokens().stream()
+            .filter(token -> token.identity().equals(identity))
+            .map(TokenRecord::id)
+            .toList());
   }
 
   public List<TokenRecord> listTokens() throws IOException {
@@ -87,6 +101,7 @@ public final class TokenStore {
         }
       }
     }
+    tokens.removeIf(token -> Files.exists(getTombstone(token.id())));
     tokens.sort(Comparator.comparing(TokenRecord::created).thenComparing(TokenRecord::id));
     return tokens;
   }
@@ -110,10 +125,36 @@ public final class TokenStore {
   }
 
   boolean isRevoked(String id) {
-    return !Files.exists(getFile(id));
+    return !Files.exists(getFile(id)) || Files.exists(getTombstone(id));
   }
 
-  static String computeHash(String text) {
+  /** Returns the ID that {@code text} has if it is a token. */
+  static String extractId(String text) {
+    int endIndex = PREFIX.length() + 2 * ID_BYTES;
+    return text.length() < endIndex ? "" : text.substring(PREFIX.length(), endIndex);
+  }
+
+  /** A tombstone keeps a token revoked when a backup or a copy brings its file back. */
+  private void revokeTokens(List<String> ids) throws IOException {
+    if (ids.isEmpty()) {
+      return;
+    }
+    for (String id : ids) {
+      Files.move(getFile(id), getTombstone(id), StandardCopyOption.ATOMIC_MOVE);
+    }
+    PublicFiles.forceToDisk(directory);
+    try {
+      Thread.sleep(LEASE_DURATION);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Path getTombstone(String id) {
+    return directory.resolve(id + ".revoked");
+  }
+
+  private static String computeHash(String text) {
     try {
       return HexFormat.of()
           .formatHex(
@@ -141,6 +182,10 @@ public final class TokenStore {
               .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
               .readValue(json);
       var _ = Instant.parse(stored.expires());
+      if (!file.getFileName().toString().equals(stored.id() + FILE_SUFFIX)) {
+        throw new IOException(
+            file + " holds the token " + stored.id() + "; delete it and create another token");
+      }
       return stored;
     } catch (JsonProcessingException | DateTimeParseException e) {
       throw new IOException(file + " is damaged; delete it and create another token", e);

@@ -1,10 +1,12 @@
 package org.wuhollow.gateway.api;
 
-import io.javalin.config.RoutesConfig;
-import io.javalin.http.Context;
-import io.javalin.http.Handler;
+import java.io.IOException;
 import java.time.InstantSource;
-import java.util.Objects;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.LedgerReader;
@@ -12,97 +14,163 @@ import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.access.EnrollmentChecker;
 import org.wuhollow.gateway.access.TokenStore;
-import org.wuhollow.gateway.http.Json;
-import org.wuhollow.gateway.metrics.MetricsWindow;
+import org.wuhollow.gateway.http.Endpoint;
+import org.wuhollow.gateway.http.MemoryBudget;
+import org.wuhollow.gateway.http.Problem;
+import org.wuhollow.gateway.http.ProblemCode;
+import org.wuhollow.gateway.http.Request;
+import org.wuhollow.gateway.http.Responder;
+import org.wuhollow.gateway.http.Response;
+import org.wuhollow.gateway.http.Router;
+import org.wuhollow.gateway.metrics.GatewayMetrics;
+import org.wuhollow.gateway.metrics.HealthMonitor;
 import org.wuhollow.transport.OrganizationDirectory;
 
 /** The route table. Every path under {@code /v1} needs a token. */
 public final class ApiRoutes {
-  private static final String CALLER_ATTRIBUTE = "caller";
-
-  private interface Route {
-    Object handleRequest(Context context, Caller caller);
-  }
+  private static final String CONTRACT_PATH = "/v1/contracts/{contract}";
 
   private final LedgerClient client;
+  private final LedgerReader reader;
+  private final HealthMonitor health;
+  private final GatewayMetrics metrics;
   private final Authenticator authenticator;
   private final EnrollmentChecker enrollments;
-  private final OpenApiDocument openApi = new OpenApiDocument();
-  private final ContractRoutes contracts;
-  private final LedgerRoutes ledger;
-  private final NetworkRoutes network;
-  private final EventRoute events;
+  private final Router router = new Router();
 
-  public ApiRoutes(OrganizationDirectory organization, LedgerClient client, LedgerReader reader) {
+  public ApiRoutes(
+      OrganizationDirectory organization,
+      LedgerClient client,
+      LedgerReader reader,
+      HealthMonitor health,
+      GatewayMetrics metrics) {
     InstantSource clock = InstantSource.system();
-    MetricsWindow metrics = new MetricsWindow(clock);
     this.client = client;
+    this.reader = reader;
+    this.health = health;
+    this.metrics = metrics;
     authenticator =
         new Authenticator(
             new TokenStore(organization.getPath(), clock),
             name -> new ClientIdentity(name, organization.loadIdentityKey(name)),
             clock);
     enrollments = new EnrollmentChecker(client);
-    ledger = new LedgerRoutes(client, reader);
-    contracts = new ContractRoutes(client, reader, ledger, metrics);
-    network = new NetworkRoutes(client, reader, enrollments, metrics);
-    events = new EventRoute(reader, this::checkAccess);
   }
 
-  public void registerRoutes(RoutesConfig routes) {
-    routes.get(
-        "/openapi.json",
-        context ->
-            context
-                .contentType("application/json")
-                .result(openApi.encodeDocument(client.getConfiguration())));
-    routes.before(
-        "/v1/*",
-        context ->
-            context
-                .header("Cache-Control", "no-store")
-                .attribute(
-                    CALLER_ATTRIBUTE,
-                    authenticator.authenticateCaller(context.header("Authorization"))));
-
-    String contractPath = "/v1/contracts/{contract}";
-    routes.post(contractPath + "/transactions/{name}", serveSigned(contracts::submitTransaction));
-    routes.get(contractPath + "/queries/{name}", serveSigned(contracts::evaluateQuery));
-    routes.get(contractPath + "/reports/{name}", serveUnsigned(contracts::runReport));
-    routes.get("/v1/blocks", serveUnsigned(ledger::listBlocks));
-    routes.get("/v1/blocks/{height}", serveUnsigned(ledger::getBlock));
-    routes.get("/v1/transactions/{id}", serveUnsigned(ledger::getTransaction));
-    routes.get("/v1/transactions/{id}/status", serveUnsigned(ledger::getStatus));
-    routes.get("/v1/references", serveUnsigned(ledger::getReference));
-    routes.get("/v1/session", serveUnsigned(network::getSession));
-    routes.get("/v1/network", serveUnsigned(network::getNetwork));
-    routes.get("/v1/metrics", serveUnsigned(network::getMetrics));
-    routes.get("/v1/events", context -> events.streamEvents(context, getCaller(context)));
+  public Router createRouter(MemoryBudget requestMemory) throws IOException {
+    addCallRoutes(requestMemory);
+    addReadRoutes();
+    addPublicRoutes();
+    return router;
   }
 
-  /** For a call that the caller's identity signs, and whose enrollment a peer thus checks. */
-  private static Handler serveSigned(Route route) {
-    return context ->
-        context
-            .contentType("application/json")
-            .result(Json.encode(route.handleRequest(context, getCaller(context))));
+  private void addCallRoutes(MemoryBudget requestMemory) {
+    ContractCalls calls = new ContractCalls(client, metrics);
+    addRoute("POST", CONTRACT_PATH + "/transactions/{name}", calls::admitTransaction);
+    addRoute("GET", CONTRACT_PATH + "/queries/{name}", calls::admitQuery);
+    addRoute("POST", "/v1/batch", new BatchRoute(calls, authenticator, requestMemory)::admitBatch);
+    addRoute("POST", "/v1/references/cancel", calls::admitCancellation);
   }
 
-  private Handler serveUnsigned(Route route) {
-    return serveSigned(
-        (context, caller) -> {
-          enrollments.checkEnrollment(caller.identity());
-          return route.handleRequest(context, caller);
+  private void addReadRoutes() {
+    LedgerRoutes ledger = new LedgerRoutes(client, reader);
+    addLedgerRead(CONTRACT_PATH + "/reports/{name}", new ReportRoute(client, reader)::runReport);
+    addLedgerRead("/v1/blocks", ledger::listBlocks);
+    addLedgerRead("/v1/blocks/{height}", ledger::getBlock);
+    addLedgerRead("/v1/transactions/{id}", ledger::getTransaction);
+    addLedgerRead("/v1/transactions/{id}/status", ledger::getStatus);
+    addLedgerRead("/v1/references", ledger::getReference);
+    NetworkRoutes network = new NetworkRoutes(client, reader, enrollments, metrics.getWindow());
+    addBlockingRead("/v1/session", network::getSession);
+    addBlockingRead("/v1/network", network::getNetwork);
+    addBlockingRead("/v1/metrics", network::getMetrics);
+    EventRoute events = new EventRoute(reader, this::checkAccess);
+    addRoute(
+        "GET",
+        "/v1/events",
+        (request, caller) ->
+            admitBlocking(responder -> events.streamEvents(request, caller, responder)));
+  }
+
+  private void addPublicRoutes() throws IOException {
+    OpenApiDocument openApi = new OpenApiDocument();
+    addPublicRead("/openapi.json", () -> openApi.getResponse(client.getConfiguration()));
+    addPublicRead("/metrics", metrics::scrapeMetrics);
+    // The second path of each pair is that of peers and orderers.
+    for (String path : List.of("/healthz", "/health/live")) {
+      addPublicRead(path, () -> Response.ofJson(Map.of("state", "live")));
+    }
+    for (String path : List.of("/readyz", "/health/ready")) {
+      addPublicRead(path, this::describeReadiness);
+    }
+    ConsoleFiles.addRoutes(router);
+  }
+
+  private Response describeReadiness() {
+    return health
+        .findUnreadyReason()
+        .map(reason -> new Problem(ProblemCode.UNAVAILABLE, reason).toResponse())
+        .orElseGet(() -> Response.ofJson(Map.of("state", "ready")));
+  }
+
+  private void addPublicRead(String path, Supplier<Response> route) {
+    router.addRoute(
+        "GET", path, _ -> admitBlocking(responder -> responder.sendResponse(route.get())));
+  }
+
+  /** The route runs once the client has reached the request's Min-Height. */
+  private void addLedgerRead(String pattern, BiFunction<Request, Caller, Object> route) {
+    addBlockingRead(
+        pattern,
+        (request, caller) -> {
+          CallOptions options = CallOptions.parse(request);
+          enrollments.checkEnrollment(
+              caller.identity(),
+              options.minHeight(),
+              options.getTimeout(LedgerReader.DEFAULT_TIMEOUT));
+          return route.apply(request, caller);
         });
+  }
+
+  /** {@code route} returns a {@link Response}, or a JSON document. */
+  private void addBlockingRead(String pattern, BiFunction<Request, Caller, Object> route) {
+    addRoute(
+        "GET",
+        pattern,
+        (request, caller) ->
+            admitBlocking(
+                responder -> {
+                  Object result = route.apply(request, caller);
+                  responder.sendResponse(
+                      result instanceof Response response ? response : Response.ofJson(result));
+                }));
+  }
+
+  private void addRoute(
+      String method, String pattern, BiFunction<Request, Caller, Endpoint.Admission> route) {
+    router.addRoute(
+        method,
+        pattern,
+        request ->
+            route.apply(
+                request, authenticator.authenticateCaller(request.findHeader("authorization"))));
+  }
+
+  private static Endpoint.Admission admitBlocking(Consumer<Responder> action) {
+    return Endpoint.Admission.withoutBody(
+        responder ->
+            Thread.startVirtualThread(
+                () -> {
+                  try {
+                    action.accept(responder);
+                  } catch (RuntimeException e) {
+                    responder.sendResponse(Problem.fromFailure(e).toResponse());
+                  }
+                }));
   }
 
   private void checkAccess(Caller caller) {
     authenticator.checkToken(caller);
-    enrollments.checkEnrollment(caller.identity());
-  }
-
-  private static Caller getCaller(Context context) {
-    return Objects.requireNonNull(
-        context.attribute(CALLER_ATTRIBUTE), "the route is not under /v1");
+    enrollments.checkEnrollment(caller.identity(), 0, LedgerReader.DEFAULT_TIMEOUT);
   }
 }

@@ -1,12 +1,12 @@
 package org.wuhollow.gateway.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.javalin.http.Context;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.EventCursor;
@@ -19,7 +19,8 @@ import org.wuhollow.gateway.http.ConcurrencyLimit;
 import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.Parameters;
 import org.wuhollow.gateway.http.Problem;
-import org.wuhollow.gateway.http.ProblemResponses;
+import org.wuhollow.gateway.http.Request;
+import org.wuhollow.gateway.http.Responder;
 
 /** Streams valid transactions as server-sent events. A slow consumer slows only its own stream. */
 final class EventRoute {
@@ -27,6 +28,8 @@ final class EventRoute {
 
   /** Also the interval of access checks, and how soon a closed connection is noticed. */
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
+
+  private static final int MAX_UNSENT_BYTES = 64 * 1024;
 
   private final LedgerReader reader;
   private final Consumer<Caller> accessChecker;
@@ -38,11 +41,11 @@ final class EventRoute {
     this.accessChecker = accessChecker;
   }
 
-  void streamEvents(Context context, Caller caller) {
+  void streamEvents(Request request, Caller caller, Responder responder) {
     accessChecker.accept(caller);
     Parameters parameters =
         Parameters.parse(
-            context, "after", "contract", "function", "organization", "key_prefix", "event");
+            request, "after", "contract", "function", "organization", "key_prefix", "event");
     EventFilter filter =
         new EventFilter(
             parameters.getSet("contract"),
@@ -52,56 +55,63 @@ final class EventRoute {
             parameters.getSet("event"));
     // A client that reconnects repeats its first URL, so the header takes precedence.
     EventCursor cursor =
-        Optional.ofNullable(context.header("Last-Event-ID"))
+        Optional.ofNullable(request.findHeader("last-event-id"))
             .or(() -> parameters.findText("after"))
             .map(EventRoute::parseCursor)
             .orElseGet(() -> EventCursor.atEndOfBlock(reader.fetchHeight()));
     streamLimit.acquirePermit();
     try (EventStream stream = reader.openEvents(cursor, filter)) {
-      context.contentType("text/event-stream");
-      OutputStream output = context.res().getOutputStream();
+      responder.startStream("text/event-stream");
       try {
-        copyEvents(stream, caller, output);
-      } catch (Problem | LedgerException e) {
-        writeMessage(output, "problem", stream.getCursor(), ProblemResponses.toProblem(e).toJson());
-        output.flush();
+        if (!request.isHead()) {
+          copyEvents(stream, caller, responder);
+        }
+      } catch (Problem | LedgerException | CompletionException e) {
+        writeMessage(responder, "problem", stream.getCursor(), Problem.fromFailure(e).toJson());
       }
     } catch (IOException e) {
       // The consumer has closed the connection, which is how a stream normally ends.
     } finally {
       streamLimit.releasePermit();
     }
+    responder.endStream();
   }
 
   /** Ends only with an exception. */
-  private void copyEvents(EventStream stream, Caller caller, OutputStream output)
+  private void copyEvents(EventStream stream, Caller caller, Responder responder)
       throws IOException {
     while (true) {
       ObjectNode checkpoint = Json.createObject().put("cursor", stream.getCursor().toString());
       stream.findFailure().ifPresent(failure -> checkpoint.put("failure", failure));
-      writeMessage(output, "checkpoint", stream.getCursor(), checkpoint);
-      output.flush();
+      writeMessage(responder, "checkpoint", stream.getCursor(), checkpoint);
+      responder.awaitWrites();
+      int unsentBytes = 0;
       long startNanos = System.nanoTime();
       while (System.nanoTime() - startNanos < CHECKPOINT_INTERVAL.toNanos()) {
         LedgerEvent event = stream.pollEvent(POLL_TIMEOUT).orElse(null);
         if (event != null) {
-          writeMessage(output, "transaction", event.cursor(), LedgerDocuments.describeEvent(event));
-          boolean isLastOfBlock = !stream.getCursor().equals(event.cursor());
-          if (isLastOfBlock) {
-            output.flush();
-          }
+          unsentBytes +=
+              writeMessage(
+                  responder, "transaction", event.cursor(), LedgerDocuments.describeEvent(event));
+        }
+        if (unsentBytes > MAX_UNSENT_BYTES) {
+          responder.awaitWrites();
+          unsentBytes = 0;
         }
       }
       accessChecker.accept(caller);
     }
   }
 
-  /** Compact JSON has no line breaks, so {@code data} is one line. */
-  private static void writeMessage(
-      OutputStream output, String type, EventCursor cursor, ObjectNode data) throws IOException {
-    output.write(
-        ("event: " + type + "\nid: " + cursor + "\ndata: " + data + "\n\n")
-            .getBytes(StandardCharsets.UTF_8));
+  /** Returns the size of the message in bytes. */
+  private static int writeMessage(
+      Responder responder, String type, EventCursor cursor, ObjectNode data) {
+    ByteString message =
+        ByteString.copyFromUtf8("event: " + type + "\nid: " + cursor + "\ndata: ")
+            .concat(Json.toSingleLine(UnsafeByteOperations.unsafeWrap(Json.encode(data))))
+            .concat(ByteString.copyFromUtf8("\n\n"));
+    responder.writeChunk(message);
+    return message.size();
   }
 
   private static EventCursor parseCursor(String text) {

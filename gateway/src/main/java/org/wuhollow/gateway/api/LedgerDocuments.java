@@ -5,19 +5,11 @@ import java.time.Instant;
 import org.wuhollow.client.reader.BlockSummary;
 import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.TransactionView;
-import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.gateway.http.Json;
 
 /** The JSON form of blocks, transactions and events. 64-bit values are strings. */
 final class LedgerDocuments {
   private LedgerDocuments() {}
-
-  static ObjectNode describePosition(Hash transactionId, long height, int index) {
-    return Json.createObject()
-        .put("transaction_id", transactionId.toHex())
-        .put("height", Long.toString(height))
-        .put("index", index);
-  }
 
   static ObjectNode describeBlock(BlockSummary block) {
     return Json.createObject()

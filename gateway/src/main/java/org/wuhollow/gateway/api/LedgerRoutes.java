@@ -3,18 +3,18 @@ package org.wuhollow.gateway.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
-import io.javalin.http.Context;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.BlockSummary;
 import org.wuhollow.client.reader.BlockView;
 import org.wuhollow.client.reader.LedgerReader;
-import org.wuhollow.client.reader.ReferenceStatus;
-import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.client.reader.TransactionView;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.gateway.access.Caller;
@@ -23,12 +23,16 @@ import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.Parameters;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.ProblemCode;
+import org.wuhollow.gateway.http.Request;
+import org.wuhollow.gateway.http.Response;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.protocol.ValidityFlag;
 
 /** Blocks, transactions and their statuses. */
 final class LedgerRoutes {
   private static final int MAX_TRANSACTION_ROWS = 1_000;
+  private static final Duration LAG_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LAG_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Pattern TRANSACTION_ID = Pattern.compile("[0-9a-fA-F]{64}");
 
   private final LedgerClient client;
@@ -38,7 +42,7 @@ final class LedgerRoutes {
   private final ConcurrencyLimit blockLimit =
       new ConcurrencyLimit("block reads", 8, Duration.ofSeconds(10));
 
-  /** Replays after a caller's crash come in bursts for the same block. */
+  /** Consecutive requests page through one block. */
   private volatile @Nullable BlockView lastBlock;
 
   LedgerRoutes(LedgerClient client, LedgerReader reader) {
@@ -46,14 +50,19 @@ final class LedgerRoutes {
     this.reader = reader;
   }
 
-  ObjectNode listBlocks(Context context, Caller caller) {
-    Parameters parameters = Parameters.parse(context, "from_height", "limit");
+  ObjectNode listBlocks(Request request, Caller caller) {
+    Parameters parameters = Parameters.parse(request, "from_height", "limit");
     int limit =
         parameters.findInteger("limit", 1, LedgerReader.MAX_BLOCK_LIMIT).orElse(20L).intValue();
     long maxHeight =
-        parameters.findInteger("from_height", 1, CallHeaders.MAX_HEIGHT).orElse(Long.MAX_VALUE);
+        parameters.findInteger("from_height", 1, CallOptions.MAX_HEIGHT).orElse(Long.MAX_VALUE);
     List<BlockSummary> summaries =
-        blockLimit.callWithPermit(() -> reader.listBlocks(maxHeight, limit));
+        blockLimit.callWithPermit(
+            () ->
+                readAcknowledged(
+                    Math.min(maxHeight, client.getHeight()),
+                    () -> reader.listBlocks(maxHeight, limit),
+                    found -> found.isEmpty() ? 0 : found.getFirst().height()));
     long nextHeight = summaries.isEmpty() ? 0 : summaries.getLast().height() - 1;
     ObjectNode json = Json.createObject();
     ArrayNode blocks = json.putArray("blocks");
@@ -61,8 +70,8 @@ final class LedgerRoutes {
     return nextHeight == 0 ? json : json.put("next_height", Long.toString(nextHeight));
   }
 
-  ObjectNode getBlock(Context context, Caller caller) {
-    Parameters parameters = Parameters.parse(context, "from_index", "limit", "only");
+  ObjectNode getBlock(Request request, Caller caller) {
+    Parameters parameters = Parameters.parse(request, "from_index", "limit", "only");
     long fromIndex = parameters.findInteger("from_index", 0, Integer.MAX_VALUE).orElse(0L);
     long limit = parameters.findInteger("limit", 1, MAX_TRANSACTION_ROWS).orElse(100L);
     Optional<String> only = parameters.findText("only");
@@ -72,7 +81,7 @@ final class LedgerRoutes {
     BlockView block =
         fetchBlock(
             Parameters.parseInteger(
-                "height", context.pathParam("height"), 1, CallHeaders.MAX_HEIGHT));
+                "height", request.getPathParameter("height"), 1, CallOptions.MAX_HEIGHT));
     ObjectNode json = LedgerDocuments.describeBlock(block.summary());
     ArrayNode transactions = json.putArray("transactions");
     for (TransactionView transaction : block.transactions()) {
@@ -87,24 +96,24 @@ final class LedgerRoutes {
     return json;
   }
 
-  ObjectNode getTransaction(Context context, Caller caller) {
-    Parameters.parse(context);
-    Hash id = parseTransactionId(context);
-    return blockLimit
-        .callWithPermit(() -> reader.findTransaction(id))
-        .map(LedgerDocuments::describeTransaction)
-        .orElseThrow(
-            () ->
-                new Problem(
-                    ProblemCode.NOT_FOUND, "no committed block holds transaction " + id.toHex()));
+  ObjectNode getTransaction(Request request, Caller caller) {
+    Parameters.parse(request);
+    Hash id = parseTransactionId(request);
+    TransactionStatus status = client.getStatus(id, 0).join();
+    if (status.getState() != TransactionStatus.State.DECIDED) {
+      throw new Problem(
+          ProblemCode.NOT_FOUND, "no committed block holds transaction " + id.toHex());
+    }
+    return LedgerDocuments.describeTransaction(
+        fetchBlock(status.getHeight()).transactions().get(status.getIndex()));
   }
 
-  ObjectNode getStatus(Context context, Caller caller) {
+  ObjectNode getStatus(Request request, Caller caller) {
     long expiryHeight =
-        Parameters.parse(context, "expiry_height")
-            .findInteger("expiry_height", 0, CallHeaders.MAX_HEIGHT)
+        Parameters.parse(request, "expiry_height")
+            .findInteger("expiry_height", 0, CallOptions.MAX_HEIGHT)
             .orElse(0L);
-    TransactionStatus status = client.getStatus(parseTransactionId(context), expiryHeight).join();
+    TransactionStatus status = client.getStatus(parseTransactionId(request), expiryHeight).join();
     ObjectNode json = Json.createObject().put("state", Json.formatConstant(status.getState()));
     return status.getState() == TransactionStatus.State.DECIDED
         ? json.put("flag", status.getFlag().name())
@@ -113,57 +122,66 @@ final class LedgerRoutes {
         : json;
   }
 
-  ObjectNode getReference(Context context, Caller caller) {
-    String key =
-        Parameters.parse(context, "key")
-            .findText("key")
-            .orElseThrow(() -> Problem.ofInvalidRequest("query parameter 'key' is required"));
-    ReferenceStatus status =
-        reader.getReferenceStatus(
-            key, Math.max(CallHeaders.getMinHeight(context), client.getHeight()));
-    return status
-        .commit()
-        .map(
-            commit ->
-                LedgerDocuments.describePosition(
-                    commit.transactionId(), commit.height(), commit.index()))
-        .orElseThrow(
-            () ->
-                new Problem(ProblemCode.NOT_FOUND, "no valid transaction has the key '" + key + "'")
-                    .addExtension("height", status.height()));
-  }
-
-  /** Returns the content of a transaction that is known to be valid. */
-  TransactionContent fetchContent(long height, int index) {
-    return findBlock(height)
-        .flatMap(block -> block.transactions().get(index).content())
+  Response getReference(Request request, Caller caller) {
+    String key = Parameters.parse(request, "key").getText("key");
+    long height = client.getHeight();
+    return client
+        .findOutcome(caller.identity(), key)
+        .join()
+        .map(outcome -> OutcomeResponses.describeOutcome(key, outcome))
         .orElseThrow(
             () ->
                 new Problem(
-                    ProblemCode.UNAVAILABLE,
-                    "the peer has not reached block " + height + " yet; try again"));
+                        ProblemCode.NOT_FOUND,
+                        "the key '"
+                            + key
+                            + "' has no outcome so far; a pending request can still commit")
+                    .addExtension("height", height));
   }
 
   private BlockView fetchBlock(long height) {
-    return findBlock(height)
-        .orElseThrow(
-            () -> new Problem(ProblemCode.NOT_FOUND, "block " + height + " is not committed yet"));
-  }
-
-  private Optional<BlockView> findBlock(long height) {
     return blockLimit.callWithPermit(
         () -> {
           BlockView block = lastBlock;
           if (block == null || block.summary().height() != height) {
-            block = reader.findBlock(height).orElse(null);
+            block =
+                readAcknowledged(
+                        height <= client.getHeight() ? height : 0,
+                        () -> reader.findBlock(height),
+                        found -> found.isPresent() ? height : 0)
+                    .orElseThrow(
+                        () ->
+                            new Problem(
+                                ProblemCode.NOT_FOUND,
+                                "block " + height + " is not committed yet"));
             lastBlock = block;
           }
-          return Optional.ofNullable(block);
+          return block;
         });
   }
 
-  private static Hash parseTransactionId(Context context) {
-    String text = context.pathParam("id");
+  /**
+   * Repeats {@code read} until its result has {@code minHeight}. The peer that it asks can be
+   * behind the one that reported a commit.
+   */
+  static <T> T readAcknowledged(long minHeight, Supplier<T> read, ToLongFunction<T> heightGetter) {
+    long startNanos = System.nanoTime();
+    do {
+      T result = read.get();
+      if (heightGetter.applyAsLong(result) >= minHeight) {
+        return result;
+      }
+      LockSupport.parkNanos(LAG_POLL_INTERVAL.toNanos());
+    } while (System.nanoTime() - startNanos < LAG_TIMEOUT.toNanos());
+    throw new Problem(
+        ProblemCode.UNAVAILABLE,
+        "block "
+            + minHeight
+            + " is committed, but the peer that answers does not have it yet; try again");
+  }
+
+  private static Hash parseTransactionId(Request request) {
+    String text = request.getPathParameter("id");
     if (!TRANSACTION_ID.matcher(text).matches()) {
       throw Problem.ofInvalidRequest("a transaction ID has 64 hexadecimal digits");
     }

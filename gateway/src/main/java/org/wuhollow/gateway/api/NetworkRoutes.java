@@ -2,8 +2,9 @@ package org.wuhollow.gateway.api;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.javalin.http.Context;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.NodeHead;
@@ -13,6 +14,7 @@ import org.wuhollow.gateway.access.EnrollmentChecker;
 import org.wuhollow.gateway.http.ConcurrencyLimit;
 import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.Parameters;
+import org.wuhollow.gateway.http.Request;
 import org.wuhollow.gateway.metrics.MetricsWindow;
 import org.wuhollow.gateway.metrics.NetworkSampler;
 import org.wuhollow.protocol.Organization;
@@ -41,16 +43,19 @@ final class NetworkRoutes {
     sampler = new NetworkSampler(reader, metrics);
   }
 
-  ObjectNode getSession(Context context, Caller caller) {
-    Parameters.parse(context);
+  ObjectNode getSession(Request request, Caller caller) {
+    Parameters.parse(request);
+    Optional<List<String>> roles = enrollments.findRoles(caller.identity());
     NetworkConfiguration configuration = client.getConfiguration();
     ObjectNode json =
         Json.createObject()
             .put("organization", configuration.getOrganizationName(client.getOrganizationId()))
+            .put("genesis_hash", configuration.getNetworkId().toHex())
             .put("identity", caller.identity().name())
             .put("read_only", caller.isReadOnly())
             .put("expires", caller.expiry().toString());
-    enrollments.checkEnrollment(caller.identity()).forEach(json.putArray("roles")::add);
+    json.put("roles_known", roles.isPresent());
+    roles.orElse(List.of()).forEach(json.putArray("roles")::add);
     ArrayNode members = json.putArray("members");
     for (Organization member : configuration.getOrganizations()) {
       ObjectNode item = members.addObject().put("id", member.getId()).put("name", member.getName());
@@ -59,8 +64,9 @@ final class NetworkRoutes {
     return json;
   }
 
-  ObjectNode getNetwork(Context context, Caller caller) {
-    Parameters.parse(context);
+  ObjectNode getNetwork(Request request, Caller caller) {
+    Parameters.parse(request);
+    enrollments.checkNotRefused(caller.identity());
     NetworkConfiguration configuration = client.getConfiguration();
     ObjectNode json =
         Json.createObject()
@@ -87,8 +93,9 @@ final class NetworkRoutes {
     return json;
   }
 
-  ObjectNode getMetrics(Context context, Caller caller) {
-    Parameters.parse(context);
+  ObjectNode getMetrics(Request request, Caller caller) {
+    Parameters.parse(request);
+    enrollments.checkNotRefused(caller.identity());
     sampler.extendSampling();
     return Json.createObject().putPOJO("samples", metrics.listSamples());
   }

@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.gateway.http.Json;
+import org.wuhollow.gateway.http.Response;
 import org.wuhollow.protocol.ContractDefinition;
 
 /** The fixed operations of {@code openapi.yaml}, plus one for each function of each contract. */
@@ -17,14 +19,14 @@ final class OpenApiDocument {
   private static final ObjectMapper YAML = new YAMLMapper();
 
   private long configurationNumber = -1;
-  private byte[] encoded = new byte[0];
+  private Response response = Response.ofJson(Map.of());
 
-  synchronized byte[] encodeDocument(NetworkConfiguration configuration) {
+  synchronized Response getResponse(NetworkConfiguration configuration) {
     if (configuration.getNumber() != configurationNumber) {
-      encoded = Json.encode(buildDocument(configuration.getContracts()));
+      response = Response.ofJson(buildDocument(configuration.getContracts()));
       configurationNumber = configuration.getNumber();
     }
-    return encoded;
+    return response;
   }
 
   static ObjectNode buildDocument(List<ContractDefinition> contracts) {

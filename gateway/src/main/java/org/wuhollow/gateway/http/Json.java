@@ -1,7 +1,9 @@
 package org.wuhollow.gateway.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -10,7 +12,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Locale;
@@ -21,7 +25,7 @@ public final class Json {
 
   public static final ObjectMapper MAPPER =
       JsonMapper.builder(
-              // The default pool is per thread, and every request has a new virtual thread.
+              // The default pool is per thread, and a blocking request has a new virtual thread.
               JsonFactory.builder()
                   .recyclerPool(JsonRecyclerPools.newBoundedPool(BUFFER_POOL_SIZE))
                   .build())
@@ -29,6 +33,9 @@ public final class Json {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .build();
+
+  private static final JsonFactory UTF8_FACTORY =
+      JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
 
   private Json() {}
 
@@ -44,22 +51,76 @@ public final class Json {
     }
   }
 
+  public static JsonNode decode(ByteString document) {
+    try {
+      return MAPPER.readTree(document.toByteArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   public static String formatConstant(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
-  /** Sets {@code result} if {@code value} is JSON, and otherwise {@code result_base64}. */
+  /**
+   * Sets {@code result} to the exact bytes of {@code value} if it is JSON, and otherwise sets
+   * {@code result_base64}. Parsing and encoding it again would round its numbers.
+   */
   public static ObjectNode putResult(ObjectNode json, ByteString value) {
     if (value.isEmpty()) {
       return json;
     }
-    try {
-      JsonNode result = MAPPER.readTree(value.toByteArray());
-      return result.isMissingNode()
-          ? json.put("result_base64", value.toByteArray())
-          : json.set("result", result);
+    return isJson(value)
+        ? json.putRawValue("result", new RawValue(value.toStringUtf8()))
+        : json.put("result_base64", value.toByteArray());
+  }
+
+  /**
+   * Returns the exact text of the array that is member {@code name} of the object {@code document}.
+   */
+  public static RawValue extractArray(String document, String name) {
+    try (JsonParser parser = UTF8_FACTORY.createParser(document.toCharArray())) {
+      parser.nextToken();
+      while (parser.nextToken() == JsonToken.FIELD_NAME) {
+        boolean isMatch =
+            parser.nextToken() == JsonToken.START_ARRAY && name.equals(parser.currentName());
+        int startOffset = (int) parser.currentTokenLocation().getCharOffset();
+        parser.skipChildren();
+        if (isMatch) {
+          return new RawValue(
+              document.substring(startOffset, (int) parser.currentLocation().getCharOffset()));
+        }
+      }
+      throw new IOException("the document has no array " + name);
     } catch (IOException e) {
-      return json.put("result_base64", value.toByteArray());
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Replaces line breaks by spaces. In valid JSON, they occur only between tokens. */
+  public static ByteString toSingleLine(ByteString document) {
+    byte[] bytes = document.toByteArray();
+    for (int index = 0; index < bytes.length; index++) {
+      if (bytes[index] == '\n' || bytes[index] == '\r') {
+        bytes[index] = ' ';
+      }
+    }
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  /** The parser does not detect duplicate names. */
+  static JsonParser createParser(byte[] document) throws IOException {
+    return UTF8_FACTORY.createParser(document);
+  }
+
+  private static boolean isJson(ByteString value) {
+    try (JsonParser parser = createParser(value.toByteArray())) {
+      return value.isValidUtf8()
+          && parser.nextToken() != null
+          && parser.skipChildren().nextToken() == null;
+    } catch (IOException e) {
+      return false;
     }
   }
 }

@@ -1,14 +1,15 @@
 package org.wuhollow.gateway.http;
 
-import io.javalin.http.Context;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.protobuf.ByteString;
+import java.net.URLDecoder;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.eclipse.jetty.util.MultiMap;
-import org.eclipse.jetty.util.UrlEncoded;
 import org.jspecify.annotations.Nullable;
 
 /** The query parameters of a request. Each may appear once; a list is separated by commas. */
@@ -20,8 +21,8 @@ public final class Parameters {
   }
 
   /** Refuses other names, because ignoring a misspelled filter would give a wrong answer. */
-  public static Parameters parse(Context context, String... allowedNames) {
-    Parameters parameters = parseAll(context.queryString());
+  public static Parameters parse(Request request, String... allowedNames) {
+    Parameters parameters = parseAll(request.getQuery());
     for (String name : parameters.valuesByName.keySet()) {
       if (!Arrays.asList(allowedNames).contains(name)) {
         throw Problem.ofInvalidRequest(
@@ -34,23 +35,29 @@ public final class Parameters {
 
   /** For a contract's arguments, whose names the SDK or the peer checks. */
   public static Parameters parseAll(@Nullable String query) {
-    MultiMap<String> decoded = new MultiMap<>();
-    if (query != null) {
-      try {
-        UrlEncoded.decodeUtf8To(query, 0, query.length(), decoded::add, false, false, false);
-      } catch (IllegalArgumentException e) {
-        throw Problem.ofInvalidRequest("the query string is not percent-encoded UTF-8");
+    Map<String, String> valuesByName = new HashMap<>();
+    for (String pair : query == null ? new String[0] : query.split("&", -1)) {
+      String[] parts = pair.split("=", 2);
+      String name = decodeComponent(parts[0]);
+      if (!pair.isEmpty()
+          && valuesByName.put(name, parts.length == 1 ? "" : decodeComponent(parts[1])) != null) {
+        throw Problem.ofInvalidRequest("query parameter '" + name + "' appears more than once");
       }
     }
-    Map<String, String> valuesByName = new HashMap<>();
-    decoded.forEach(
-        (name, values) -> {
-          if (values.size() > 1) {
-            throw Problem.ofInvalidRequest("query parameter '" + name + "' appears more than once");
-          }
-          valuesByName.put(name, values.getFirst());
-        });
     return new Parameters(valuesByName);
+  }
+
+  /** Each character of {@code encoded} is one byte of the request. */
+  static String decodeComponent(String encoded) {
+    try {
+      ByteString bytes = ByteString.copyFrom(URLDecoder.decode(encoded, ISO_8859_1), ISO_8859_1);
+      if (bytes.isValidUtf8()) {
+        return bytes.toStringUtf8();
+      }
+    } catch (IllegalArgumentException e) {
+      // Reported below.
+    }
+    throw Problem.ofInvalidRequest("the URL is not percent-encoded UTF-8");
   }
 
   public static long parseInteger(String name, String text, long min, long max) {
@@ -69,6 +76,12 @@ public final class Parameters {
 
   public Optional<String> findText(String name) {
     return Optional.ofNullable(valuesByName.get(name));
+  }
+
+  public String getText(String name) {
+    return findText(name)
+        .filter(text -> !text.isEmpty())
+        .orElseThrow(() -> Problem.ofInvalidRequest("query parameter '" + name + "' is required"));
   }
 
   public Optional<Long> findInteger(String name, long min, long max) {

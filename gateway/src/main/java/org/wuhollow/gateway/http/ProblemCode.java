@@ -13,8 +13,10 @@ public enum ProblemCode {
   TOO_LARGE(413),
   UNSUPPORTED_MEDIA_TYPE(415),
   REJECTED(422),
+  CANCELLED(422),
   IDEMPOTENCY_KEY_REUSED(422),
   INTERNAL_ERROR(500),
+  NOT_IMPLEMENTED(501),
   CONTRACT_FAILED(502),
   OVERLOADED(503),
   UNAVAILABLE(503),
@@ -33,23 +35,14 @@ public enum ProblemCode {
   public static ProblemCode fromErrorCode(ErrorCode code) {
     return switch (code) {
       case REJECTED -> REJECTED;
-      case REFERENCE_REUSED, INVALID_REQUEST -> INVALID_REQUEST;
+      case INVALID_REQUEST -> INVALID_REQUEST;
       case UNAUTHORIZED -> FORBIDDEN;
+      case REFERENCE_REUSED -> IDEMPOTENCY_KEY_REUSED;
+      case TIMEOUT -> UNRESOLVED;
       case CONTRACT_FAILED -> CONTRACT_FAILED;
       case CONFLICT -> CONFLICT;
       case OVERLOADED -> OVERLOADED;
-      case TIMEOUT, UNAVAILABLE, CLOSED -> UNAVAILABLE;
-    };
-  }
-
-  static ProblemCode fromStatus(int status) {
-    return switch (status) {
-      case 404 -> NOT_FOUND;
-      case 405 -> METHOD_NOT_ALLOWED;
-      case 413, 414, 431 -> TOO_LARGE;
-      case 500 -> INTERNAL_ERROR;
-      case 503 -> UNAVAILABLE;
-      default -> INVALID_REQUEST;
+      case UNAVAILABLE, CLOSED -> UNAVAILABLE;
     };
   }
 }

@@ -1,83 +1,103 @@
 package org.wuhollow.gateway.http;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.javalin.http.Context;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
-/** Reads the arguments of a transaction. */
+/** Strict parsing of JSON bodies. */
 public final class RequestBodies {
   public static final int MAX_BODY_BYTES = 128 * 1024;
+  private static final Pattern JSON_MEDIA_TYPE =
+      Pattern.compile(
+          "(?i)application/json[ \t]*(;[ \t]*(charset=(\"?)(utf-?8|us-ascii)\\3[ \t;]*)?)?");
+
+  /** Reads the value at the parser's current token. */
+  public interface ValueReader<T> {
+    T readValue(JsonParser parser) throws IOException;
+  }
 
   private RequestBodies() {}
 
-  public static Map<String, String> readArguments(Context context) {
-    String mediaType =
-        Objects.requireNonNullElse(context.contentType(), "").split(";", 2)[0].strip();
-    if (!mediaType.equalsIgnoreCase("application/json")) {
+  public static void checkMediaType(Request request) {
+    String contentType = Objects.requireNonNullElse(request.findHeader("content-type"), "");
+    if (!contentType.equals("application/json")
+        && !JSON_MEDIA_TYPE.matcher(contentType).matches()) {
       throw new Problem(
-          ProblemCode.UNSUPPORTED_MEDIA_TYPE,
-          "Content-Type is '" + mediaType + "', but must be application/json");
+              ProblemCode.UNSUPPORTED_MEDIA_TYPE,
+              "Content-Type is '" + contentType + "', but must be application/json in UTF-8")
+          .addHeader("accept", "application/json");
     }
-    long declaredBytes = context.req().getContentLengthLong();
-    checkSize(declaredBytes);
-    try {
-      byte[] body =
-          context
-              .req()
-              .getInputStream()
-              .readNBytes(declaredBytes < 0 ? MAX_BODY_BYTES + 1 : (int) declaredBytes);
-      checkSize(body.length);
-      return parseArguments(body);
-    } catch (IOException e) {
-      throw Problem.ofInvalidRequest("the body is incomplete: " + e.getMessage());
+    String coding = request.findHeader("content-encoding");
+    if (coding != null && !coding.equalsIgnoreCase("identity")) {
+      throw new Problem(
+              ProblemCode.UNSUPPORTED_MEDIA_TYPE,
+              "Content-Encoding is '" + coding + "', but the body must not be encoded")
+          .addHeader("accept-encoding", "identity");
     }
   }
 
-  static Map<String, String> parseArguments(byte[] body) {
-    JsonNode document;
-    try {
-      document =
-          Json.MAPPER.readTree(
-              StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString());
+  public static Map<String, String> parseArguments(byte[] body) {
+    return parseBody(body, RequestBodies::readArguments);
+  }
+
+  public static <T> T parseBody(byte[] body, ValueReader<T> reader) {
+    // Jackson would accept overlong forms and encoded surrogates.
+    if (!UnsafeByteOperations.unsafeWrap(body).isValidUtf8()) {
+      throw Problem.ofInvalidRequest("the body is not UTF-8");
+    }
+    try (JsonParser parser = Json.createParser(body)) {
+      parser.nextToken();
+      T value = reader.readValue(parser);
+      if (parser.nextToken() != null) {
+        throw Problem.ofInvalidRequest(
+            "the body is not valid JSON: Trailing token after its value");
+      }
+      return value;
     } catch (JsonProcessingException e) {
       throw Problem.ofInvalidRequest("the body is not valid JSON: " + e.getOriginalMessage());
     } catch (IOException e) {
-      throw Problem.ofInvalidRequest("the body is not UTF-8");
+      throw new UncheckedIOException(e);
     }
-    if (!document.isObject()) {
-      throw Problem.ofInvalidRequest("the body must be a JSON object of arguments");
+  }
+
+  public static Map<String, String> readArguments(JsonParser parser) throws IOException {
+    if (!parser.isExpectedStartObjectToken()) {
+      throw Problem.ofInvalidRequest("the arguments must be a JSON object");
     }
     Map<String, String> arguments = new HashMap<>();
-    document.forEachEntry((name, value) -> arguments.put(name, getArgumentText(name, value)));
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      if (arguments.put(name, readText(parser, name)) != null) {
+        throw createDuplicateProblem(name);
+      }
+    }
     return arguments;
   }
 
-  private static String getArgumentText(String name, JsonNode value) {
-    if (!value.isTextual()) {
+  /** Reads the value that follows the field name {@code name}. */
+  public static String readText(JsonParser parser, String name) throws IOException {
+    String text = parser.nextTextValue();
+    if (text == null) {
       throw Problem.ofInvalidRequest(
-          "argument '"
-              + name
-              + "' must be a JSON string; quote numbers, since JSON libraries round them");
+          "'" + name + "' must be a JSON string; quote numbers, since JSON libraries round them");
     }
     // Encoding would replace such a character with '?'.
-    if (value
-        .textValue()
-        .codePoints()
-        .anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
-      throw Problem.ofInvalidRequest("argument '" + name + "' has an unpaired surrogate");
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw Problem.ofInvalidRequest("'" + name + "' has an unpaired surrogate");
+      }
+      index += Character.charCount(codePoint);
     }
-    return value.textValue();
+    return text;
   }
 
-  private static void checkSize(long sizeBytes) {
-    if (sizeBytes > MAX_BODY_BYTES) {
-      throw new Problem(ProblemCode.TOO_LARGE, "the body is over " + MAX_BODY_BYTES + " bytes");
-    }
+  public static Problem createDuplicateProblem(String name) {
+    return Problem.ofInvalidRequest("the body is ambiguous: Duplicate field '" + name + "'");
   }
 }

@@ -1,2 +1,2 @@
-/** Strict parsing of requests, JSON responses and problem details. */
+/** Routing, strict parsing of requests, JSON responses and problem details. */
 package org.wuhollow.gateway.http;

@@ -1,2 +1,2 @@
-/** Throughput and latency per second, for the console. */
+/** Readiness, Prometheus metrics, and throughput and latency per second for the console. */
 package org.wuhollow.gateway.metrics;

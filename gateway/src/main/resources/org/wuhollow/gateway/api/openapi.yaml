@@ -288,8 +288,10 @@ components:
         next_cursor: {type: string, description: Absent on the last page. Earlier pages can be short.}
     Session:
       type: object
-      required: [organization, identity, read_only, expires, roles, members]
+      required: [organization, identity, read_only, expires, roles, roles_known, members, genesis_hash]
       properties:
+        genesis_hash: {$ref: "#/components/schemas/Hash"}
+        roles_known: {type: boolean, description: False until a peer has answered for the identity.}
         organization: {type: string}
         identity: {type: string}
         read_only: {type: boolean}

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +52,21 @@ class AuthenticatorTest {
   }
 
   @Test
+  void restoredFileDoesNotUndoARevocation() throws IOException {
+    byte[] backup = Files.readAllBytes(getTokenFile());
+    store.revokeIdentityTokens("clerk");
+    Files.write(getTokenFile(), backup);
+    assertRefused(token.text(), "revoked");
+    assertThat(store.listTokens()).isEmpty();
+  }
+
+  @Test
+  void cachedTokenIdNeedsItsSecret() {
+    authenticator.authenticateToken(token.text());
+    assertRefused("whl_" + token.stored().id() + "_" + "0".repeat(64), "unknown");
+  }
+
+  @Test
   void storedFileDoesNotGiveAccess() throws IOException {
     assertThat(Files.readString(getTokenFile()))
         .doesNotContain(token.text().substring(token.text().lastIndexOf('_') + 1));
@@ -72,6 +88,7 @@ class AuthenticatorTest {
                       .authenticateCaller("Bearer " + token.text());
                 },
                 IOException.class,
+                UncheckedIOException.class,
                 Problem.class);
     assertThat(refusalCount).isPositive();
   }

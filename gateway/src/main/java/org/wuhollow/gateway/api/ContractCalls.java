@@ -1,0 +1,143 @@
+package org.wuhollow.gateway.api;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.Operation;
+import org.wuhollow.client.Query;
+import org.wuhollow.gateway.access.Caller;
+import org.wuhollow.gateway.http.Endpoint;
+import org.wuhollow.gateway.http.Json;
+import org.wuhollow.gateway.http.Parameters;
+import org.wuhollow.gateway.http.Problem;
+import org.wuhollow.gateway.http.ProblemCode;
+import org.wuhollow.gateway.http.Request;
+import org.wuhollow.gateway.http.RequestBodies;
+import org.wuhollow.gateway.http.Response;
+import org.wuhollow.gateway.metrics.GatewayMetrics;
+
+/** Transactions and queries, alone or in a batch. No thread waits for them. */
+final class ContractCalls {
+  record Call(
+      Caller caller,
+      String contract,
+      String function,
+      Map<String, String> arguments,
+      CallOptions options) {
+    Operation toOperation() {
+      return Operation.of(caller.identity(), contract, function, arguments)
+          .withTimeout(options.getTimeout(Operation.DEFAULT_TIMEOUT))
+          .withMinHeight(options.minHeight());
+    }
+  }
+
+  private final LedgerClient client;
+  private final GatewayMetrics metrics;
+
+  ContractCalls(LedgerClient client, GatewayMetrics metrics) {
+    this.client = client;
+    this.metrics = metrics;
+  }
+
+  Endpoint.Admission admitTransaction(Request request, Caller caller) {
+    return admitArguments(request, caller, this::submitTransaction);
+  }
+
+  Endpoint.Admission admitQuery(Request request, Caller caller) {
+    Call call =
+        new Call(
+            caller,
+            request.getPathParameter("contract"),
+            request.getPathParameter("name"),
+            Parameters.parseAll(request.getQuery()).getAllExcept(),
+            CallOptions.parse(request));
+    return Endpoint.Admission.withoutBody(
+        responder -> evaluateQuery(call, responder::sendResponse));
+  }
+
+  Endpoint.Admission admitCancellation(Request request, Caller caller) {
+    checkWritable(caller);
+    String key = Parameters.parse(request, "key").getText("key");
+    Duration timeout = CallOptions.parse(request).getTimeout(Operation.DEFAULT_TIMEOUT);
+    return Endpoint.Admission.withoutBody(
+        responder ->
+            respondWhenDone(
+                client.cancel(caller.identity(), key, timeout),
+                outcome -> OutcomeResponses.describeCancellation(key, outcome),
+                responder::sendResponse));
+  }
+
+  /** Either throws, or passes exactly one response to {@code consumer}. */
+  void submitTransaction(Call call, Consumer<Response> consumer) {
+    long startNanos = System.nanoTime();
+    checkWritable(call.caller());
+    String callerKey = call.options().idempotencyKey();
+    Operation operation =
+        callerKey == null
+            ? call.toOperation().withGeneratedReference()
+            : call.toOperation().withReference(callerKey);
+    String key = operation.reference();
+    respondWhenDone(
+        client.submit(operation),
+        outcome -> {
+          metrics.recordTransaction(outcome, System.nanoTime() - startNanos);
+          return OutcomeResponses.describeOutcome(key, outcome);
+        },
+        consumer);
+  }
+
+  /** Either throws, or passes exactly one response to {@code consumer}. */
+  void evaluateQuery(Call call, Consumer<Response> consumer) {
+    long startNanos = System.nanoTime();
+    Query query =
+        Query.of(call.caller().identity(), call.contract(), call.function(), call.arguments())
+            .withTimeout(call.options().getTimeout(Query.DEFAULT_TIMEOUT))
+            .withMinHeight(call.options().minHeight());
+    respondWhenDone(
+        client.evaluate(query),
+        result -> {
+          metrics.recordQuery(System.nanoTime() - startNanos);
+          return Response.ofJson(
+              Json.putResult(
+                  Json.createObject().put("height", Long.toString(result.height())),
+                  result.value()));
+        },
+        consumer);
+  }
+
+  private static Endpoint.Admission admitArguments(
+      Request request, Caller caller, BiConsumer<Call, Consumer<Response>> starter) {
+    Parameters.parse(request);
+    RequestBodies.checkMediaType(request);
+    String contract = request.getPathParameter("contract");
+    String function = request.getPathParameter("name");
+    CallOptions options = CallOptions.parse(request);
+    return new Endpoint.Admission(
+        RequestBodies.MAX_BODY_BYTES,
+        (body, responder) ->
+            starter.accept(
+                new Call(caller, contract, function, RequestBodies.parseArguments(body), options),
+                responder::sendResponse));
+  }
+
+  private static <T> void respondWhenDone(
+      CompletableFuture<T> future, Function<T, Response> encoder, Consumer<Response> consumer) {
+    var _ =
+        future
+            .thenApply(encoder)
+            .whenComplete(
+                (response, failure) ->
+                    consumer.accept(
+                        failure == null ? response : Problem.fromFailure(failure).toResponse()));
+  }
+
+  private static void checkWritable(Caller caller) {
+    if (caller.isReadOnly()) {
+      throw new Problem(ProblemCode.FORBIDDEN, "the token is read-only");
+    }
+  }
+}

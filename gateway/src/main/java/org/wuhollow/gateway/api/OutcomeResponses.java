@@ -1,0 +1,82 @@
+package org.wuhollow.gateway.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.Outcome;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.gateway.http.Json;
+import org.wuhollow.gateway.http.Problem;
+import org.wuhollow.gateway.http.ProblemCode;
+import org.wuhollow.gateway.http.Response;
+
+/** The responses for the outcome of an Idempotency-Key. Only a settled one says "never applied". */
+final class OutcomeResponses {
+  private OutcomeResponses() {}
+
+  static Response describeOutcome(String key, Outcome outcome) {
+    ObjectNode json =
+        Json.createObject()
+            .put("idempotency_key", key)
+            .put("attempts", outcome.orderedAttemptCount());
+    return switch (outcome) {
+      case Outcome.Committed(Hash id, long height, int index, ByteString returnValue, _) ->
+          Response.ofJson(putCommit(json.put("replayed", false), id, height, index, returnValue));
+      case Outcome.AlreadyCommitted(Hash id, long height, int index, ByteString returnValue, _) ->
+          Response.ofJson(putCommit(json.put("replayed", true), id, height, index, returnValue));
+      case Outcome.Rejected(String message, long height, boolean isCancellation, _) ->
+          describeProblem(
+              new Problem(isCancellation ? ProblemCode.CANCELLED : ProblemCode.REJECTED, message)
+                  .addExtension("height", height),
+              json.put("settled", true));
+      case Outcome.Failed(ErrorCode code, String message, _) ->
+          describeProblem(
+              new Problem(ProblemCode.fromErrorCode(code), message), json.put("settled", false));
+      case Outcome.Unsettled unsettled ->
+          describeProblem(createUnsettledProblem(unsettled), json.put("settled", false));
+    };
+  }
+
+  static Response describeCancellation(String key, Outcome outcome) {
+    ObjectNode json = Json.createObject().put("idempotency_key", key);
+    return switch (outcome) {
+      case Outcome.AlreadyCommitted(Hash id, long height, int index, ByteString returnValue, _) ->
+          Response.ofJson(
+              putCommit(json.put("outcome", "committed"), id, height, index, returnValue));
+      case Outcome.Rejected(String message, long height, boolean isCancellation, _) ->
+          Response.ofJson(
+              json.put("outcome", isCancellation ? "cancelled" : "rejected")
+                  .put("height", Long.toString(height))
+                  .put("detail", message));
+      case Outcome.Committed _ ->
+          throw new IllegalStateException(
+              "the cancellation of key " + key + " ended as " + outcome);
+      case Outcome.Failed _, Outcome.Unsettled _ -> describeOutcome(key, outcome);
+    };
+  }
+
+  private static ObjectNode putCommit(
+      ObjectNode json, Hash transactionId, long height, int index, ByteString returnValue) {
+    json.put("transaction_id", transactionId.toHex())
+        .put("height", Long.toString(height))
+        .put("index", index);
+    return Json.putResult(json, returnValue);
+  }
+
+  private static Problem createUnsettledProblem(Outcome.Unsettled outcome) {
+    Problem problem =
+        new Problem(
+            ProblemCode.fromErrorCode(outcome.code()),
+            "not settled: repeat the request with the same Idempotency-Key. Cause: "
+                + outcome.message());
+    return outcome instanceof Outcome.Unresolved unresolved
+        ? problem
+            .addExtension("transaction_id", unresolved.transactionId().toHex())
+            .addExtension("expiry_height", unresolved.expiryHeight())
+        : problem;
+  }
+
+  private static Response describeProblem(Problem problem, ObjectNode members) {
+    return problem.toResponse(problem.toJson().setAll(members));
+  }
+}

@@ -1,0 +1,57 @@
+package org.wuhollow.gateway.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.client.reader.ReportPage;
+import org.wuhollow.client.reader.ReportQuery;
+import org.wuhollow.gateway.access.Caller;
+import org.wuhollow.gateway.http.ConcurrencyLimit;
+import org.wuhollow.gateway.http.Json;
+import org.wuhollow.gateway.http.Parameters;
+import org.wuhollow.gateway.http.Request;
+
+/** Runs a page of a contract's report. */
+final class ReportRoute {
+  private static final int MAX_REPORT_ROWS = 1_000;
+
+  private final LedgerClient client;
+  private final LedgerReader reader;
+  private final ConcurrencyLimit reportLimit =
+      new ConcurrencyLimit("reports", 32, Duration.ofSeconds(5));
+
+  ReportRoute(LedgerClient client, LedgerReader reader) {
+    this.client = client;
+    this.reader = reader;
+  }
+
+  ObjectNode runReport(Request request, Caller caller) {
+    Parameters parameters = Parameters.parseAll(request.getQuery());
+    ReportQuery query =
+        ReportQuery.of(
+                request.getPathParameter("contract"),
+                request.getPathParameter("name"),
+                parameters.getAllExcept("limit", "cursor", "height"))
+            .withRowLimit(
+                parameters
+                    .findInteger("limit", 1, MAX_REPORT_ROWS)
+                    .map(Long::intValue)
+                    .orElse(ReportQuery.DEFAULT_ROW_LIMIT))
+            .withCursor(parameters.findText("cursor").orElse(""))
+            .withTimeout(CallOptions.parse(request).getTimeout(LedgerReader.DEFAULT_TIMEOUT));
+    // The client's height lets a caller read its own writes, as with a query.
+    ReportQuery positioned =
+        parameters
+            .findInteger("height", 0, CallOptions.MAX_HEIGHT)
+            .map(query::withHeight)
+            .orElseGet(
+                () -> query.cursor().isEmpty() ? query.withMinHeight(client.getHeight()) : query);
+    ReportPage page = reportLimit.callWithPermit(() -> reader.runReport(positioned));
+    ObjectNode json =
+        Json.createObject()
+            .put("height", Long.toString(page.height()))
+            .putRawValue("rows", Json.extractArray(page.json(), "rows"));
+    return page.isLast() ? json : json.put("next_cursor", page.nextCursor());
+  }
+}

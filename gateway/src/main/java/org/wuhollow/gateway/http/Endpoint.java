@@ -1,0 +1,28 @@
+package org.wuhollow.gateway.http;
+
+import java.util.function.Consumer;
+
+/** Serves one method of one path. It runs on an event loop, so it must not wait for the network. */
+public interface Endpoint {
+  /** What to do once the body has arrived. An exception becomes a problem response. */
+  interface Action {
+    void handleBody(byte[] body, Responder responder);
+  }
+
+  /** A request that may send a body of up to {@code maxBodyBytes}. */
+  record Admission(int maxBodyBytes, Action action) {
+    /** Tolerates the empty object that some clients send. */
+    private static final int MAX_IGNORED_BODY_BYTES = 2;
+
+    public static Admission withoutBody(Consumer<Responder> action) {
+      return new Admission(MAX_IGNORED_BODY_BYTES, (_, responder) -> action.accept(responder));
+    }
+
+    public static Admission ofResponse(Response response) {
+      return withoutBody(responder -> responder.sendResponse(response));
+    }
+  }
+
+  /** Throws {@link Problem} to refuse the request before any of its body is buffered. */
+  Admission admitRequest(Request request);
+}

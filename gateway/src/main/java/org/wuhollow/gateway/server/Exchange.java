@@ -1,0 +1,232 @@
+package org.wuhollow.gateway.server;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.gateway.http.Endpoint;
+import org.wuhollow.gateway.http.MemoryBudget;
+import org.wuhollow.gateway.http.Parameters;
+import org.wuhollow.gateway.http.Problem;
+import org.wuhollow.gateway.http.ProblemCode;
+import org.wuhollow.gateway.http.Request;
+import org.wuhollow.gateway.http.Responder;
+import org.wuhollow.gateway.http.Response;
+
+/**
+ * One request and its response. The methods of {@link Responder} move to the event loop, to which
+ * all others are confined.
+ */
+final class Exchange implements Responder {
+  /** Frames a response in one version of HTTP. */
+  interface Framing {
+    /** {@code contentBytes} is -1 for a stream. */
+    void writeHead(int status, Map<String, String> headers, int contentBytes);
+
+    ChannelFuture writeContent(ByteBuf content, boolean isLast);
+  }
+
+  /** The body is held as bytes, as strings and as a proposal. */
+  private static final int BODY_COPY_COUNT = 3;
+
+  private static final byte[] NO_BYTES = new byte[0];
+
+  private final Connection connection;
+  private final ServerLoop loop;
+  private final Framing framing;
+  private final List<ByteString> queuedChunks = new ArrayList<>();
+
+  /** Not null exactly while the body is being received. */
+  private Endpoint.@Nullable Admission admission;
+
+  private byte[] body = NO_BYTES;
+  private int bodyBytes;
+  private long reservedBytes;
+  private boolean isHead;
+  private boolean isRunning;
+  private boolean hasHead;
+  private boolean hasEnded;
+  private @Nullable ChannelFuture lastWrite;
+
+  Exchange(Connection connection, Framing framing) {
+    this.connection = connection;
+    this.loop = connection.getLoop();
+    this.framing = framing;
+  }
+
+  /** Returns whether the request is admitted. The body of any other is discarded. */
+  boolean receiveHead(Request request) {
+    isHead = request.isHead();
+    try {
+      Endpoint.Admission admitted = loop.getEndpoint().admitRequest(request);
+      String declaredBytes = request.findHeader("content-length");
+      if (declaredBytes != null) {
+        checkSize(
+            admitted, Parameters.parseInteger("Content-Length", declaredBytes, 0, Long.MAX_VALUE));
+      }
+      reserveBytes(MemoryBudget.CALL_OVERHEAD_BYTES);
+      admission = admitted;
+      return true;
+    } catch (RuntimeException e) {
+      refuseRequest(e);
+      return false;
+    }
+  }
+
+  void receiveContent(ByteBuf content) {
+    if (admission == null) {
+      return;
+    }
+    int endOffset = bodyBytes + content.readableBytes();
+    try {
+      checkSize(admission, endOffset);
+      reserveBytes((long) content.readableBytes() * BODY_COPY_COUNT);
+    } catch (Problem e) {
+      refuseRequest(e);
+      return;
+    }
+    if (endOffset > body.length) {
+      body = Arrays.copyOf(body, Math.max(endOffset, 2 * body.length));
+    }
+    content.getBytes(content.readerIndex(), body, bodyBytes, content.readableBytes());
+    bodyBytes = endOffset;
+  }
+
+  void receiveEnd() {
+    if (admission == null) {
+      return;
+    }
+    Endpoint.Action action = admission.action();
+    byte[] completeBody = bodyBytes == body.length ? body : Arrays.copyOf(body, bodyBytes);
+    admission = null;
+    body = NO_BYTES;
+    isRunning = true;
+    connection.recordRequestStart();
+    try {
+      action.handleBody(completeBody, this);
+    } catch (RuntimeException e) {
+      refuseRequest(e);
+    }
+  }
+
+  /** A running request keeps its reservation, since the SDK holds it until its outcome. */
+  void handleDisconnect() {
+    if (admission != null) {
+      admission = null;
+      body = NO_BYTES;
+      releaseResources();
+    }
+  }
+
+  void refuseRequest(Throwable cause) {
+    admission = null;
+    body = NO_BYTES;
+    sendResponse(Problem.fromFailure(cause).toResponse());
+  }
+
+  @Override
+  public void sendResponse(Response response) {
+    loop.enqueueWrite(
+        () -> {
+          // After the start of a stream, a failure can only end it early.
+          ByteString content = hasHead ? ByteString.EMPTY : response.body();
+          writeHead(response.status(), response.headers(), content.size());
+          writeContent(List.of(content), true);
+        });
+  }
+
+  @Override
+  public void startStream(String contentType) {
+    loop.enqueueWrite(() -> writeHead(200, Response.createHeaders(contentType), -1));
+  }
+
+  @Override
+  public void writeChunk(ByteString chunk) {
+    synchronized (queuedChunks) {
+      queuedChunks.add(chunk);
+      if (queuedChunks.size() == 1) {
+        loop.enqueueWrite(() -> writeContent(takeChunks(), false));
+      }
+    }
+  }
+
+  @Override
+  public void awaitWrites() throws IOException {
+    CompletableFuture<Boolean> isWritten = new CompletableFuture<>();
+    loop.enqueueWrite(
+        () -> {
+          if (lastWrite == null) {
+            isWritten.complete(true);
+          } else {
+            var _ = lastWrite.addListener(write -> isWritten.complete(write.isSuccess()));
+          }
+        });
+    long timeoutMs = loop.getLimits().idleTimeout().toMillis();
+    if (!isWritten.completeOnTimeout(false, timeoutMs, TimeUnit.MILLISECONDS).join()) {
+      throw new IOException(
+          "the client has disconnected, or has read nothing for " + timeoutMs + " ms");
+    }
+  }
+
+  @Override
+  public void endStream() {
+    loop.enqueueWrite(() -> writeContent(List.of(), true));
+  }
+
+  private List<ByteString> takeChunks() {
+    synchronized (queuedChunks) {
+      List<ByteString> chunks = List.copyOf(queuedChunks);
+      queuedChunks.clear();
+      return chunks;
+    }
+  }
+
+  private void writeHead(int status, Map<String, String> headers, int contentBytes) {
+    if (!hasHead && !hasEnded) {
+      hasHead = true;
+      loop.recordStatus(status);
+      framing.writeHead(status, headers, contentBytes);
+    }
+  }
+
+  private void writeContent(List<ByteString> chunks, boolean isLast) {
+    if (hasEnded) {
+      return;
+    }
+    byte[] content = isHead ? NO_BYTES : ByteString.copyFrom(chunks).toByteArray();
+    lastWrite = framing.writeContent(Unpooled.wrappedBuffer(content), isLast);
+    connection.trackWrite(lastWrite, content.length);
+    if (isLast) {
+      releaseResources();
+    }
+  }
+
+  private void reserveBytes(long byteCount) {
+    loop.getLimits().requestMemory().reserveBytes(byteCount);
+    reservedBytes += byteCount;
+  }
+
+  private void releaseResources() {
+    hasEnded = true;
+    loop.getLimits().requestMemory().releaseBytes(reservedBytes);
+    if (isRunning) {
+      connection.recordRequestEnd();
+    }
+  }
+
+  private static void checkSize(Endpoint.Admission admission, long sizeBytes) {
+    if (sizeBytes > admission.maxBodyBytes()) {
+      throw new Problem(
+          ProblemCode.TOO_LARGE,
+          "the body is over this operation's limit of " + admission.maxBodyBytes() + " bytes");
+    }
+  }
+}

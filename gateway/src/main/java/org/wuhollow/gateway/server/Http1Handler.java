@@ -1,0 +1,208 @@
+package org.wuhollow.gateway.server;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.gateway.http.Problem;
+import org.wuhollow.gateway.http.ProblemCode;
+import org.wuhollow.gateway.http.Request;
+
+/** Serves an HTTP/1.1 connection, one request at a time. */
+final class Http1Handler extends ChannelInboundHandlerAdapter {
+  private final Connection connection;
+
+  /** The messages of pipelined requests. Reading stops while there are any. */
+  private final Queue<HttpObject> waitingMessages = new ArrayDeque<>();
+
+  private @Nullable CurrentRequest currentRequest;
+  private boolean isClosing;
+
+  /** The current request, until it is both received and answered. */
+  private final class CurrentRequest implements Exchange.Framing {
+    final ChannelHandlerContext context;
+    final Exchange exchange = new Exchange(connection, this);
+    final boolean isVersion10;
+    boolean isKeepAlive;
+    boolean isReceived;
+    boolean isAnswered;
+
+    CurrentRequest(ChannelHandlerContext context, HttpRequest head) {
+      this.context = context;
+      isVersion10 = head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+      isKeepAlive = !isVersion10 && HttpUtil.isKeepAlive(head);
+    }
+
+    @Override
+    public void writeHead(int status, Map<String, String> headers, int contentBytes) {
+      HttpResponse head =
+          new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
+      headers.forEach(head.headers()::add);
+      head.headers().add(HttpHeaderNames.DATE, connection.getLoop().getDate());
+      if (contentBytes >= 0) {
+        head.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, contentBytes);
+      } else if (!isVersion10) {
+        HttpUtil.setTransferEncodingChunked(head, true);
+      }
+      HttpUtil.setKeepAlive(head, isKeepAlive);
+      var _ = context.write(head);
+    }
+
+    @Override
+    public ChannelFuture writeContent(ByteBuf content, boolean isLast) {
+      if (!isLast) {
+        return context.write(new DefaultHttpContent(content));
+      }
+      return context
+          .write(new DefaultLastHttpContent(content))
+          .addListener(
+              _ -> {
+                isAnswered = true;
+                processMessages(context);
+              });
+    }
+
+    /** The rest of the request cannot be delimited, or will not arrive. */
+    void closeAfterResponse() {
+      isKeepAlive = false;
+      isReceived = true;
+    }
+  }
+
+  Http1Handler(Connection connection) {
+    this.connection = connection;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (message instanceof HttpObject httpObject && !isClosing) {
+      waitingMessages.add(httpObject);
+      processMessages(context);
+    } else {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    isClosing = true;
+    waitingMessages.forEach(ReferenceCountUtil::release);
+    waitingMessages.clear();
+    if (currentRequest != null) {
+      currentRequest.exchange.handleDisconnect();
+    }
+  }
+
+  private void processMessages(ChannelHandlerContext context) {
+    while (!isClosing) {
+      if (currentRequest != null && currentRequest.isReceived && currentRequest.isAnswered) {
+        if (!currentRequest.isKeepAlive) {
+          isClosing = true;
+          var _ = context.close();
+          return;
+        }
+        currentRequest = null;
+      }
+      if (waitingMessages.isEmpty() || (currentRequest != null && currentRequest.isReceived)) {
+        context.channel().config().setAutoRead(waitingMessages.isEmpty());
+        return;
+      }
+      HttpObject message = waitingMessages.remove();
+      try {
+        processMessage(context, message);
+      } finally {
+        ReferenceCountUtil.release(message);
+      }
+    }
+  }
+
+  private void processMessage(ChannelHandlerContext context, HttpObject message) {
+    if (message instanceof HttpRequest head) {
+      currentRequest = new CurrentRequest(context, head);
+    }
+    CurrentRequest current =
+        Objects.requireNonNull(currentRequest, "content precedes its request line");
+    Problem problem = findProtocolProblem(message);
+    if (problem != null) {
+      current.closeAfterResponse();
+      current.exchange.refuseRequest(problem);
+      return;
+    }
+    if (message instanceof HttpRequest head) {
+      boolean isAdmitted =
+          current.exchange.receiveHead(
+              new Request(head.method().name(), head.uri(), head.headers()::getAll));
+      if (HttpUtil.is100ContinueExpected(head)) {
+        if (isAdmitted) {
+          var _ =
+              context.writeAndFlush(
+                  new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        } else {
+          current.closeAfterResponse();
+        }
+      }
+    }
+    if (message instanceof HttpContent content) {
+      current.exchange.receiveContent(content.content());
+    }
+    if (message instanceof LastHttpContent) {
+      current.isReceived = true;
+      current.exchange.receiveEnd();
+    }
+  }
+
+  private static @Nullable Problem findProtocolProblem(HttpObject message) {
+    if (message.decoderResult().isFailure()) {
+      String limit = ": the limit is " + ServerLimits.MAX_HEADER_BYTES + " bytes";
+      return switch (message.decoderResult().cause()) {
+        case TooLongHttpLineException _ ->
+            new Problem(414, ProblemCode.TOO_LARGE, "URI Too Long" + limit);
+        case TooLongHttpHeaderException _ ->
+            new Problem(431, ProblemCode.TOO_LARGE, "Request Header Fields Too Large" + limit);
+        case Throwable cause ->
+            Problem.ofInvalidRequest("the request is not valid HTTP: " + cause.getMessage());
+      };
+    }
+    if (message instanceof HttpRequest head) {
+      if (head.protocolVersion().majorVersion() != 1) {
+        return new Problem(
+            505,
+            ProblemCode.NOT_IMPLEMENTED,
+            head.protocolVersion() + " is not supported in a request line");
+      }
+      if (head.protocolVersion().minorVersion() > 0
+          && head.headers().getAll(HttpHeaderNames.HOST).size() != 1) {
+        return Problem.ofInvalidRequest("an HTTP/1.1 request needs exactly one Host header");
+      }
+      List<String> codings = head.headers().getAll(HttpHeaderNames.TRANSFER_ENCODING);
+      if (!codings.isEmpty() && !String.join(",", codings).equalsIgnoreCase("chunked")) {
+        return new Problem(
+            ProblemCode.NOT_IMPLEMENTED,
+            "Transfer-Encoding is " + codings + ", but must be chunked");
+      }
+    }
+    return null;
+  }
+}

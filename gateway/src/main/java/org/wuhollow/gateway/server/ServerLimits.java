@@ -1,0 +1,24 @@
+package org.wuhollow.gateway.server;
+
+import java.time.Duration;
+import org.wuhollow.gateway.http.MemoryBudget;
+
+/**
+ * The bounds of a server.
+ *
+ * @param requestMemory for requests from their first byte until they are answered
+ * @param maxUnsentBytes of all responses; above it, the connection with the most is closed
+ * @param idleTimeout also the time in which a request must arrive, and a write must make progress
+ */
+public record ServerLimits(
+    int maxConnectionCount, MemoryBudget requestMemory, long maxUnsentBytes, Duration idleTimeout) {
+  static final int MAX_HEADER_BYTES = 8_192;
+  static final int MAX_STREAM_COUNT = 16_384;
+
+  /** Returns limits that fit this JVM's heap. */
+  public static ServerLimits createDefaults() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    return new ServerLimits(
+        8_192, new MemoryBudget(heapBytes / 6), heapBytes / 8, Duration.ofSeconds(30));
+  }
+}

@@ -1,0 +1,115 @@
+package org.wuhollow.gateway.server;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.DateFormatter;
+import io.netty.util.AsciiString;
+import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.Date;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import org.wuhollow.gateway.http.Endpoint;
+import org.wuhollow.transport.BatchingWindow;
+
+/** One event loop with its connections. Only {@link #enqueueWrite} may be called from elsewhere. */
+final class ServerLoop {
+  /** A block settles thousands of requests at once, which then share wake-ups and TLS records. */
+  private static final Duration WRITE_INTERVAL = Duration.ofMillis(1);
+
+  private static final int MAX_WRITE_BATCH_SIZE = 1_024;
+  private static final int TIMEOUT_CHECKS_PER_TIMEOUT = 6;
+
+  private final Endpoint endpoint;
+  private final ServerLimits limits;
+  private final long maxUnsentBytes;
+  private final IntConsumer statusListener;
+  private final BatchingWindow<Runnable> writes;
+  private final Set<Connection> connections = new HashSet<>();
+  private final Set<Connection> unflushedConnections = new LinkedHashSet<>();
+  private long unsentBytes;
+  private long dateSecond;
+  private AsciiString date = AsciiString.EMPTY_STRING;
+
+  ServerLoop(
+      EventExecutor executor,
+      int loopCount,
+      Endpoint endpoint,
+      ServerLimits limits,
+      IntConsumer statusListener) {
+    this.endpoint = endpoint;
+    this.limits = limits;
+    this.maxUnsentBytes = limits.maxUnsentBytes() / loopCount;
+    this.statusListener = statusListener;
+    // The budget of open requests bounds the queue.
+    writes =
+        new BatchingWindow<>(
+            executor, WRITE_INTERVAL, MAX_WRITE_BATCH_SIZE, Integer.MAX_VALUE, this::runWrites);
+    long intervalNanos = limits.idleTimeout().toNanos() / TIMEOUT_CHECKS_PER_TIMEOUT;
+    var _ =
+        executor.scheduleWithFixedDelay(
+            () -> List.copyOf(connections).forEach(Connection::checkTimeouts),
+            intervalNanos,
+            intervalNanos,
+            TimeUnit.NANOSECONDS);
+  }
+
+  Endpoint getEndpoint() {
+    return endpoint;
+  }
+
+  ServerLimits getLimits() {
+    return limits;
+  }
+
+  Connection addConnection(Channel channel) {
+    Connection connection = new Connection(this, channel);
+    connections.add(connection);
+    var _ = channel.closeFuture().addListener(_ -> connections.remove(connection));
+    return connection;
+  }
+
+  void enqueueWrite(Runnable write) {
+    writes.add(write);
+  }
+
+  void recordStatus(int status) {
+    statusListener.accept(status);
+  }
+
+  void recordWrite(Connection connection, int byteCount) {
+    unflushedConnections.add(connection);
+    unsentBytes += byteCount;
+  }
+
+  void recordWriteEnd(int byteCount) {
+    unsentBytes -= byteCount;
+  }
+
+  /** Returns the value of the Date header. */
+  AsciiString getDate() {
+    long second = System.currentTimeMillis() / 1_000;
+    if (second != dateSecond) {
+      dateSecond = second;
+      date = AsciiString.of(DateFormatter.format(Date.from(Instant.ofEpochSecond(second))));
+    }
+    return date;
+  }
+
+  private void runWrites(List<Runnable> batch) {
+    batch.forEach(Runnable::run);
+    List<Connection> written = List.copyOf(unflushedConnections);
+    unflushedConnections.clear();
+    written.forEach(Connection::flushWrites);
+    if (unsentBytes > maxUnsentBytes) {
+      connections.stream()
+          .max(Comparator.comparingLong(Connection::getUnsentBytes))
+          .ifPresent(Connection::closeNow);
+    }
+  }
+}
