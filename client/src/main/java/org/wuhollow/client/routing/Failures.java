@@ -10,7 +10,7 @@ public final class Failures {
   public static ErrorCode toErrorCode(Failure failure) {
     return switch (failure.getCode()) {
       case REJECTED -> ErrorCode.REJECTED;
-      case INVALID_REQUEST -> ErrorCode.INVALID_REQUEST;
+      case INVALID_REQUEST, CLOCK_SKEW -> ErrorCode.INVALID_REQUEST;
       case UNAUTHORIZED -> ErrorCode.UNAUTHORIZED;
       case CONTRACT_FAILED -> ErrorCode.CONTRACT_FAILED;
       case RESULT_MISMATCH, KEY_BUSY, REFERENCE_COMMITTED -> ErrorCode.CONFLICT;

@@ -198,7 +198,7 @@ final class ExecutionRound implements PeerCall.Listener {
     switch (failure.getCode()) {
       case REJECTED ->
           listener.finish(operation, new Outcome.Rejected(message, height, false, attemptCount));
-      case INVALID_REQUEST, UNAUTHORIZED, CONTRACT_FAILED ->
+      case INVALID_REQUEST, CLOCK_SKEW, UNAUTHORIZED, CONTRACT_FAILED ->
           listener.finish(
               operation, new Outcome.Failed(Failures.toErrorCode(failure), message, attemptCount));
       case REFERENCE_COMMITTED -> {
