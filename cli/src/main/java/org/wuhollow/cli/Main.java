@@ -2,6 +2,8 @@ package org.wuhollow.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import org.wuhollow.cli.command.WuhollowCommand;
 
@@ -11,8 +13,11 @@ public final class Main {
   public static void main(String[] arguments) {
     System.exit(
         WuhollowCommand.execute(
-            new PrintWriter(System.out, true, UTF_8),
-            new PrintWriter(System.err, true, UTF_8),
-            arguments));
+            openStream(FileDescriptor.out), openStream(FileDescriptor.err), arguments));
+  }
+
+  /** Bypasses System.out, which would hide a write error from the writer. */
+  private static PrintWriter openStream(FileDescriptor descriptor) {
+    return new PrintWriter(new FileOutputStream(descriptor), true, UTF_8);
   }
 }

@@ -148,15 +148,15 @@ class BadInputTest {
 
     cluster
         .invokeGrain("warehouse1", createSiteCall(), "--identity", "clerk")
-        .assertFailure("clerk", "revoked");
+        .assertInvalidRequest("clerk", "revoked");
   }
 
   @Test
   void mistakesOnTheCommandLineAreNamed() {
-    cluster.invokeGrain("nobody", "get_site").assertFailure("nobody", "warehouse1");
-    cluster.invokeGrain("bank1", "mint_cash").assertFailure("mint_cash");
-    cluster.invokeGrain("bank1", "open_account owner").assertFailure("name=value");
-    cluster.invokeGrain("bank1", "open_account colour=red").assertFailure("colour");
+    cluster.invokeGrain("nobody", "get_site").assertInvalidRequest("nobody", "warehouse1");
+    cluster.invokeGrain("bank1", "mint_cash").assertInvalidRequest("mint_cash");
+    cluster.invokeGrain("bank1", "open_account owner").assertInvalidRequest("name=value");
+    cluster.invokeGrain("bank1", "open_account colour=red").assertInvalidRequest("colour");
     cluster
         .invokeGrain("bank1", "deposit_cash owner=trader1 account=a amount=-1")
         .assertFailure("amount");

@@ -30,7 +30,20 @@ public record CommandResult(int exitCode, String output, String error) {
 
   /** Asserts a failure whose message has all {@code expectedParts} and no stack trace. */
   public CommandResult assertFailure(String... expectedParts) {
-    assertThat(exitCode).as("exit code of %s", this).isEqualTo(1);
+    return assertError(1, expectedParts);
+  }
+
+  /** Asserts an error in the request, which states no outcome. */
+  public CommandResult assertInvalidRequest(String... expectedParts) {
+    return assertError(2, expectedParts);
+  }
+
+  public CommandResult assertUnsettled(String... expectedParts) {
+    return assertError(3, expectedParts);
+  }
+
+  private CommandResult assertError(int expectedExitCode, String... expectedParts) {
+    assertThat(exitCode).as("exit code of %s", this).isEqualTo(expectedExitCode);
     assertThat(error).contains(expectedParts).doesNotContain("\tat ");
     return this;
   }

@@ -160,7 +160,7 @@ final class OrdererFaultTest {
             STALL_TIMEOUT_S,
             "--reference",
             reference);
-    assertThat(result.exitCode()).as("exit code of %s", result).isIn(1, 3);
+    result.assertUnsettled("repeat with the same reference", reference);
   }
 
   private void assertEveryDepositAppliedOnce() throws Exception {

@@ -1,11 +1,9 @@
 package org.wuhollow.cli.command;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.wuhollow.client.ClientIdentity;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -22,26 +20,10 @@ final class CallOptions {
   private List<String> assignments = new ArrayList<>();
 
   @Option(
-      names = "--identity",
-      paramLabel = "NAME",
-      description = "Signer (default: ${DEFAULT-VALUE}).")
-  String identity = ClientIdentity.ADMIN_NAME;
-
-  @Option(
       names = "--min-height",
       paramLabel = "H",
       description = "Run on a state that includes this block.")
   long minHeight;
-
-  @Option(
-      names = "--timeout-s",
-      paramLabel = "S",
-      description = "Timeout (default: ${DEFAULT-VALUE}).")
-  private int timeoutSeconds = 30;
-
-  Duration getTimeout() {
-    return Duration.ofSeconds(timeoutSeconds);
-  }
 
   Map<String, String> parseArguments() {
     return parseAssignments(assignments);

@@ -1,11 +1,12 @@
 package org.wuhollow.cli.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.gateway.api.TransactionDocuments;
+import org.wuhollow.transport.PublicFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -126,7 +128,7 @@ final class EventsCommand implements Callable<Integer> {
     storeCursor(cursor);
   }
 
-  private void printEvent(LedgerEvent event) throws IOException {
+  private void printEvent(LedgerEvent event) {
     PrintWriter output = specification.commandLine().getOut();
     Instant time = Instant.ofEpochMilli(event.timeMs());
     if (isJson) {
@@ -144,9 +146,7 @@ final class EventsCommand implements Callable<Integer> {
           event.cursor() + " " + time + " " + TransactionText.formatCall(event.content()));
     }
     // The stored cursor must not pass an event that nobody received.
-    if (output.checkError() || System.out.checkError()) {
-      throw new IOException("cannot write to standard output");
-    }
+    Output.checkWritten(output);
   }
 
   private boolean isPastEnd(EventCursor cursor) {
@@ -174,9 +174,7 @@ final class EventsCommand implements Callable<Integer> {
 
   private void storeCursor(EventCursor cursor) throws IOException {
     if (cursorFile != null) {
-      Path temporaryFile = cursorFile.resolveSibling(cursorFile.getFileName() + ".tmp");
-      Files.writeString(temporaryFile, cursor + "\n");
-      Files.move(temporaryFile, cursorFile, StandardCopyOption.ATOMIC_MOVE);
+      PublicFiles.writeFile(cursorFile, (cursor + "\n").getBytes(UTF_8));
     }
   }
 }

@@ -15,6 +15,7 @@ import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ReportPage;
 import org.wuhollow.client.reader.ReportQuery;
 import org.wuhollow.grain.GrainContract;
+import org.wuhollow.transport.PublicFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,7 +68,9 @@ final class ExportCommand implements Callable<Integer> {
       try (Writer writer = Files.newBufferedWriter(temporaryFile)) {
         summary = writePages(new ReportWriter(report, decimalSeparator, writer));
       }
+      PublicFiles.forceToDisk(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      PublicFiles.forceToDisk(file.toAbsolutePath().resolveSibling(""));
     } finally {
       Files.deleteIfExists(temporaryFile);
     }

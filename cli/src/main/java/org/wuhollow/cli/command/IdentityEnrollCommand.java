@@ -46,9 +46,11 @@ final class IdentityEnrollCommand implements Callable<Integer> {
     ClientIdentity admin = clientOptions.loadIdentity(ClientIdentity.ADMIN_NAME);
     VerifyingKey publicKey = getPublicKey();
     try (LedgerClient client = clientOptions.openClient()) {
-      return OutcomePrinter.printOutcome(
-          output,
-          new IdentityAdministration(client, admin).enrollIdentity(name, publicKey, roles).join());
+      return new OutcomePrinter(output, "")
+          .printOutcome(
+              new IdentityAdministration(client, admin)
+                  .enrollIdentity(name, publicKey, roles)
+                  .join());
     }
   }
 

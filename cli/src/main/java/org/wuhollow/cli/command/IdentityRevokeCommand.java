@@ -24,8 +24,8 @@ final class IdentityRevokeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClientIdentity admin = clientOptions.loadIdentity(ClientIdentity.ADMIN_NAME);
     try (LedgerClient client = clientOptions.openClient()) {
-      return OutcomePrinter.printOutcome(
-          output, new IdentityAdministration(client, admin).revokeIdentity(name).join());
+      return new OutcomePrinter(output, "")
+          .printOutcome(new IdentityAdministration(client, admin).revokeIdentity(name).join());
     }
   }
 }

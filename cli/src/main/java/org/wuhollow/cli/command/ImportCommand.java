@@ -103,7 +103,7 @@ final class ImportCommand implements Callable<Integer> {
       printSummary(rowCount, client.getHeight(), totals);
     }
     if (isUnresolved) {
-      return ExitCodes.UNRESOLVED;
+      return ExitCodes.UNSETTLED;
     }
     return errors.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
   }

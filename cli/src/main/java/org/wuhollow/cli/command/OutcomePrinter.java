@@ -1,80 +1,116 @@
 package org.wuhollow.cli.command;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.Locale;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.core.crypto.Hash;
 
-/** Prints how an operation ended. */
+/** Prints how an operation ended. Each method returns the exit code. */
 final class OutcomePrinter {
-  private OutcomePrinter() {}
+  private final Output output;
+  private final String reference;
 
-  /** Returns the exit code for {@code outcome}. */
-  static int printOutcome(Output output, Outcome outcome) throws IOException {
+  /** The reference is empty for an operation without one. */
+  OutcomePrinter(Output output, String reference) {
+    this.output = output;
+    this.reference = reference;
+  }
+
+  int printOutcome(Outcome outcome) throws IOException {
     return switch (outcome) {
-      case Outcome.Committed(var id, long height, int index, var returnValue, _) -> {
-        String value = returnValue.toStringUtf8();
-        output.printResult(
-            describeCommit("committed", id, height, index).put("return_value", value),
-            String.format(
-                Locale.ROOT,
-                "Committed %s at height %d, index %d%s",
-                id,
-                height,
-                index,
-                value.isEmpty() ? "" : System.lineSeparator() + value));
-        yield ExitCodes.SUCCESS;
+      case Outcome.Committed(var id, long height, int index, var value, _) ->
+          printCommit("Committed", describeCommit("committed", id, height, index), value);
+      case Outcome.AlreadyCommitted(var id, long height, int index, var value, _) ->
+          printCommit(
+              "Already committed under this reference:",
+              describeCommit("already_committed", id, height, index),
+              value);
+      case Outcome.Rejected rejected -> {
+        printFailure(describeRejection(rejected), rejected.message());
+        yield ExitCodes.FAILURE;
       }
-      case Outcome.AlreadyCommitted(var id, long height, int index, _, _) -> {
-        output.printResult(
-            describeCommit("already_committed", id, height, index),
-            String.format(
-                Locale.ROOT,
-                "Already committed under this reference: %s at height %d, index %d",
-                id,
-                height,
-                index));
-        yield ExitCodes.SUCCESS;
+      case Outcome.Failed(var code, var message, _) -> {
+        printFailure(createDocument("failed").put("code", code.name()), message);
+        yield ExitCodes.INVALID_REQUEST;
       }
-      case Outcome.Rejected(var message, long height, _, _) ->
-          printFailure(output, createDocument("rejected").put("height", height), message);
-      case Outcome.Failed(var code, var message, _) ->
-          printFailure(output, createDocument("failed").put("code", code.name()), message);
-      case Outcome.Refused(var code, var message, _) ->
-          printFailure(output, createDocument("refused").put("code", code.name()), message);
-      case Outcome.Unresolved(var id, long expiryHeight, var message, _) -> {
-        printFailure(
-            output,
-            createDocument("unresolved")
-                .put("transaction_id", id.toHex())
-                .put("expiry_height", expiryHeight),
-            String.format(
-                Locale.ROOT,
-                "%s. It can still commit; check with 'wuhollow status %s --expiry-height %d'",
-                message,
-                id,
-                expiryHeight));
-        yield ExitCodes.UNRESOLVED;
-      }
+      case Outcome.Refused refused ->
+          printUnsettled(createDocument("refused"), refused, "repeat the command");
+      case Outcome.Unresolved unresolved ->
+          printUnsettled(
+              createDocument("unresolved")
+                  .put("transaction_id", unresolved.transactionId().toHex())
+                  .put("expiry_height", unresolved.expiryHeight()),
+              unresolved,
+              "check with 'wuhollow status %s --expiry-height %s'"
+                  .formatted(unresolved.transactionId(), unresolved.expiryHeight()));
     };
   }
 
-  private static ObjectNode createDocument(String status) {
-    return Output.JSON.createObjectNode().put("status", status);
+  /** A cancellation succeeds if the operation is never applied, whatever settled that. */
+  int printCancellation(Outcome outcome) throws IOException {
+    if (outcome instanceof Outcome.Rejected rejected) {
+      output.printResult(
+          describeRejection(rejected).put("message", rejected.message()),
+          "Never applied: " + rejected.message());
+      return ExitCodes.SUCCESS;
+    }
+    int exitCode = printOutcome(outcome);
+    if (outcome instanceof Outcome.Settled) {
+      output.printProgress("error: the operation has committed, and cannot be cancelled");
+      return ExitCodes.FAILURE;
+    }
+    return exitCode;
   }
 
-  private static ObjectNode describeCommit(String status, Hash id, long height, int index) {
+  private ObjectNode createDocument(String status) {
+    ObjectNode document = Output.JSON.createObjectNode().put("status", status);
+    return reference.isEmpty() ? document : document.put("reference", reference);
+  }
+
+  private ObjectNode describeCommit(String status, Hash id, long height, int index) {
     return createDocument(status)
         .put("transaction_id", id.toHex())
         .put("height", height)
         .put("index", index);
   }
 
-  private static int printFailure(Output output, ObjectNode document, String message)
+  private ObjectNode describeRejection(Outcome.Rejected rejected) {
+    return createDocument(rejected.isCancellation() ? "cancelled" : "rejected")
+        .put("height", rejected.height());
+  }
+
+  private int printCommit(String prefix, ObjectNode document, ByteString returnValue)
       throws IOException {
+    String value = returnValue.toStringUtf8();
+    output.printResult(
+        document.put("return_value", value),
+        "%s %s at height %s, index %s%s"
+            .formatted(
+                prefix,
+                document.path("transaction_id").asText(),
+                document.path("height"),
+                document.path("index"),
+                value.isEmpty() ? "" : System.lineSeparator() + value));
+    return ExitCodes.SUCCESS;
+  }
+
+  private int printUnsettled(
+      ObjectNode document, Outcome.Unsettled outcome, String remedyWithoutReference)
+      throws IOException {
+    String remedy =
+        reference.isEmpty()
+            ? remedyWithoutReference
+            : "repeat with the same reference (--reference %s), or run 'wuhollow cancel' with it"
+                .formatted(reference);
+    printFailure(
+        document.put("code", outcome.code().name()),
+        outcome.message() + ". Not settled: " + remedy);
+    return ExitCodes.UNSETTLED;
+  }
+
+  private void printFailure(ObjectNode document, String message) throws IOException {
     output.printResult(document.put("message", message), "");
     output.printProgress("error: " + document.path("status").asText() + ": " + message);
-    return ExitCodes.FAILURE;
   }
 }

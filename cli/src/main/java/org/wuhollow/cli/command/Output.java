@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -40,7 +41,17 @@ final class Output {
 
   /** Prints one row of a result that is too large to hold. */
   void printLine(String line) {
-    specification.commandLine().getOut().println(line);
+    PrintWriter output = specification.commandLine().getOut();
+    output.println(line);
+    checkWritten(output);
+  }
+
+  static void checkWritten(PrintWriter output) {
+    if (output.checkError()) {
+      throw new UncheckedIOException(
+          new IOException(
+              "cannot write to standard output; check the free space or the reader of the pipe"));
+    }
   }
 
   void printProgress(String text) {

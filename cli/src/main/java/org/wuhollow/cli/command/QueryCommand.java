@@ -15,18 +15,19 @@ import picocli.CommandLine.Mixin;
 final class QueryCommand implements Callable<Integer> {
   @Mixin private ClientOptions clientOptions = new ClientOptions();
   @Mixin private CallOptions call = new CallOptions();
+  @Mixin private SignerOptions signer = new SignerOptions();
   @Mixin private Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
     Query query =
         Query.of(
-                clientOptions.loadIdentity(call.identity),
+                clientOptions.loadIdentity(signer.identity),
                 call.contract,
                 call.function,
                 call.parseArguments())
             .withMinHeight(call.minHeight)
-            .withTimeout(call.getTimeout());
+            .withTimeout(signer.getTimeout());
     try (LedgerClient client = clientOptions.openClient()) {
       printQueryResult(output, client.evaluate(query).join());
     }

@@ -62,7 +62,7 @@ final class StatusCommand implements Callable<Integer> {
       output.printResult(document, state);
       return status.getState() == TransactionStatus.State.EXPIRED
           ? ExitCodes.SUCCESS
-          : ExitCodes.UNRESOLVED;
+          : ExitCodes.UNSETTLED;
     }
     output.printResult(
         document
@@ -89,7 +89,7 @@ final class StatusCommand implements Callable<Integer> {
       output.printResult(
           document.put("state", "unknown"),
           "No valid transaction up to height " + status.height() + " has this reference");
-      return ExitCodes.UNRESOLVED;
+      return ExitCodes.UNSETTLED;
     }
     ReferenceStatus.Commit commit = status.commit().get();
     output.printResult(

@@ -29,6 +29,9 @@ import picocli.CommandLine.ScopeType;
     versionProvider = WuhollowCommand.VersionProvider.class,
     usageHelpAutoWidth = true)
 public final class WuhollowCommand {
+  /** The JVM substitutes it for the bytes of an argument that it cannot decode. */
+  private static final int REPLACEMENT_CHARACTER = 0xfffd;
+
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           DemoCommand.class,
@@ -36,6 +39,7 @@ public final class WuhollowCommand {
           PeerCommand.class,
           OrdererCommand.class,
           InvokeCommand.class,
+          CancelCommand.class,
           QueryCommand.class,
           ReportCommand.class,
           ImportCommand.class,
@@ -63,6 +67,14 @@ public final class WuhollowCommand {
 
   /** Runs one command line and returns its exit code. */
   public static int execute(PrintWriter output, PrintWriter error, String... arguments) {
+    for (String argument : arguments) {
+      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        error.println(
+            "error: argument '%s' is not valid %s text; pass UTF-8 and set LC_ALL=C.UTF-8"
+                .formatted(argument, System.getProperty("native.encoding")));
+        return ExitCodes.INVALID_REQUEST;
+      }
+    }
     var commandLine = new CommandLine(new WuhollowCommand());
     selectSubcommands(arguments).forEach(commandLine::addSubcommand);
     return commandLine
@@ -71,8 +83,27 @@ public final class WuhollowCommand {
         // An argument that starts with '@' is the user's text, not a file to read.
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception, error))
+        .setExecutionStrategy(WuhollowCommand::runCommand)
+        .setExecutionExceptionHandler(
+            (exception, command, _) -> {
+              int exitCode = reportFailure(exception, error);
+              return command.getCommand() instanceof SettlingCommand settling
+                  ? settling.getErrorExitCode()
+                  : exitCode;
+            })
         .execute(arguments);
+  }
+
+  private static int runCommand(CommandLine.ParseResult parseResult) {
+    CommandLine command = parseResult.asCommandLineList().getLast();
+    try {
+      int exitCode = new CommandLine.RunLast().execute(parseResult);
+      Output.checkWritten(command.getOut());
+      return exitCode;
+    } catch (UncheckedIOException | Error e) {
+      // An uncaught Error would exit with 1, which states an outcome.
+      throw new CommandLine.ExecutionException(command, e.toString(), e);
+    }
   }
 
   /** Picocli needs about 0.5 s to build the whole tree, so only a named subcommand is built. */

@@ -82,10 +82,12 @@ public final class WarehouseLedger {
     return compareRow(row, 0);
   }
 
+  /** Each run takes a new reference, so that a recorded rejection never blocks a corrected row. */
   public RowResult importRow(PlannedReceipt row) {
     Operation operation =
         Operation.of(identity, GrainContract.NAME, "issue_receipt", row.arguments())
-            .withTimeout(timeout);
+            .withTimeout(timeout)
+            .withGeneratedReference();
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Outcome outcome = client.submit(operation).join();
     while (outcome instanceof Outcome.Refused && System.nanoTime() - deadlineNanos < 0) {
@@ -103,9 +105,15 @@ public final class WarehouseLedger {
             : result;
       }
       case Outcome.Failed failed -> createFailure(row, "", failed.message());
-      case Outcome.Refused refused -> createFailure(row, "", refused.message());
-      case Outcome.Unresolved unresolved ->
-          new RowResult.Unresolved(new RowError(row.rowNumber(), "", unresolved.message()));
+      case Outcome.Unsettled unsettled ->
+          new RowResult.Unresolved(
+              new RowError(
+                  row.rowNumber(),
+                  "",
+                  "not settled under reference "
+                      + operation.reference()
+                      + ": "
+                      + unsettled.message()));
     };
   }
 

@@ -1,0 +1,24 @@
+package org.wuhollow.cli.command;
+
+import java.time.Duration;
+import org.wuhollow.client.ClientIdentity;
+import picocli.CommandLine.Option;
+
+/** Who signs a request, and how long the command waits for its outcome. */
+final class SignerOptions {
+  @Option(
+      names = "--identity",
+      paramLabel = "NAME",
+      description = "Signer (default: ${DEFAULT-VALUE}).")
+  String identity = ClientIdentity.ADMIN_NAME;
+
+  @Option(
+      names = "--timeout-s",
+      paramLabel = "S",
+      description = "Timeout (default: ${DEFAULT-VALUE}).")
+  private int timeoutSeconds = 30;
+
+  Duration getTimeout() {
+    return Duration.ofSeconds(timeoutSeconds);
+  }
+}
