@@ -14,6 +14,7 @@ import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.format.SignatureVerifier;
 import org.wuhollow.audit.log.BlockLog;
 import org.wuhollow.audit.log.PeerLedger;
+import org.wuhollow.audit.validate.BlockContext;
 import org.wuhollow.audit.validate.Epoch;
 import org.wuhollow.audit.validate.UpdateChecker;
 import org.wuhollow.protocol.Block;
@@ -23,8 +24,8 @@ import org.wuhollow.protocol.Block;
  * from another one after damage, so that one bad copy does not end the audit.
  */
 final class ChainReader implements AutoCloseable {
-  /** A final block, with the epochs in force at it and after it. */
-  record ChainBlock(Header header, List<ByteString> payloads, Epoch epoch, Epoch nextEpoch) {}
+  /** A final block, with the epoch in force after it. */
+  record ChainBlock(BlockContext context, List<ByteString> payloads, Epoch nextEpoch) {}
 
   private record Source(String peerName, BlockLog log) {}
 
@@ -38,6 +39,7 @@ final class ChainReader implements AutoCloseable {
   private @Nullable ParallelBlockReader<DecodedBlock> reader;
   private String peerName = "";
   private long height;
+  private long horizon;
   private ByteString blockHash;
   private volatile Epoch epoch;
 
@@ -131,11 +133,11 @@ final class ChainReader implements AutoCloseable {
         header.isConfiguration()
             ? UpdateChecker.applyUpdate(epoch, block.getPayloads(0), verifier)
             : epoch;
+    horizon = epoch.computeHorizon(horizon, header.height());
     ChainBlock appended =
         new ChainBlock(
-            header,
+            new BlockContext(header, epoch, horizon),
             header.isConfiguration() ? List.of() : block.getPayloadsList(),
-            epoch,
             nextEpoch);
     height = header.height();
     blockHash = header.blockHash();

@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.Authorization;
+import org.wuhollow.audit.format.Bundle;
+import org.wuhollow.audit.format.FieldWriter;
 import org.wuhollow.audit.format.Proposal;
 import org.wuhollow.audit.format.SignatureVerifier;
 import org.wuhollow.audit.state.StateValue;
@@ -19,15 +21,24 @@ import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.protocol.ClientRecord;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.ValidityFlag;
 
 /**
- * Checks that a client signed every valid transaction. Peers leave this to the endorsers of the
- * creator's organization, so only an audit can show that those endorsed an unsigned proposal.
+ * Checks that a client signed, directly or through a session, every transaction that has an
+ * outcome. Peers leave this to the endorsers, so only an audit can show that those endorsed an
+ * unsigned proposal.
  */
 final class ClientSignatureChecker implements AuditObserver {
+  private static final long DELEGATION_LIFETIME_MS = 3_600_000;
+  private static final long POSITIONS_PER_BLOCK = 65_536;
+  private static final int PRUNE_INTERVAL_BLOCKS = 1_024;
 
+  /** {@code delegation} is null for a direct signature, and for a position that holds none. */
   private record Check(
-      ValidatedTransaction validated, Transaction transaction, List<ByteString> keys) {}
+      ValidatedTransaction validated,
+      Transaction transaction,
+      List<ByteString> keys,
+      Authorization.@Nullable InlineDelegation delegation) {}
 
   private final SignatureVerifier verifier;
   private final CheckQueue checks;
@@ -35,6 +46,11 @@ final class ClientSignatureChecker implements AuditObserver {
 
   /** Includes replaced keys, since a transaction can be ordered after its admin key's rotation. */
   private final Map<Integer, List<ByteString>> adminKeysByOrganization = new HashMap<>();
+
+  private final Map<Long, Authorization.InlineDelegation> delegationByPosition = new HashMap<>();
+
+  /** That of the last transaction with an outcome, and so within minutes of the block time. */
+  private long timestampMs;
 
   ClientSignatureChecker(SignatureVerifier verifier, Executor executor, Findings findings) {
     this.verifier = verifier;
@@ -59,10 +75,40 @@ final class ClientSignatureChecker implements AuditObserver {
   @Override
   public void onTransaction(ValidatedTransaction validated) {
     Transaction transaction = validated.transaction();
-    if (transaction != null && validated.verdict().isValid()) {
+    if (transaction == null) {
+      return;
+    }
+    Authorization.InlineDelegation delegation =
+        switch (transaction.authorization()) {
+          case Authorization.Direct _ -> null;
+          case Authorization.RecordedDelegation(long position) ->
+              delegationByPosition.get(position);
+          case Authorization.InlineDelegation inline -> {
+            if (validated.verdict().flag().getNumber() < ValidityFlag.DUPLICATE_VALUE) {
+              delegationByPosition.put(
+                  validated.height() * POSITIONS_PER_BLOCK + validated.index() + 1, inline);
+            }
+            yield inline;
+          }
+        };
+    if (validated.verdict().isOutcome()) {
+      timestampMs = transaction.proposal().timestampMs();
       var check =
-          new Check(validated, transaction, findKeys(transaction.proposal(), validated.identity()));
-      checks.submitCheck(() -> verifySignature(check));
+          new Check(
+              validated,
+              transaction,
+              findKeys(transaction.proposal(), validated.identity()),
+              delegation);
+      checks.submitCheck(() -> checkAuthorization(check));
+    }
+  }
+
+  @Override
+  public void onBlockEnd(long height) {
+    if (height % PRUNE_INTERVAL_BLOCKS == 0) {
+      delegationByPosition
+          .values()
+          .removeIf(delegation -> delegation.expiryMs() < timestampMs - DELEGATION_LIFETIME_MS);
     }
   }
 
@@ -83,22 +129,69 @@ final class ClientSignatureChecker implements AuditObserver {
     }
   }
 
-  private void verifySignature(Check check) {
-    Transaction transaction = check.transaction;
-    if (!(transaction.authorization() instanceof Authorization.Direct(ByteString signature))
-        || check.keys.stream()
-            .noneMatch(
-                key ->
-                    verifier.verify(
-                        key, SignatureVerifier.TRANSACTION, transaction.id(), signature))) {
+  private void checkAuthorization(Check check) {
+    String defect = findDefect(check);
+    if (defect != null) {
+      Proposal proposal = check.transaction.proposal();
       findings.addFailure(
           check.validated,
-          String.format(
-              Locale.ROOT,
-              "organization %d endorsed it, but its identity %s %s",
-              transaction.proposal().organizationId(),
-              transaction.proposal().identity(),
-              check.keys.isEmpty() ? "is unknown or revoked" : "did not sign it"));
+          "organization "
+              + proposal.organizationId()
+              + " endorsed it, but its identity "
+              + proposal.identity()
+              + " "
+              + defect);
     }
+  }
+
+  private @Nullable String findDefect(Check check) {
+    Transaction transaction = check.transaction;
+    if (check.keys.isEmpty()) {
+      return "is unknown or revoked";
+    }
+    if (transaction.authorization() instanceof Authorization.Direct(ByteString signature)) {
+      return check.keys.stream()
+              .anyMatch(
+                  key ->
+                      verifier.verify(
+                          key, SignatureVerifier.TRANSACTION, transaction.id(), signature))
+          ? null
+          : "did not sign it";
+    }
+    if (transaction.proposal().identity().equals("admin")) {
+      return "cannot delegate";
+    }
+    if (check.delegation == null) {
+      return "has no delegation at the position that the entry names";
+    }
+    long remainingMs = check.delegation.expiryMs() - transaction.proposal().timestampMs();
+    if (remainingMs < 0 || remainingMs > DELEGATION_LIFETIME_MS) {
+      return "has a delegation that does not cover the timestamp";
+    }
+    Bundle.Session session = Objects.requireNonNull(transaction.session());
+    ByteString delegation =
+        encodeDelegation(transaction, session.key(), check.delegation.expiryMs());
+    if (!verifier.verifyCached(
+        check.keys.getFirst(),
+        SignatureVerifier.DELEGATION,
+        delegation,
+        check.delegation.signature())) {
+      return "did not sign the delegation";
+    }
+    return verifier.verifyCached(
+            session.key(), SignatureVerifier.SESSION, session.idsDigest(), session.signature())
+        ? null
+        : "delegated to a session key that did not sign it";
+  }
+
+  private static ByteString encodeDelegation(
+      Transaction transaction, ByteString sessionKey, long expiryMs) {
+    return new FieldWriter()
+        .writeUvarint(transaction.proposal().organizationId())
+        .writeBytes(ByteString.copyFromUtf8(transaction.proposal().identity()))
+        .writeUvarint(Objects.requireNonNull(transaction.result()).identityVersion())
+        .writeRaw(sessionKey.toByteArray())
+        .writeUvarint(expiryMs)
+        .toByteString();
   }
 }

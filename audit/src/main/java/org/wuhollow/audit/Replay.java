@@ -16,6 +16,7 @@ import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.format.SignatureVerifier;
 import org.wuhollow.audit.state.ReplayState;
+import org.wuhollow.audit.validate.BlockContext;
 import org.wuhollow.audit.validate.BlockVerdict;
 import org.wuhollow.audit.validate.Candidate;
 import org.wuhollow.audit.validate.Epoch;
@@ -97,8 +98,7 @@ final class Replay {
 
   private PreparedBlock prepareBlock(ChainReader.ChainBlock block) {
     List<Candidate> candidates =
-        statelessValidator.validateBatches(
-            block.epoch(), block.header().height(), block.payloads());
+        statelessValidator.validateBatches(block.context(), block.payloads());
     return new PreparedBlock(block, statefulValidator.locateKeys(candidates));
   }
 
@@ -116,15 +116,12 @@ final class Replay {
   }
 
   private void commitBlock(PreparedBlock prepared) {
-    Header header = prepared.block.header();
+    BlockContext context = prepared.block.context();
+    Header header = context.header();
     expectedBlocks.add(
         new ExpectedBlock(
-            statefulValidator.commitBlock(
-                header,
-                prepared.block.epoch().getConfiguration().getLimits(),
-                prepared.candidates,
-                this::publishTransaction),
-            prepared.block.epoch()));
+            statefulValidator.commitBlock(context, prepared.candidates, this::publishTransaction),
+            context.epoch()));
     for (AuditObserver observer : observers) {
       if (header.isConfiguration()) {
         observer.onConfiguration(prepared.block.nextEpoch().getConfiguration());

@@ -23,6 +23,8 @@ public final class SignatureVerifier {
   public static final int ENDORSEMENT = 0x42;
   public static final int BLOCK = 0x43;
   public static final int CONFIGURATION = 0x44;
+  public static final int DELEGATION = 0x4a;
+  public static final int SESSION = 0x4b;
 
   private static final String ALGORITHM = "Ed25519";
   private static final int PUBLIC_KEY_BYTES = 32;
@@ -41,7 +43,7 @@ public final class SignatureVerifier {
     this.networkId = networkId;
   }
 
-  /** Like {@link #verify}, for signatures that recur: those of Merkle roots and of headers. */
+  /** Like {@link #verify}, for signatures that recur: those of roots, headers and sessions. */
   public boolean verifyCached(
       ByteString publicKey, int domain, ByteString payload, ByteString signature) {
     return computeCached(

@@ -90,6 +90,13 @@ public final class Epoch {
     }
   }
 
+  /** Returns the lowest checked height that the block at {@code height} of this epoch admits. */
+  public long computeHorizon(long previousHorizon, long height) {
+    return configuration.getRulesVersion() == 1
+        ? height
+        : Math.max(previousHorizon, height - configuration.getLimits().getExpiryWindowBlocks() - 1);
+  }
+
   boolean isSatisfied(Policy policy, Set<Integer> organizationIds) {
     return switch (policy.getRuleCase()) {
       case ORGANIZATION_ID -> organizationIds.contains(policy.getOrganizationId());

@@ -17,6 +17,7 @@ public final class SequentialValidator {
   private final StatelessValidator statelessValidator;
   private final StatefulValidator statefulValidator;
   private Epoch epoch;
+  private long horizon;
 
   /** Starts at height 0, and applies the changes of valid transactions to {@code state}. */
   public SequentialValidator(
@@ -34,17 +35,15 @@ public final class SequentialValidator {
    */
   public BlockVerdict validateBlock(Block block) {
     Header header = Header.decode(block);
+    horizon = epoch.computeHorizon(horizon, header.height());
+    var context = new BlockContext(header, epoch, horizon);
     List<Candidate> candidates = List.of();
     if (header.isConfiguration()) {
       epoch = UpdateChecker.applyUpdate(epoch, block.getPayloads(0), verifier);
     } else {
-      candidates =
-          statelessValidator.validateBatches(epoch, header.height(), block.getPayloadsList());
+      candidates = statelessValidator.validateBatches(context, block.getPayloadsList());
     }
     return statefulValidator.commitBlock(
-        header,
-        epoch.getConfiguration().getLimits(),
-        statefulValidator.locateKeys(candidates),
-        _ -> {});
+        context, statefulValidator.locateKeys(candidates), _ -> {});
   }
 }

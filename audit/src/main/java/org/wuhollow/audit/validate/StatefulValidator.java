@@ -7,17 +7,12 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Header;
@@ -26,7 +21,6 @@ import org.wuhollow.audit.format.Result;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.protocol.FlagSubject;
-import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.ValidityFlag;
 
 /** Stage 2: the checks that run in block order, and the changes of valid transactions. */
@@ -43,7 +37,10 @@ public final class StatefulValidator {
   private final ReplayState state;
 
   /** An ID binds its expiry height, and a copy past that height fails stage 1. */
-  private final NavigableMap<Long, Set<ByteString>> usedIdsByExpiryHeight = new TreeMap<>();
+  private final ExpiringSet usedIds = new ExpiringSet();
+
+  /** The references above the horizon, with the heights at which they were last taken. */
+  private final ExpiringSet takenReferences = new ExpiringSet();
 
   /** The read cost of each organization's transactions so far in the current block. */
   private final Map<Integer, Long> readUnitsByOrganizationId = new HashMap<>();
@@ -79,19 +76,18 @@ public final class StatefulValidator {
 
   /** Validates the next block. {@code listener} sees the state right after each transaction. */
   public BlockVerdict commitBlock(
-      Header header,
-      Limits limits,
+      BlockContext block,
       List<LocatedCandidate> candidates,
       Consumer<ValidatedTransaction> listener) {
-    long budgetUnits = limits.getMaxBlockBytes() / 128L + limits.getMaxRangeRows();
+    Header header = block.header();
     readUnitsByOrganizationId.clear();
-    usedIdsByExpiryHeight.headMap(header.height()).clear();
+    usedIds.removeThrough(header.height() - 1);
+    takenReferences.removeThrough(block.horizon());
     List<ValidatedTransaction> transactions = new ArrayList<>(candidates.size());
     byte[] flags = new byte[candidates.size()];
     List<FlagSubject> subjects = new ArrayList<>();
     for (int index = 0; index < candidates.size(); index++) {
-      ValidatedTransaction transaction =
-          commitTransaction(header.height(), index, candidates.get(index), budgetUnits);
+      ValidatedTransaction transaction = commitTransaction(block, index, candidates.get(index));
       Verdict verdict = transaction.verdict();
       flags[index] = (byte) verdict.flag().getNumber();
       if (verdict.subject() != Verdict.NO_SUBJECT) {
@@ -110,60 +106,99 @@ public final class StatefulValidator {
   }
 
   private ValidatedTransaction commitTransaction(
-      long height, int index, LocatedCandidate located, long budgetUnits) {
+      BlockContext block, int index, LocatedCandidate located) {
+    long height = block.header().height();
     Candidate candidate = located.candidate;
     Transaction transaction = candidate.transaction();
-    Function<Verdict, ValidatedTransaction> reject =
-        verdict -> new ValidatedTransaction(height, index, verdict, transaction, null, List.of());
     if (transaction == null || !candidate.verdict().isValid()) {
-      return reject.apply(candidate.verdict());
+      return new ValidatedTransaction(
+          height, index, candidate.verdict(), transaction, null, List.of());
     }
     Proposal proposal = transaction.proposal();
-    Set<ByteString> usedIds =
-        usedIdsByExpiryHeight.computeIfAbsent(proposal.expiryHeight(), _ -> new HashSet<>());
-    if (!usedIds.add(transaction.id())) {
-      return reject.apply(Verdict.of(ValidityFlag.DUPLICATE));
+    StateValue identity = located.locations == null ? null : located.locations.identity.getValue();
+    Verdict verdict = computeVerdict(block, transaction, located);
+    if (verdict.flag() != ValidityFlag.DUPLICATE
+        && verdict.flag() != ValidityFlag.READ_BUDGET_EXCEEDED) {
+      usedIds.put(transaction.id(), proposal.expiryHeight());
+    }
+    if (block.getRulesVersion() > 1 && !proposal.reference().isEmpty() && verdict.isOutcome()) {
+      takenReferences.put(buildReferenceKey(proposal), height);
+    }
+    List<AppliedChange> changes =
+        verdict.isValid()
+            ? applyChanges(block, index, transaction, Objects.requireNonNull(located.locations))
+            : List.of();
+    return new ValidatedTransaction(height, index, verdict, transaction, identity, changes);
+  }
+
+  private Verdict computeVerdict(
+      BlockContext block, Transaction transaction, LocatedCandidate located) {
+    if (usedIds.getHeight(transaction.id()) >= 0) {
+      return Verdict.of(ValidityFlag.DUPLICATE);
     }
     Result result = transaction.result();
     if (result == null) {
-      return reject.apply(Verdict.of(ValidityFlag.CANCELLED));
+      return Verdict.of(ValidityFlag.CANCELLED);
     }
+    Proposal proposal = transaction.proposal();
     Locations locations = Objects.requireNonNull(located.locations);
-    StateValue identity = locations.identity.getValue();
-    List<@Nullable StateValue> values = new ArrayList<>(result.keys().size());
-    long readUnits =
-        readUnitsByOrganizationId.getOrDefault(proposal.organizationId(), 0L)
-            + countReadUnits(identity);
-    for (int i = 0; i < result.keys().size() && readUnits <= budgetUnits; i++) {
-      values.add(locations.keys.get(i).getValue());
-      readUnits += countReadUnits(values.getLast());
-    }
-    for (int i = 0; i < result.ranges().size() && readUnits <= budgetUnits; i++) {
-      readUnits += countRangeUnits(proposal.contractId(), result.ranges().get(i));
-    }
-    readUnitsByOrganizationId.put(proposal.organizationId(), readUnits);
-    if (readUnits > budgetUnits) {
-      usedIds.remove(transaction.id());
-      return reject.apply(Verdict.of(ValidityFlag.READ_BUDGET_EXCEEDED));
-    }
-    if (getVersion(identity) != result.identityVersion()) {
-      return reject.apply(Verdict.of(ValidityFlag.IDENTITY_CHANGED));
-    }
-    if (!proposal.reference().isEmpty()
-        && state.get(IDENTITY_CONTRACT_ID, buildReferenceKey(proposal)) != null) {
-      return reject.apply(Verdict.of(ValidityFlag.REFERENCE_USED));
-    }
-    Verdict verdict = checkReads(proposal.contractId(), result, values);
-    verdict =
-        verdict.isValid() ? checkGuards(result, values, candidate.unguardedKeyIndex()) : verdict;
-    verdict = verdict.isValid() ? checkDeltas(result, values) : verdict;
+    Verdict verdict = chargeReads(block, proposal, result, locations);
     if (!verdict.isValid()) {
-      return reject.apply(verdict);
+      return verdict;
     }
-    List<AppliedChange> changes =
-        applyChanges(
-            transaction, result, locations, values, height * VERSIONS_PER_BLOCK + index + 1);
-    return new ValidatedTransaction(height, index, verdict, transaction, identity, changes);
+    if (getVersion(locations.identity.getValue()) != result.identityVersion()) {
+      return Verdict.of(ValidityFlag.IDENTITY_CHANGED);
+    }
+    if (!proposal.reference().isEmpty() && isReferenceUsed(block, proposal)) {
+      return Verdict.of(ValidityFlag.REFERENCE_USED);
+    }
+    if (result.kind() != Result.Kind.EXECUTION) {
+      return Verdict.of(
+          result.kind() == Result.Kind.REJECTION
+              ? ValidityFlag.REJECTED
+              : ValidityFlag.REFERENCE_CANCELLED);
+    }
+    long timeMs = block.header().timeMs();
+    if (timeMs < result.notBeforeMs() || timeMs > result.notAfterMs()) {
+      return Verdict.of(ValidityFlag.OUTSIDE_TIME_BOUNDS);
+    }
+    List<@Nullable StateValue> values = new ArrayList<>(locations.keys.size());
+    locations.keys.forEach(location -> values.add(location.getValue()));
+    verdict = checkReads(proposal.contractId(), result, values);
+    verdict =
+        verdict.isValid()
+            ? checkGuards(result, values, located.candidate.unguardedKeyIndex())
+            : verdict;
+    return verdict.isValid() ? checkDeltas(result, values) : verdict;
+  }
+
+  private Verdict chargeReads(
+      BlockContext block, Proposal proposal, Result result, Locations locations) {
+    long budgetUnits =
+        block.getLimits().getMaxBlockBytes() / 128L + block.getLimits().getMaxRangeRows();
+    long earlierUnits = readUnitsByOrganizationId.getOrDefault(proposal.organizationId(), 0L);
+    if (earlierUnits >= budgetUnits) {
+      return Verdict.of(ValidityFlag.READ_BUDGET_EXCEEDED);
+    }
+    long units = countReadUnits(locations.identity.getValue());
+    for (ReplayState.Location key : locations.keys) {
+      units += countReadUnits(key.getValue());
+    }
+    for (int i = 0; i < result.ranges().size() && units <= budgetUnits; i++) {
+      units += countRangeUnits(proposal.contractId(), result.ranges().get(i));
+    }
+    readUnitsByOrganizationId.put(proposal.organizationId(), earlierUnits + units);
+    if (block.getRulesVersion() == 1 && earlierUnits + units > budgetUnits) {
+      return Verdict.of(ValidityFlag.READ_BUDGET_EXCEEDED);
+    }
+    return units > budgetUnits ? Verdict.of(ValidityFlag.READ_LIMIT_EXCEEDED) : Verdict.VALID;
+  }
+
+  private boolean isReferenceUsed(BlockContext block, Proposal proposal) {
+    ByteString key = buildReferenceKey(proposal);
+    return block.getRulesVersion() == 1
+        ? state.get(IDENTITY_CONTRACT_ID, key.toByteArray()) != null
+        : takenReferences.getHeight(key) > proposal.checkedHeight();
   }
 
   private Verdict checkReads(int contractId, Result result, List<@Nullable StateValue> values) {
@@ -264,30 +299,29 @@ public final class StatefulValidator {
   }
 
   private List<AppliedChange> applyChanges(
-      Transaction transaction,
-      Result result,
-      Locations locations,
-      List<@Nullable StateValue> values,
-      long version) {
+      BlockContext block, int index, Transaction transaction, Locations locations) {
+    long version = block.header().height() * VERSIONS_PER_BLOCK + index + 1;
     Proposal proposal = transaction.proposal();
+    Result result = Objects.requireNonNull(transaction.result());
     List<AppliedChange> changes = new ArrayList<>();
-    for (int i = 0; i < values.size(); i++) {
+    for (int i = 0; i < result.keys().size(); i++) {
       Result.KeyEntry entry = result.keys().get(i);
       if (entry.change() != null) {
+        StateValue before = locations.keys.get(i).getValue();
         changes.add(
             new AppliedChange(
                 proposal.contractId(),
                 entry.key(),
-                values.get(i),
-                computeValue(entry.change(), values.get(i), version)));
+                before,
+                computeValue(entry.change(), before, version)));
         locations.keys.get(i).setValue(changes.getLast().after());
       }
     }
-    if (!proposal.reference().isEmpty()) {
+    if (block.getRulesVersion() == 1 && !proposal.reference().isEmpty()) {
       changes.add(
           new AppliedChange(
               IDENTITY_CONTRACT_ID,
-              buildReferenceKey(proposal),
+              buildReferenceKey(proposal).toByteArray(),
               null,
               new StateValue(version, List.of(), transaction.id().toByteArray())));
       state.put(IDENTITY_CONTRACT_ID, changes.getLast().key(), changes.getLast().after());
@@ -338,10 +372,9 @@ public final class StatefulValidator {
     return ("client/" + proposal.organizationId() + "/" + proposal.identity()).getBytes(UTF_8);
   }
 
-  private static byte[] buildReferenceKey(Proposal proposal) {
+  private static ByteString buildReferenceKey(Proposal proposal) {
     return ByteString.copyFromUtf8("reference/" + proposal.organizationId() + "/")
-        .concat(proposal.reference())
-        .toByteArray();
+        .concat(proposal.reference());
   }
 
   private static long getVersion(@Nullable StateValue value) {

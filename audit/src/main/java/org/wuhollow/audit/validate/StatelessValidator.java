@@ -27,6 +27,7 @@ import org.wuhollow.protocol.ValidityFlag;
 /** Stage 1: the checks that need only the configuration. Thread-safe. */
 public final class StatelessValidator {
   private static final int MAX_BLOCK_TRANSACTIONS = 65_535;
+  private static final long MAX_TIMESTAMP_DISTANCE_MS = 6 * 60 * 1_000;
   private static final Pattern ORGANIZATION_ID = Pattern.compile("[1-9][0-9]{0,9}");
 
   private final ByteString networkId;
@@ -42,7 +43,7 @@ public final class StatelessValidator {
    *
    * @throws BadDataException if a batch is malformed, which no correct orderer signs
    */
-  public List<Candidate> validateBatches(Epoch epoch, long height, List<ByteString> batches) {
+  public List<Candidate> validateBatches(BlockContext block, List<ByteString> batches) {
     List<Candidate> candidates = new ArrayList<>();
     for (ByteString batch : batches) {
       Decoder decoder = new Decoder(batch.toByteArray());
@@ -54,18 +55,18 @@ public final class StatelessValidator {
         require(
             count >= 1 && count <= MAX_BLOCK_TRANSACTIONS - candidates.size(),
             "a bundle's transaction_count is out of range");
-        candidates.addAll(validateBundle(epoch, height, bundle, count));
+        candidates.addAll(validateBundle(block, bundle, count));
       }
     }
     return candidates;
   }
 
-  private List<Candidate> validateBundle(Epoch epoch, long height, byte[] encoded, int count) {
-    Limits limits = epoch.getConfiguration().getLimits();
+  private List<Candidate> validateBundle(BlockContext block, byte[] encoded, int count) {
+    Limits limits = block.getLimits();
     Bundle bundle;
     try {
       require(encoded.length <= limits.getMaxBundleBytes(), "the bundle exceeds max_bundle_bytes");
-      bundle = Bundle.decode(encoded, networkId, epoch.getConfiguration().getRulesVersion());
+      bundle = Bundle.decode(encoded, networkId, block.getRulesVersion());
       require(
           bundle.entries().size() <= limits.getMaxBundleTransactions(),
           "the bundle exceeds max_bundle_transactions");
@@ -75,7 +76,7 @@ public final class StatelessValidator {
     List<Set<Integer>> endorserIds =
         Stream.<Set<Integer>>generate(HashSet::new).limit(bundle.entries().size()).toList();
     for (Bundle.Endorsement endorsement : bundle.endorsements()) {
-      NodeDefinition peer = epoch.findPeer(endorsement.peerId());
+      NodeDefinition peer = block.epoch().findPeer(endorsement.peerId());
       if (peer == null
           || !verifier.verifyCached(
               peer.getSigningKey(),
@@ -92,23 +93,22 @@ public final class StatelessValidator {
       Bundle.Transaction transaction = bundle.entries().get(i).transaction();
       if (transaction != null) {
         candidates.add(
-            validateTransaction(epoch, height, transaction, bundle.session(), endorserIds.get(i)));
+            validateTransaction(block, transaction, bundle.session(), endorserIds.get(i)));
       }
     }
     return candidates;
   }
 
   private static Candidate validateTransaction(
-      Epoch epoch,
-      long height,
+      BlockContext block,
       Bundle.Transaction encoded,
       Bundle.@Nullable Session session,
       Set<Integer> endorserIds) {
-    Limits limits = epoch.getConfiguration().getLimits();
+    Limits limits = block.getLimits();
+    long height = block.header().height();
     Transaction transaction;
     try {
-      transaction =
-          decodeTransaction(encoded, session, limits, epoch.getConfiguration().getRulesVersion());
+      transaction = decodeTransaction(encoded, session, limits, block.getRulesVersion());
     } catch (BadDataException e) {
       return Candidate.reject(ValidityFlag.MALFORMED, null);
     }
@@ -118,8 +118,16 @@ public final class StatelessValidator {
       return Candidate.reject(ValidityFlag.OUTSIDE_WINDOW, transaction);
     }
     Result result = transaction.result();
-    if (result != null) {
-      return validateResult(epoch, transaction, result, endorserIds);
+    if (result != null && block.getRulesVersion() > 1) {
+      if (!proposal.reference().isEmpty() && proposal.checkedHeight() < block.horizon()) {
+        return Candidate.reject(ValidityFlag.OUTSIDE_WINDOW, transaction);
+      }
+      if (Math.abs(block.header().timeMs() - proposal.timestampMs()) > MAX_TIMESTAMP_DISTANCE_MS) {
+        return Candidate.reject(ValidityFlag.TIMESTAMP_OUT_OF_RANGE, transaction);
+      }
+    }
+    if (result != null && result.kind() == Result.Kind.EXECUTION) {
+      return validateResult(block.epoch(), transaction, result, endorserIds);
     }
     return endorserIds.contains(proposal.organizationId())
         ? new Candidate(Verdict.VALID, transaction, -1)

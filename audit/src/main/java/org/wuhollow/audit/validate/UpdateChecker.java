@@ -55,6 +55,7 @@ public final class UpdateChecker {
     require(
         after.getNumber() == before.getNumber() + 1,
         "the update does not have the next configuration number");
+    require(after.getRulesVersion() >= before.getRulesVersion(), "the update lowers rules_version");
     require(
         after.getOrderingPlugin().equals(before.getOrderingPlugin()),
         "the update changes the ordering plugin");

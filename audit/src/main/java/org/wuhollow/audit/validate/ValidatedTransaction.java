@@ -8,8 +8,9 @@ import org.wuhollow.audit.state.StateValue;
  * A transaction of a block, with the verdict that the audit computed.
  *
  * @param transaction null if it is malformed or its bundle failed
- * @param identity the creator's identity record before a valid transaction, if there was one
- * @param changes in key table order, then the reference; empty unless the transaction is valid
+ * @param identity the creator's identity record before the transaction, if stage 2 read one
+ * @param changes in key table order, then a reference of rules version 1; empty unless the
+ *     transaction is valid
  */
 public record ValidatedTransaction(
     long height,

@@ -12,6 +12,16 @@ public record Verdict(ValidityFlag flag, int subject) {
     return new Verdict(flag, NO_SUBJECT);
   }
 
+  /**
+   * Returns whether this is the outcome of the request, which takes its reference if it has one.
+   */
+  public boolean isOutcome() {
+    return switch (flag) {
+      case VALID, REJECTED, REFERENCE_CANCELLED, DELTA_NOT_INTEGER, DELTA_OUT_OF_BOUNDS -> true;
+      default -> false;
+    };
+  }
+
   public boolean isValid() {
     return flag == ValidityFlag.VALID;
   }

@@ -45,6 +45,8 @@ public final class FlagDescriber {
               + " after it was scanned";
       case DELTA_NOT_INTEGER -> key + " is absent or not an integer";
       case DELTA_OUT_OF_BOUNDS -> key + " would leave its bounds" + describeDeltas(entry);
+      case READ_LIMIT_EXCEEDED ->
+          "the state that the transaction reads has grown beyond a whole read budget";
       case DUPLICATE -> "an earlier copy of the transaction has the verdict";
       case READ_BUDGET_EXCEEDED ->
           "the creator's organization exceeded its read budget in this block; the transaction can be ordered again";

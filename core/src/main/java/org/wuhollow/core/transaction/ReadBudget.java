@@ -8,9 +8,11 @@ public final class ReadBudget {
   private static final int UNITS_PER_RANGE = 64;
   private static final int BLOCK_BYTES_PER_UNIT = 128;
 
+  private final long totalUnits;
   private long remainingUnits;
 
   public ReadBudget(long units) {
+    totalUnits = units;
     remainingUnits = units;
   }
 
@@ -27,6 +29,21 @@ public final class ReadBudget {
   /** Charges the start of a range, without its rows. */
   public void chargeRange() {
     remainingUnits -= UNITS_PER_RANGE;
+  }
+
+  /** Returns a new budget of the units that this one has left. */
+  public ReadBudget copyRemainder() {
+    return new ReadBudget(remainingUnits);
+  }
+
+  /** Charges all that has been charged to {@code other}. */
+  public void chargeUsageOf(ReadBudget other) {
+    remainingUnits -= other.totalUnits - other.remainingUnits;
+  }
+
+  /** Returns whether any further read would exceed the budget. */
+  public boolean isExhausted() {
+    return remainingUnits <= 0;
   }
 
   /** Once true it stays true, so a reader can stop at any point without changing the outcome. */

@@ -113,7 +113,8 @@ public class StageBenchmark {
   public void runStage2(Blackhole blackhole) throws IOException {
     var overlay = new StateOverlay();
     try (var index =
-        new DuplicateIndex(LocalFileSystem.INSTANCE, scratchDirectory.resolve("index"), 0)) {
+        new DuplicateIndex(
+            LocalFileSystem.INSTANCE, scratchDirectory.resolve("index"), Integer.MAX_VALUE, 0)) {
       for (Input input : inputs) {
         var validator =
             new BlockValidator(input.block(), input.outcomes().size(), overlay, snapshot, index);
@@ -147,7 +148,7 @@ public class StageBenchmark {
 
   private static List<StatelessOutcome> validateBundles(
       VerifiedBlock block, EndorsementVerifier verifier) {
-    var validator = new StatelessValidator(block.configuration(), block.height(), verifier);
+    var validator = new StatelessValidator(block, 0, verifier);
     List<StatelessOutcome> outcomes = new ArrayList<>();
     block.bundles().forEach(bundle -> outcomes.addAll(validator.validateBundle(bundle)));
     return outcomes;

@@ -11,6 +11,7 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.state.StateDamagedException;
+import org.wuhollow.peer.validate.Horizons;
 import org.wuhollow.protocol.OrderedConfigurationUpdate;
 import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.FileSystem;
@@ -23,7 +24,8 @@ import org.wuhollow.storage.SegmentedLog;
  */
 final class ConfigurationHistory implements AutoCloseable {
   /** The blocks from {@code firstHeight} up to the next epoch share one configuration. */
-  private record Epoch(long firstHeight, long windowBlocks) {}
+  private record Epoch(
+      long firstHeight, long windowBlocks, int rulesVersion, long earlierHorizon) {}
 
   private final SegmentedLog log;
   private final List<Epoch> epochs = new CopyOnWriteArrayList<>();
@@ -117,6 +119,23 @@ final class ConfigurationHistory implements AutoCloseable {
     }
   }
 
+  /** Returns the {@linkplain Horizons horizon} of a block up to the next unknown update. */
+  long getHorizon(long height) {
+    for (int i = epochs.size() - 1; i >= 0; i--) {
+      Epoch epoch = epochs.get(i);
+      if (epoch.firstHeight() <= height) {
+        return Horizons.computeHorizon(
+            epoch.earlierHorizon(), height, epoch.rulesVersion(), epoch.windowBlocks());
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the first block with an ID or a reference that matters above {@code height}. */
+  long getFirstWindowHeight(long height) {
+    return Math.min(getFirstAdmittingHeight(height + 1), getHorizon(height + 1) + 1);
+  }
+
   @Override
   public void close() {
     log.close();
@@ -134,6 +153,11 @@ final class ConfigurationHistory implements AutoCloseable {
 
   private void addEpoch(long updateHeight, NetworkConfiguration configuration) {
     latest = configuration;
-    epochs.add(new Epoch(updateHeight + 1, configuration.getLimits().getExpiryWindowBlocks()));
+    epochs.add(
+        new Epoch(
+            updateHeight + 1,
+            configuration.getLimits().getExpiryWindowBlocks(),
+            configuration.getRulesVersion(),
+            getHorizon(updateHeight)));
   }
 }

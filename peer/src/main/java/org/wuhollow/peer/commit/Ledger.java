@@ -74,6 +74,7 @@ public final class Ledger implements LedgerView, AutoCloseable {
     pipeline =
         new ValidationPipeline(
             head.commitHash(),
+            storage.configurations().getHorizon(head.height()),
             published::acquire,
             storage.duplicateIndex(),
             settings.validationThreadCount(),
@@ -234,7 +235,7 @@ public final class Ledger implements LedgerView, AutoCloseable {
    * Returns the first of the blocks that a ledger at {@code height} needs for its duplicate index.
    */
   public long getFirstWindowHeight(long height) {
-    return Math.min(height, storage.configurations().getFirstAdmittingHeight(height + 1));
+    return Math.min(height, storage.configurations().getFirstWindowHeight(height));
   }
 
   /** Returns the updates up to {@code configurationNumber}, with their heights. */

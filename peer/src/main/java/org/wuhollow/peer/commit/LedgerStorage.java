@@ -53,7 +53,10 @@ record LedgerStorage(
       opened.push(statusIndex);
       var duplicateIndex =
           new DuplicateIndex(
-              environment.fileSystem(), environment.getDuplicateIndexDirectory(), head.height());
+              environment.fileSystem(),
+              environment.getDuplicateIndexDirectory(),
+              environment.settings().maxIndexFileEntries(),
+              head.height());
       opened.push(duplicateIndex);
       var storage =
           new LedgerStorage(blockLog, store, configurations, duplicateIndex, statusIndex, head);
@@ -68,7 +71,8 @@ record LedgerStorage(
   /** Ends the indexing of a durable block, and frees the decisions that no longer need memory. */
   void finishIndexing(long height) {
     statusIndex.finishBlock(height);
-    duplicateIndex.evictThrough(Math.min(height, statusIndex.getSealedHeight()));
+    duplicateIndex.evictThrough(
+        Math.min(height, statusIndex.getSealedHeight()), configurations.getHorizon(height));
   }
 
   /** Leaves the state store open if readers still hold snapshots of it. */
@@ -83,21 +87,19 @@ record LedgerStorage(
     }
   }
 
-  /** Reads the blocks that can hold an unexpired ID or that the status index has not sealed. */
+  /** Reads the blocks of the window, and those that the status index has not sealed. */
   private void loadRecentDecisions(StoredDecisions decisions) {
     long lastHeight = savepointHead.height();
-    long sealedHeight = statusIndex.getSealedHeight();
     long firstHeight =
-        Math.min(sealedHeight + 1, configurations.getFirstAdmittingHeight(lastHeight + 1));
+        Math.min(
+            statusIndex.getSealedHeight() + 1, configurations.getFirstWindowHeight(lastHeight));
     for (long height = firstHeight; height <= lastHeight; height++) {
       decisions.readDecisions(
           height,
           _ -> true,
           (decision, expiryHeight) -> {
-            if (expiryHeight > lastHeight || decision.height() > sealedHeight) {
-              duplicateIndex.add(decision, expiryHeight);
-              statusIndex.addEntry(decision.transactionId(), decision.height(), decision.index());
-            }
+            duplicateIndex.add(decision, expiryHeight);
+            statusIndex.addEntry(decision.transactionId(), decision.height(), decision.index());
           });
       finishIndexing(height);
     }

@@ -26,9 +26,10 @@ final class StatusResolver {
   TransactionStatus getStatus(Hash id, long expiryHeight, long height) {
     boolean isExpiryKnown = expiryHeight > 0;
     boolean isUnexpired = expiryHeight > height;
-    // Before a final EXPIRED, all buckets are searched, in case the caller's expiryHeight is wrong.
+    // Before a final EXPIRED, all generations are searched, in case the caller's expiryHeight is
+    // wrong.
     Decision decision =
-        isUnexpired ? duplicateIndex.find(id, expiryHeight) : duplicateIndex.findInAnyBucket(id);
+        isUnexpired ? duplicateIndex.find(id, expiryHeight) : duplicateIndex.findWithAnyExpiry(id);
     boolean isComplete = isExpiryKnown && duplicateIndex.isComplete(expiryHeight);
     if (decision == null && !isComplete) {
       StatusIndex.SearchResult result =

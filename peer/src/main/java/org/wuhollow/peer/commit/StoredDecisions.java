@@ -13,6 +13,7 @@ import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.peer.validate.Decision;
+import org.wuhollow.peer.validate.ReferenceId;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
 
@@ -60,9 +61,13 @@ final class StoredDecisions {
             if (isNeeded.test(index)) {
               Hash id = transaction.computeId(networkId);
               int subject = subjectByIndex.getOrDefault(index, 0);
+              Proposal proposal = Proposal.decode(transaction.proposal());
+              ValidityFlag flag = getFlag(block, index);
+              ReferenceId reference =
+                  ValidityFlags.takesReference(flag, 2) ? ReferenceId.of(proposal) : null;
               consumer.accept(
-                  new Decision(id, height, index, getFlag(block, index), subject),
-                  Proposal.decode(transaction.proposal()).expiryHeight());
+                  new Decision(id, height, index, flag, subject, reference),
+                  proposal.expiryHeight());
             }
             index++;
           }

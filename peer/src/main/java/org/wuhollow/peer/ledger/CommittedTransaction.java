@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.protocol.ValidityFlag;
 
 /**
@@ -19,4 +20,15 @@ public record CommittedTransaction(
     ValidityFlag flag,
     int subject,
     Proposal proposal,
-    @Nullable TransactionResult result) {}
+    @Nullable TransactionResult result) {
+  public int organizationId() {
+    return proposal.organizationId();
+  }
+
+  /** Returns whether the transaction has a reference and became its holder. */
+  public boolean takesReference() {
+    return !proposal.reference().isEmpty()
+        && ValidityFlags.takesReference(
+            flag, proposal.checkedHeight() == Proposal.UNCHECKED ? 1 : 2);
+  }
+}

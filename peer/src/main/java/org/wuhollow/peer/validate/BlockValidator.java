@@ -40,7 +40,7 @@ final class BlockValidator {
     this.block = block;
     this.overlay = overlay;
     this.duplicateIndex = duplicateIndex;
-    validator = new StatefulValidator(overlay, snapshot, block.configuration().getLimits());
+    validator = new StatefulValidator(overlay, snapshot, block, duplicateIndex);
     flags = new byte[transactionCount];
     transactions = new ArrayList<>(transactionCount);
     encodedChanges =
@@ -79,7 +79,7 @@ final class BlockValidator {
 
   private Verdict validateCandidate(Candidate candidate, int index) {
     long expiryHeight = candidate.getProposal().expiryHeight();
-    boolean isDuplicate = duplicateIndex.contains(candidate.getId(), expiryHeight);
+    boolean isDuplicate = duplicateIndex.find(candidate.getId(), expiryHeight) != null;
     Verdict verdict =
         isDuplicate
             ? Verdict.of(ValidityFlag.DUPLICATE)
@@ -89,7 +89,15 @@ final class BlockValidator {
     }
     if (!isDuplicate) {
       duplicateIndex.add(
-          new Decision(candidate.getId(), block.height(), index, verdict.flag(), verdict.subject()),
+          new Decision(
+              candidate.getId(),
+              block.height(),
+              index,
+              verdict.flag(),
+              verdict.subject(),
+              ValidityFlags.takesReference(verdict.flag(), 2)
+                  ? ReferenceId.of(candidate.getProposal())
+                  : null),
           expiryHeight);
     }
     if (verdict.flag() == ValidityFlag.VALID) {

@@ -116,7 +116,8 @@ final class Candidate implements StatelessOutcome {
 
   private static List<StateKey> listKeys(Proposal proposal, TransactionResult result) {
     int tableSize = result.keys().size();
-    boolean hasReference = !proposal.reference().isEmpty();
+    boolean hasReference =
+        !proposal.reference().isEmpty() && proposal.checkedHeight() == Proposal.UNCHECKED;
     StateKey[] keys = new StateKey[tableSize + (hasReference ? 2 : 1)];
     for (int i = 0; i < tableSize; i++) {
       keys[i] = new StateKey(result.keys().get(i).stateKey());

@@ -61,6 +61,7 @@ public final class ChainVerifier {
       VerifiedBlock verified =
           new VerifiedBlock(
               height,
+              header.timeMs(),
               BlockHeader.computeHash(block.getSignedHeader().getHeader()),
               block,
               isUpdate ? List.of() : listBundles(block),

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.Checksums;
 import org.wuhollow.core.crypto.Hash;
@@ -18,8 +19,10 @@ import org.wuhollow.storage.FileSystem;
  * space: it is never synced, and never read after a restart.
  */
 final class DecisionFile {
-  /** The ID, the position as a version, the subject, the flag and a checksum. */
-  private static final int ENTRY_BYTES = 32 + Long.BYTES + Integer.BYTES + 1 + Integer.BYTES;
+  /** The ID, the position as a version, the subject, the flag, the reference and a checksum. */
+  private static final int ENTRY_BYTES = 32 + Long.BYTES + Integer.BYTES + 1 + 20 + Integer.BYTES;
+
+  private static final ReferenceId NO_REFERENCE = new ReferenceId(0, 0, 0);
 
   private static final int CHECKED_BYTES = ENTRY_BYTES - Integer.BYTES;
   private static final int PAGE_ENTRIES = 1024;
@@ -44,6 +47,8 @@ final class DecisionFile {
     lastPage.putLong(id.word0()).putLong(id.word1()).putLong(id.word2()).putLong(id.word3());
     lastPage.putLong(Versions.of(decision.height(), decision.index()));
     lastPage.putInt(decision.subject()).put((byte) decision.flag().getNumber());
+    ReferenceId reference = Objects.requireNonNullElse(decision.takenReference(), NO_REFERENCE);
+    lastPage.putInt(reference.scope()).putLong(reference.high()).putLong(reference.low());
     lastPage.putInt(computeChecksum(lastPage, start, writtenCount + start / ENTRY_BYTES));
   }
 
@@ -63,8 +68,14 @@ final class DecisionFile {
     if (flag == null) {
       throw describeDamage(entryNumber);
     }
+    var reference = new ReferenceId(entry.getInt(), entry.getLong(), entry.getLong());
     return new Decision(
-        id, Versions.getHeight(version), Versions.getTransactionIndex(version), flag, subject);
+        id,
+        Versions.getHeight(version),
+        Versions.getTransactionIndex(version),
+        flag,
+        subject,
+        reference.equals(NO_REFERENCE) ? null : reference);
   }
 
   void delete() throws IOException {

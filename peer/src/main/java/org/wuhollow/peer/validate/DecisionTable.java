@@ -3,95 +3,63 @@ package org.wuhollow.peer.validate;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.core.crypto.Hash;
 
 /**
- * An insert-only hash table of decisions. Memory holds 32 hash bits of each, in 11 to 21 bytes of
- * slots. Only a match of those bits reads the whole ID, from the file.
+ * A hash table over the entries of a {@link DecisionFile}, with a fixed capacity. Memory holds 16
+ * hash bits of each key. Only a match of those bits reads the whole key, from the file.
  */
-final class DecisionTable {
-  private static final int INITIAL_SLOT_COUNT = 256;
+final class DecisionTable<K> {
+  static final int MAX_ENTRY_COUNT = 0xffff;
 
-  private final long hashMultiplier;
+  private static final int ENTRY_MASK = 0xffff;
+
   private final SlotPool slotPool;
   private final DecisionFile decisions;
+  private final Function<Decision, @Nullable K> keyFunction;
+  private final int slotMask;
 
-  /** Linear probing. 0 is free; else 32 hash bits above the entry's number plus 1. */
-  private MemorySegment slots;
+  /** Linear probing. 0 is free; else 16 hash bits above the entry's number plus 1. */
+  private final MemorySegment slots;
 
-  private int slotCount = INITIAL_SLOT_COUNT;
-  private int size;
-
-  DecisionTable(long hashMultiplier, SlotPool slotPool, DecisionFile decisions) {
-    this.hashMultiplier = hashMultiplier;
+  DecisionTable(
+      SlotPool slotPool, DecisionFile decisions, Function<Decision, @Nullable K> keyFunction) {
     this.slotPool = slotPool;
     this.decisions = decisions;
-    slots = slotPool.acquireArray(slotCount);
+    this.keyFunction = keyFunction;
+    slotMask = slotPool.getSlotCount() - 1;
+    slots = slotPool.acquireArray();
   }
 
-  int getSize() {
-    return size;
+  /** Maps {@code key} to an entry of the file, instead of any earlier one. */
+  void put(K key, int hash, int entryNumber) throws IOException {
+    slots.setAtIndex(
+        ValueLayout.JAVA_INT, findSlotIndex(key, hash), (hash & ~ENTRY_MASK) | (entryNumber + 1));
   }
 
-  void add(Decision decision) throws IOException {
-    decisions.append(decision);
-    size++;
-    if (size > slotCount / 4 * 3) {
-      growSlots();
-    }
-    insertSlot((long) computeHash(decision.transactionId()) << Integer.SIZE | size);
+  @Nullable Decision find(K key, int hash) throws IOException {
+    int slot = slots.getAtIndex(ValueLayout.JAVA_INT, findSlotIndex(key, hash));
+    return slot == 0 ? null : readDecision(slot);
   }
 
-  @Nullable Decision find(Hash id) throws IOException {
-    int hash = computeHash(id);
-    long slot;
-    for (int i = getFirstSlotIndex(hash); (slot = getSlot(i)) != 0; i = (i + 1) & (slotCount - 1)) {
-      if ((int) (slot >>> Integer.SIZE) == hash) {
-        Decision decision = decisions.read((int) slot - 1);
-        if (decision.transactionId().equals(id)) {
-          return decision;
-        }
-      }
-    }
-    return null;
-  }
-
-  void delete() throws IOException {
+  void releaseSlots() {
     slotPool.releaseArray(slots);
-    decisions.delete();
   }
 
-  private void growSlots() {
-    MemorySegment oldSlots = slots;
-    slotCount *= 2;
-    slots = slotPool.acquireArray(slotCount);
-    for (int i = 0; i < slotCount / 2; i++) {
-      long slot = oldSlots.getAtIndex(ValueLayout.JAVA_LONG, i);
-      if (slot != 0) {
-        insertSlot(slot);
+  /** Returns the slot of {@code key}, or else the free slot that it would get. */
+  private int findSlotIndex(K key, int hash) throws IOException {
+    for (int index = hash & slotMask; ; index = (index + 1) & slotMask) {
+      int slot = slots.getAtIndex(ValueLayout.JAVA_INT, index);
+      if (slot == 0
+          || (((slot ^ hash) & ~ENTRY_MASK) == 0
+              && key.equals(keyFunction.apply(readDecision(slot))))) {
+        return index;
       }
     }
-    slotPool.releaseArray(oldSlots);
   }
 
-  private void insertSlot(long slot) {
-    int index = getFirstSlotIndex((int) (slot >>> Integer.SIZE));
-    while (getSlot(index) != 0) {
-      index = (index + 1) & (slotCount - 1);
-    }
-    slots.setAtIndex(ValueLayout.JAVA_LONG, index, slot);
-  }
-
-  private long getSlot(int index) {
-    return slots.getAtIndex(ValueLayout.JAVA_LONG, index);
-  }
-
-  private int computeHash(Hash id) {
-    return (int) ((id.word0() * hashMultiplier) >>> Integer.SIZE);
-  }
-
-  private int getFirstSlotIndex(int hash) {
-    return hash >>> (Integer.numberOfLeadingZeros(slotCount) + 1);
+  private Decision readDecision(int slot) throws IOException {
+    return decisions.read((slot & ENTRY_MASK) - 1);
   }
 }

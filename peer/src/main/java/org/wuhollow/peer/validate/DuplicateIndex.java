@@ -3,41 +3,41 @@ package org.wuhollow.peer.validate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.storage.FileSystem;
 
 /**
- * The consumed transaction IDs that have not expired, in full, with their decisions. Thread-safe. A
- * disk error is an {@link UncheckedIOException}.
+ * The recent decisions, by transaction ID and by the reference that they took. Thread-safe. A disk
+ * error is an {@link UncheckedIOException}.
  *
- * <p>An ID is a hash over its expiry height, so all copies of a transaction fall into the bucket of
- * that height, whatever the window is or was, and expired IDs are dropped a bucket at a time.
+ * <p>Decisions fill generations in ledger order. A search skips those that its expiry height or its
+ * checked height rules out, so a new transaction touches only the latest few, which stay in the
+ * processor's cache. Old decisions are dropped a generation at a time.
  */
 public final class DuplicateIndex implements AutoCloseable {
-  private static final int BUCKET_HEIGHT_BITS = 7;
-
-  /**
-   * Secret, so that a client cannot choose IDs that cluster in a table. No answer depends on it.
-   */
-  private final long hashMultiplier = ThreadLocalRandom.current().nextLong() | 1;
-
   private final FileSystem fileSystem;
   private final Path directory;
-  private final SlotPool slotPool = new SlotPool();
-  private final NavigableMap<Long, DecisionTable> tableByBucket = new TreeMap<>();
+  private final int generationCapacity;
+  private final SlotPool slotPool;
+
+  /** Oldest first. */
+  private final List<DecisionGeneration> generations = new ArrayList<>();
+
+  private long nextFileNumber;
   private long incompleteThroughHeight;
-  private long size;
   private boolean isClosed;
 
   /**
-   * Creates an empty index, and empties its scratch {@code directory}. The caller adds every
-   * decision whose expiry height is above {@code height}, and any others.
+   * Creates an empty index, and empties its scratch {@code directory}. The caller adds, in ledger
+   * order, every decision that expires above {@code height} or lies above its horizon, and any
+   * others.
    */
-  public DuplicateIndex(FileSystem fileSystem, Path directory, long height) throws IOException {
+  public DuplicateIndex(
+      FileSystem fileSystem, Path directory, int maxGenerationEntries, long height)
+      throws IOException {
     this.fileSystem = fileSystem;
     this.directory = directory;
     incompleteThroughHeight = height;
@@ -45,42 +45,55 @@ public final class DuplicateIndex implements AutoCloseable {
     for (String name : fileSystem.listNames(directory)) {
       fileSystem.deleteIfExists(directory.resolve(name));
     }
+    generationCapacity = Math.min(maxGenerationEntries, DecisionTable.MAX_ENTRY_COUNT);
+    slotPool = new SlotPool(4 * Integer.highestOneBit(generationCapacity));
   }
 
   public synchronized long getSize() {
-    return size;
+    return generations.stream().mapToLong(DecisionGeneration::getSize).sum();
   }
 
   /** Adds the decision of an ID that the index does not contain. */
   public synchronized void add(Decision decision, long expiryHeight) {
+    requireOpen();
+    if (generations.isEmpty() || generations.getLast().getSize() == generationCapacity) {
+      var file = new DecisionFile(fileSystem, directory.resolve(nextFileNumber++ + ".tmp"));
+      long maxExpiryHeight = generations.isEmpty() ? 0 : generations.getLast().getMaxExpiryHeight();
+      generations.add(new DecisionGeneration(slotPool, file, maxExpiryHeight));
+    }
     try {
-      getTables()
-          .computeIfAbsent(expiryHeight >> BUCKET_HEIGHT_BITS, this::createTable)
-          .add(decision);
-      size++;
+      generations.getLast().add(decision, expiryHeight);
     } catch (IOException e) {
       throw describeFailure(e);
     }
   }
 
-  boolean contains(Hash transactionId, long expiryHeight) {
-    return find(transactionId, expiryHeight) != null;
+  /** An ID is a hash over its expiry height, so all copies of a transaction have the same one. */
+  public @Nullable Decision find(Hash transactionId, long expiryHeight) {
+    return findDecision(transactionId, /* isExpiryKnown= */ true, expiryHeight);
   }
 
-  public synchronized @Nullable Decision find(Hash transactionId, long expiryHeight) {
-    DecisionTable table = getTables().get(expiryHeight >> BUCKET_HEIGHT_BITS);
-    return table == null ? null : findInTable(table, transactionId);
+  public @Nullable Decision findWithAnyExpiry(Hash transactionId) {
+    return findDecision(transactionId, /* isExpiryKnown= */ false, 0);
   }
 
-  /** Searches all buckets, for a caller that does not know the expiry height. */
-  public synchronized @Nullable Decision findInAnyBucket(Hash transactionId) {
-    for (DecisionTable table : getTables().descendingMap().values()) {
-      Decision decision = findInTable(table, transactionId);
-      if (decision != null) {
-        return decision;
+  /** {@code checkedHeight} must be at or above the horizon of every {@link #evictThrough}. */
+  synchronized boolean isTakenAbove(ReferenceId reference, long checkedHeight) {
+    requireOpen();
+    int hash = reference.computeTableHash();
+    try {
+      for (int i = generations.size() - 1;
+          i >= 0 && generations.get(i).getLastHeight() > checkedHeight;
+          i--) {
+        Decision holder = generations.get(i).findByReference(reference, hash);
+        if (holder != null) {
+          return holder.height() > checkedHeight;
+        }
       }
+      return false;
+    } catch (IOException e) {
+      throw describeFailure(e);
     }
-    return null;
   }
 
   /** Returns whether the index holds, and has always held, all decisions of this expiry height. */
@@ -88,10 +101,21 @@ public final class DuplicateIndex implements AutoCloseable {
     return expiryHeight > incompleteThroughHeight;
   }
 
-  /** May drop decisions whose expiry height is at most {@code height}, which must be committed. */
-  public synchronized void evictThrough(long height) {
-    incompleteThroughHeight = Math.max(incompleteThroughHeight, height);
-    deleteBucketsBelow((height + 1) >> BUCKET_HEIGHT_BITS);
+  /**
+   * May drop the decisions at heights up to {@code horizon} whose expiry height is at most {@code
+   * expiryHeight}, which must be committed.
+   */
+  public synchronized void evictThrough(long expiryHeight, long horizon) {
+    incompleteThroughHeight = Math.max(incompleteThroughHeight, expiryHeight);
+    try {
+      while (!generations.isEmpty()
+          && generations.getFirst().getMaxExpiryHeight() <= expiryHeight
+          && generations.getFirst().getLastHeight() <= horizon) {
+        generations.removeFirst().delete();
+      }
+    } catch (IOException e) {
+      throw describeFailure(e);
+    }
   }
 
   @Override
@@ -99,40 +123,34 @@ public final class DuplicateIndex implements AutoCloseable {
     if (!isClosed) {
       isClosed = true;
       try (slotPool) {
-        deleteBucketsBelow(Long.MAX_VALUE);
+        evictThrough(Long.MAX_VALUE, Long.MAX_VALUE);
       }
     }
   }
 
-  private NavigableMap<Long, DecisionTable> getTables() {
+  private synchronized @Nullable Decision findDecision(
+      Hash transactionId, boolean isExpiryKnown, long expiryHeight) {
+    requireOpen();
+    int hash = DecisionGeneration.computeTableHash(transactionId);
+    Decision decision = null;
+    try {
+      for (int i = generations.size() - 1; i >= 0 && decision == null; i--) {
+        DecisionGeneration generation = generations.get(i);
+        if (!isExpiryKnown || generation.spansExpiryHeight(expiryHeight)) {
+          decision = generation.findById(transactionId, hash);
+        } else if (generation.getMaxExpiryHeight() < expiryHeight) {
+          break;
+        }
+      }
+      return decision;
+    } catch (IOException e) {
+      throw describeFailure(e);
+    }
+  }
+
+  private void requireOpen() {
     if (isClosed) {
       throw new IllegalStateException("the ledger is closed");
-    }
-    return tableByBucket;
-  }
-
-  private DecisionTable createTable(long bucket) {
-    var file = new DecisionFile(fileSystem, directory.resolve(bucket + ".tmp"));
-    return new DecisionTable(hashMultiplier, slotPool, file);
-  }
-
-  private @Nullable Decision findInTable(DecisionTable table, Hash transactionId) {
-    try {
-      return table.find(transactionId);
-    } catch (IOException e) {
-      throw describeFailure(e);
-    }
-  }
-
-  private void deleteBucketsBelow(long firstRetainedBucket) {
-    try {
-      while (!tableByBucket.isEmpty() && tableByBucket.firstKey() < firstRetainedBucket) {
-        DecisionTable table = tableByBucket.pollFirstEntry().getValue();
-        size -= table.getSize();
-        table.delete();
-      }
-    } catch (IOException e) {
-      throw describeFailure(e);
     }
   }
 

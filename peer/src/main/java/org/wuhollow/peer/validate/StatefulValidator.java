@@ -13,6 +13,7 @@ import org.wuhollow.core.transaction.IntegerValues;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.RangeRead;
 import org.wuhollow.core.transaction.ReadBudget;
+import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
@@ -28,6 +29,8 @@ final class StatefulValidator {
   private final StateOverlay overlay;
   private final StateSnapshot snapshot;
   private final Limits limits;
+  private final VerifiedBlock block;
+  private final DuplicateIndex duplicateIndex;
   private final Map<Integer, ReadBudget> budgetByOrganizationId = new HashMap<>();
 
   /** The current entries of the transaction's key table, followed by its identity record. */
@@ -36,8 +39,14 @@ final class StatefulValidator {
   private final List<StateChange> changes = new ArrayList<>();
 
   /** {@code snapshot} serves range reads, and must be at or above the overlay's floor. */
-  StatefulValidator(StateOverlay overlay, StateSnapshot snapshot, Limits limits) {
-    this.limits = limits;
+  StatefulValidator(
+      StateOverlay overlay,
+      StateSnapshot snapshot,
+      VerifiedBlock block,
+      DuplicateIndex duplicateIndex) {
+    this.block = block;
+    this.duplicateIndex = duplicateIndex;
+    limits = block.configuration().getLimits();
     this.overlay = overlay;
     this.snapshot = snapshot;
   }
@@ -58,17 +67,38 @@ final class StatefulValidator {
     ReadBudget budget =
         budgetByOrganizationId.computeIfAbsent(
             candidate.getProposal().organizationId(), _ -> ReadBudget.forBlock(limits));
-    readEntries(candidate, identityIndex + 1, budget);
-    Verdict rangeFailure = checkRanges(candidate, result, budget);
-    if (budget.isExceeded()) {
+    if (budget.isExhausted()) {
       return Verdict.of(ValidityFlag.READ_BUDGET_EXCEEDED);
+    }
+    boolean isVersion1 = block.configuration().getRulesVersion() == 1;
+    ReadBudget allowance = isVersion1 ? budget.copyRemainder() : ReadBudget.forBlock(limits);
+    readEntries(candidate, identityIndex + 1, allowance);
+    Verdict rangeFailure = checkRanges(candidate, result, allowance);
+    budget.chargeUsageOf(allowance);
+    if (allowance.isExceeded()) {
+      return Verdict.of(
+          isVersion1 ? ValidityFlag.READ_BUDGET_EXCEEDED : ValidityFlag.READ_LIMIT_EXCEEDED);
     }
     if (getVersion(entries.get(identityIndex)) != result.identityVersion()) {
       return Verdict.of(ValidityFlag.IDENTITY_CHANGED);
     }
-    boolean hasReference = !candidate.getProposal().reference().isEmpty();
+    ReferenceId reference = ReferenceId.of(candidate.getProposal());
+    if (reference != null
+        && duplicateIndex.isTakenAbove(reference, candidate.getProposal().checkedHeight())) {
+      return Verdict.of(ValidityFlag.REFERENCE_USED);
+    }
+    boolean hasReference = reference == null && !candidate.getProposal().reference().isEmpty();
     if (hasReference && readEntry(candidate, referenceIndex) != null) {
       return Verdict.of(ValidityFlag.REFERENCE_USED);
+    }
+    if (result.kind() != ResultKind.EXECUTION) {
+      return Verdict.of(
+          result.kind() == ResultKind.REJECTION
+              ? ValidityFlag.REJECTED
+              : ValidityFlag.REFERENCE_CANCELLED);
+    }
+    if (!result.timeBounds().contains(block.timeMs())) {
+      return Verdict.of(ValidityFlag.OUTSIDE_TIME_BOUNDS);
     }
     Verdict failure = checkReads(result);
     failure = failure != null ? failure : rangeFailure;

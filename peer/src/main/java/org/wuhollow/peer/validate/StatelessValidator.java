@@ -21,6 +21,7 @@ import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.EndorsementVerifier;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Limits;
@@ -28,16 +29,21 @@ import org.wuhollow.protocol.ValidityFlag;
 
 /** Stage 1 of docs/validity.md for the bundles of one block. Thread-safe. */
 final class StatelessValidator {
+  private static final long MAX_TIMESTAMP_DISTANCE_MS = 360_000;
+
   private final NetworkConfiguration configuration;
   private final Limits limits;
   private final long height;
+  private final long timeMs;
+  private final long horizon;
   private final EndorsementVerifier endorsementVerifier;
 
-  StatelessValidator(
-      NetworkConfiguration configuration, long height, EndorsementVerifier endorsementVerifier) {
-    this.configuration = configuration;
-    this.limits = configuration.getLimits();
-    this.height = height;
+  StatelessValidator(VerifiedBlock block, long horizon, EndorsementVerifier endorsementVerifier) {
+    configuration = block.configuration();
+    limits = configuration.getLimits();
+    height = block.height();
+    timeMs = block.timeMs();
+    this.horizon = horizon;
     this.endorsementVerifier = endorsementVerifier;
   }
 
@@ -128,6 +134,18 @@ final class StatelessValidator {
 
   private StatelessOutcome validateResult(
       Hash id, Proposal proposal, TransactionResult result, OrganizationSet endorsers) {
+    if (proposal.checkedHeight() != Proposal.UNCHECKED && proposal.checkedHeight() < horizon) {
+      return Verdict.of(ValidityFlag.OUTSIDE_WINDOW);
+    }
+    if (configuration.getRulesVersion() > 1
+        && Math.abs(proposal.timestampMs() - timeMs) > MAX_TIMESTAMP_DISTANCE_MS) {
+      return Verdict.of(ValidityFlag.TIMESTAMP_OUT_OF_RANGE);
+    }
+    if (result.kind() != ResultKind.EXECUTION) {
+      return endorsers.contains(proposal.organizationId())
+          ? new Candidate(id, proposal, result, Candidate.NO_MISSING_GUARD)
+          : new Verdict(ValidityFlag.ENDORSEMENT_MISSING, proposal.organizationId());
+    }
     ContractDefinition contract = configuration.findContract(proposal.contractId());
     if (contract == null || contract.getVersion() != result.contractVersion()) {
       return Verdict.of(ValidityFlag.CONTRACT_MISMATCH);

@@ -14,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.EndorsementVerifier;
@@ -65,16 +66,22 @@ public final class ValidationPipeline implements AutoCloseable {
 
   private int startedTransactionCount;
   private long committedHeight;
+
+  /** The horizon of the last started block. */
+  private long horizon;
+
   private Hash commitHash;
 
   /**
    * Starts the threads.
    *
    * @param commitHash the commit hash before the first submitted block
+   * @param horizon the horizon of the block before the first submitted one
    * @param snapshots returns the latest committed state
    */
   public ValidationPipeline(
       Hash commitHash,
+      long horizon,
       Supplier<StateSnapshot> snapshots,
       DuplicateIndex duplicateIndex,
       int threadCount,
@@ -82,6 +89,7 @@ public final class ValidationPipeline implements AutoCloseable {
       Consumer<ValidatedBlock> onValidated,
       Consumer<Throwable> onFatalError) {
     this.commitHash = commitHash;
+    this.horizon = horizon;
     maxStartedTransactions = threadCount * STARTED_TRANSACTIONS_PER_THREAD;
     this.snapshots = snapshots;
     this.duplicateIndex = duplicateIndex;
@@ -126,8 +134,14 @@ public final class ValidationPipeline implements AutoCloseable {
   }
 
   private void startBlock(VerifiedBlock block) {
-    var validator =
-        new StatelessValidator(block.configuration(), block.height(), endorsementVerifier);
+    NetworkConfiguration configuration = block.configuration();
+    horizon =
+        Horizons.computeHorizon(
+            horizon,
+            block.height(),
+            configuration.getRulesVersion(),
+            configuration.getLimits().getExpiryWindowBlocks());
+    var validator = new StatelessValidator(block, horizon, endorsementVerifier);
     List<Future<List<StatelessOutcome>>> slices = new ArrayList<>();
     List<ByteString> bundles = block.bundles();
     int transactionCount = 0;

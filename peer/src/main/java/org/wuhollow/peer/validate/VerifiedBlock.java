@@ -15,6 +15,7 @@ import org.wuhollow.protocol.Block;
  */
 public record VerifiedBlock(
     long height,
+    long timeMs,
     Hash blockHash,
     Block block,
     List<ByteString> bundles,

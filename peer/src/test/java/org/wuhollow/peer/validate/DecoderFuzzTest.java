@@ -176,8 +176,17 @@ class DecoderFuzzTest {
               Configuration next = Configuration.parseFrom(mutated);
               var updated = new TestChain();
               updated.appendUpdate(_ -> next.toBuilder());
-              var validator =
-                  new StatelessValidator(updated.getConfiguration(), 2, new EndorsementVerifier());
+              NetworkConfiguration configuration = updated.getConfiguration();
+              var verified =
+                  new VerifiedBlock(
+                      2,
+                      0,
+                      configuration.getNetworkId(),
+                      Block.getDefaultInstance(),
+                      List.of(),
+                      configuration,
+                      configuration);
+              var validator = new StatelessValidator(verified, 0, new EndorsementVerifier());
               assertThat(validator.validateBundle(updated.endorse(List.of(transaction)).encode()))
                   .hasSize(1);
             },
@@ -195,9 +204,10 @@ class DecoderFuzzTest {
     disk.createDirectories(path.getParent());
     var decisions = new DecisionFile(disk, path);
     for (int index = 0; index < 2_000; index++) {
-      decisions.append(new Decision(new Hash(index, 1, 2, 3), 1, index, ValidityFlag.VALID, 0));
+      decisions.append(
+          new Decision(new Hash(index, 1, 2, 3), 1, index, ValidityFlag.VALID, 0, null));
     }
-    int checkedBytes = 45;
+    int checkedBytes = 65;
 
     try (FileHandle file = disk.openForWriting(path)) {
       int refusedCount =

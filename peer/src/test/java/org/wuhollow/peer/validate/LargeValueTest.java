@@ -51,10 +51,11 @@ class LargeValueTest {
               chain.endorse(readers.subList(0, 250)).encode(),
               chain.endorse(readers.subList(250, 500)).encode()));
       ledger.catchUp();
-      // Each reader costs 1 + 30 * 201 of the 32,868 units of the read budget.
+      // Each reader costs 1 + 30 * 201 of the 32,868 units of the read budget. The sixth overdraws
+      // it.
       List<ValidityFlag> flags = ledger.getFlags(chain.getHeight());
-      assertThat(flags.subList(0, 5)).containsOnly(ValidityFlag.VALID);
-      assertThat(flags.subList(5, 500)).containsOnly(ValidityFlag.READ_BUDGET_EXCEEDED);
+      assertThat(flags.subList(0, 6)).containsOnly(ValidityFlag.VALID);
+      assertThat(flags.subList(6, 500)).containsOnly(ValidityFlag.READ_BUDGET_EXCEEDED);
     }
   }
 

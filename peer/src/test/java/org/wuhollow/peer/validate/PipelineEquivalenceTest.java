@@ -26,17 +26,18 @@ class PipelineEquivalenceTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void randomBlocksGetTheSequentialFlagsAndCommitHashes(long seed, @TempDir Path directory)
       throws Exception {
-    TestChain chain = new TestChain();
+    TestChain chain = TestChain.createWithRulesVersion(1);
     var sequential =
         new SequentialValidator(
             chain.getGenesis().getNetworkId().toByteString(),
             chain.getGenesis().getMessage(),
             ReplayState.createEmpty());
-    // ReadBudgetTest compares the two validators on READ_BUDGET_EXCEEDED.
+    // ReadBudgetTest compares the two validators on the read budget.
     Set<ValidityFlag> missingFlags =
         EnumSet.complementOf(
             EnumSet.of(
                 ValidityFlag.READ_BUDGET_EXCEEDED,
+                ValidityFlag.READ_LIMIT_EXCEEDED,
                 ValidityFlag.UNRECOGNIZED,
                 ValidityFlag.VALIDITY_FLAG_UNSPECIFIED));
     try (TestLedger stepwise = TestLedger.openInMemory(chain);
@@ -44,7 +45,10 @@ class PipelineEquivalenceTest {
             TestLedger.openOnDisk(chain, directory.resolve("runs"), StateStoreKind.SORTED_RUNS);
         TestLedger onRocksDb =
             TestLedger.openOnDisk(chain, directory.resolve("rocksdb"), StateStoreKind.ROCKSDB)) {
-      new RandomBlockGenerator(chain, seed).appendBlocks(250, stepwise);
+      var generator = new RandomBlockGenerator(chain, seed);
+      generator.appendBlocks(100, stepwise);
+      chain.appendUpdate(next -> next.setRulesVersion(2));
+      generator.appendBlocks(250, stepwise);
 
       pipelined.catchUp();
       onRocksDb.catchUp();

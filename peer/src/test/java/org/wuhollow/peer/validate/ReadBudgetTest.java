@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.audit.state.ReplayState;
@@ -25,13 +26,21 @@ import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.protocol.ValidityFlag;
 
 /** After each test, the audit must compute the peer's commit hash for every block. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class ReadBudgetTest {
   /** {@code max_block_bytes} / 128 + {@code max_range_rows}. */
   private static final int BUDGET_UNITS = 512 + 100;
 
-  private final TestChain chain = new TestChain();
+  private final int rulesVersion;
+  private final TestChain chain;
   private TestLedger ledger;
   private int transactionCount;
+
+  ReadBudgetTest(int rulesVersion) {
+    this.rulesVersion = rulesVersion;
+    chain = TestChain.createWithRulesVersion(rulesVersion);
+  }
 
   @BeforeEach
   void openLedger() throws Exception {
@@ -89,7 +98,11 @@ class ReadBudgetTest {
                 createReader(BUDGET_UNITS).setCreator(2),
                 createTransaction().setResult(ByteString.EMPTY),
                 createReader(1)))
-        .containsExactly(READ_BUDGET_EXCEEDED, VALID, CANCELLED, READ_BUDGET_EXCEEDED);
+        .containsExactly(
+            rulesVersion == 1 ? READ_BUDGET_EXCEEDED : ValidityFlag.READ_LIMIT_EXCEEDED,
+            VALID,
+            CANCELLED,
+            READ_BUDGET_EXCEEDED);
   }
 
   @Test
@@ -104,6 +117,19 @@ class ReadBudgetTest {
         .containsExactly(DUPLICATE, ValidityFlag.ENDORSEMENT_MISSING, VALID);
   }
 
+  @Test
+  void transactionIsChargedOnlyOnceFromRulesVersion2() throws Exception {
+    chain.appendUpdate(next -> next.setRulesVersion(2));
+    var oversized = createReader(BUDGET_UNITS + 1);
+    var large = createReader(BUDGET_UNITS);
+
+    assertThat(ledger.commit(createReader(1), oversized))
+        .containsExactly(VALID, ValidityFlag.READ_LIMIT_EXCEEDED);
+    assertThat(ledger.commit(createReader(1), large)).containsExactly(VALID, VALID);
+    assertThat(ledger.commit(oversized, large, createReader(1)))
+        .containsExactly(DUPLICATE, DUPLICATE, VALID);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void chargesRangesAndValueBytesAlsoToAFailedTransaction(int excessUnits) throws Exception {
@@ -116,8 +142,10 @@ class ReadBudgetTest {
       stale.addRange(snapshot, "", "", 100);
     }
     int staleUnits = 1 + (1 + 11) + 64 + (1 + 11);
-    assertThat(ledger.commit(stale, createReader(BUDGET_UNITS - staleUnits + excessUnits)))
-        .containsExactly(READ_CONFLICT, excessUnits == 0 ? VALID : READ_BUDGET_EXCEEDED);
+    assertThat(
+            ledger.commit(
+                stale, createReader(BUDGET_UNITS - staleUnits - 1 + excessUnits), createReader(1)))
+        .containsExactly(READ_CONFLICT, VALID, excessUnits == 0 ? VALID : READ_BUDGET_EXCEEDED);
   }
 
   @Test

@@ -1,0 +1,45 @@
+package org.wuhollow.peer.validate;
+
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.HashDomain;
+import org.wuhollow.core.crypto.Hasher;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ReferenceCodec;
+
+/**
+ * Identifies one organization's reference within this process. A UUID is held exactly. Any other
+ * reference is held as 128 bits of a hash with a local secret, so nobody can search for collisions.
+ *
+ * @param scope the organization ID for a UUID, and its negation for a hashed reference
+ */
+public record ReferenceId(int scope, long high, long low) {
+  private static final byte[] SECRET = createSecret();
+
+  /** Returns null unless the proposal has a reference of rules version 2. */
+  public static @Nullable ReferenceId of(Proposal proposal) {
+    if (proposal.checkedHeight() == Proposal.UNCHECKED) {
+      return null;
+    }
+    byte[] uuid = ReferenceCodec.packUuid(proposal.reference());
+    if (uuid != null) {
+      ByteBuffer words = ByteBuffer.wrap(uuid);
+      return new ReferenceId(proposal.organizationId(), words.getLong(), words.getLong());
+    }
+    Hash hash =
+        new Hasher(HashDomain.REFERENCE).update(SECRET).update(proposal.reference()).finish();
+    return new ReferenceId(-proposal.organizationId(), hash.word0(), hash.word1());
+  }
+
+  int computeTableHash() {
+    return KeyedHash.hashWords(KeyedHash.hashWords(high, low), scope);
+  }
+
+  private static byte[] createSecret() {
+    byte[] secret = new byte[16];
+    new SecureRandom().nextBytes(secret);
+    return secret;
+  }
+}
