@@ -27,6 +27,10 @@ tests:
       - {series: 'disk_free_bytes{job="wuhollow",instance="faulty"}', values: 100000000x60}
       - {series: 'wuhollow_tls_certificate_expiry_seconds{job="wuhollow",instance="healthy"}', values: 100000000x60}
       - {series: 'wuhollow_tls_certificate_expiry_seconds{job="wuhollow",instance="faulty"}', values: 86400x60}
+      - {series: 'wuhollow_orderer_events_total{job="wuhollow",instance="healthy",event="bundle_over_quota"}', values: 5x60}
+      - {series: 'wuhollow_orderer_events_total{job="wuhollow",instance="faulty",event="bundle_over_quota"}', values: 0+5x60}
+      - {series: 'wuhollow_orderer_clock_offset_seconds{job="wuhollow",instance="healthy"}', values: 1x60}
+      - {series: 'wuhollow_orderer_clock_offset_seconds{job="wuhollow",instance="faulty"}', values: -60x60}
       - {series: 'process_files_open_files{job="wuhollow",instance="healthy"}', values: 100x60}
       - {series: 'process_files_open_files{job="wuhollow",instance="faulty"}', values: 900x60}
       - {series: 'process_files_max_files{job="wuhollow",instance="healthy"}', values: 1000x60}
@@ -40,6 +44,8 @@ tests:
           - {labels: '{alertname="WuhollowNodeRestarting",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowNodeBehind",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowOrderingStalled",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowMemberOverQuota",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowOrdererClockWrong",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowCommitHashMismatch",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowManyInvalidTransactions",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowDiskFilling",instance="faulty"}', value: 1}

@@ -46,6 +46,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has pending batches and finalizes no block"
           description: "Run wuhollow doctor to find the unreachable orderers."
+      - alert: WuhollowMemberOverQuota
+        expr: rate(wuhollow_orderer_events_total{job="wuhollow",event="bundle_over_quota"}[5m]) > 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} refuses a member that exceeds max_organization_bytes_per_second"
+          description: "The orderer's metric of admitted bytes names the member."
+      - alert: WuhollowOrdererClockWrong
+        expr: abs(wuhollow_orderer_clock_offset_seconds{job="wuhollow"}) > 10
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is over 10 s from the network's time"
+          description: "Check its time synchronization."
       - alert: WuhollowCommitHashMismatch
         expr: >-
           wuhollow_commit_hash_mismatches{job="wuhollow"} > 0

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.wuhollow.orderer.runtime.Encodings;
 import org.wuhollow.protocol.replication.OrdererMessage;
 
 /** Messages of the next epoch, from orderers that entered it first. Bounded for each sender. */
@@ -18,7 +19,7 @@ final class EarlyMessages {
   private final Map<Integer, Long> bytesBySender = new HashMap<>();
 
   void add(int senderId, OrdererMessage message) {
-    long sizeBytes = (long) message.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
+    long sizeBytes = Encodings.computeWeightedBytes(message) + MESSAGE_OVERHEAD_BYTES;
     if (bytesBySender.merge(senderId, sizeBytes, Long::sum) <= MAX_BYTES_PER_SENDER) {
       entries.add(new Entry(senderId, message));
     }

@@ -9,14 +9,20 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.ConfigurationException;
+import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.orderer.admission.Admission;
-import org.wuhollow.orderer.admission.WasteThrottle;
+import org.wuhollow.orderer.admission.LaneAllocator;
+import org.wuhollow.orderer.admission.LaneBatch;
 import org.wuhollow.orderer.assembly.AssembledBlock;
 import org.wuhollow.orderer.assembly.BlockAssembler;
 import org.wuhollow.orderer.assembly.BlockFinalizer;
+import org.wuhollow.orderer.assembly.PayloadFetcher;
 import org.wuhollow.orderer.assembly.PendingWork;
+import org.wuhollow.orderer.assembly.ProposalChecker;
 import org.wuhollow.orderer.catchup.StatusExchange;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.consensus.Consensus;
@@ -26,6 +32,7 @@ import org.wuhollow.orderer.consensus.ConsensusFactory;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionPosition;
 import org.wuhollow.orderer.consensus.DecisionProgress;
+import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.orderer.lane.BatchAcceptor;
 import org.wuhollow.orderer.lane.OwnLane;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
@@ -38,7 +45,7 @@ import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.protocol.replication.OrderingValue;
 
 /** This orderer's lanes, plugin and assembly under one configuration. */
-final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
+final class Epoch implements ConsensusApplication {
   /** The part of the orderer that outlives an epoch. */
   interface Host {
     void commitBlock(Block block);
@@ -54,9 +61,11 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
   private final BlockStore store;
   private final StatusExchange statusExchange;
   private final Host host;
-  private final WasteThrottle wasteThrottle;
+  private final LaneAllocator allocator;
   private final BlockAssembler assembler;
   private final PendingWork pendingWork;
+  private final ProposalChecker proposalChecker;
+  private final PayloadFetcher payloadFetcher;
   private final BlockFinalizer finalizer;
   private final BatchAcceptor acceptor;
   private final OwnLane ownLane;
@@ -74,18 +83,29 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
       EpochContext context,
       BlockStore store,
       Admission admission,
-      WasteThrottle wasteThrottle,
       StatusExchange statusExchange,
       Host host) {
     this.context = context;
     this.store = store;
     this.statusExchange = statusExchange;
     this.host = host;
-    this.wasteThrottle = wasteThrottle;
+    allocator = admission.getLaneAllocator();
     assembler = new BlockAssembler(context.getConfiguration(), store.getTip());
-    pendingWork = new PendingWork(context, assembler, () -> getConsensus().onWorkPending());
-    finalizer = new BlockFinalizer(context, store, this::commitBlock);
-    acceptor = new BatchAcceptor(context, store, admission.getLaneThrottle(), wasteThrottle, this);
+    acceptor = new BatchAcceptor(context, store, allocator, this::isCurrent);
+    payloadFetcher =
+        new PayloadFetcher(
+            context, store, certificate -> getPendingWork().addVerifiedCertificate(certificate));
+    pendingWork =
+        new PendingWork(
+            context,
+            assembler,
+            store.getPayloads(),
+            payloadFetcher,
+            acceptor,
+            () -> getConsensus().onWorkPending());
+    proposalChecker =
+        new ProposalChecker(context, pendingWork, store.getPayloads(), payloadFetcher);
+    finalizer = new BlockFinalizer(context, store, payloadFetcher, this::commitBlock);
     ownLane =
         new OwnLane(
             context,
@@ -151,16 +171,21 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
       }
       case BATCH -> {
         finalizer.scheduleCompletion();
-        yield acceptor.acceptBatch(senderId, message.getBatch());
+        boolean isValid = acceptor.acceptBatch(senderId, message.getBatch());
+        payloadFetcher.checkArrival(message.getBatch().getBatch());
+        yield isValid;
       }
       case HEADER_SIGNATURE -> {
         finalizer.acceptSignature(senderId, message.getHeaderSignature());
         yield true;
       }
       case ACKNOWLEDGEMENT -> ownLane.acceptAcknowledgement(senderId, message.getAcknowledgement());
-      case CERTIFICATE -> pendingWork.acceptCertificate(message.getCertificate());
+      case CERTIFICATE -> pendingWork.acceptCertificate(senderId, message.getCertificate());
       case CONFIGURATION_UPDATE -> pendingWork.acceptUpdate(message.getConfigurationUpdate());
-      case PAYLOAD_RESPONSE -> finalizer.acceptPayload(senderId, message.getPayloadResponse());
+      case PAYLOAD_RESPONSE -> {
+        finalizer.scheduleCompletion();
+        yield payloadFetcher.acceptPayload(senderId, message.getPayloadResponse());
+      }
       default -> false;
     };
   }
@@ -169,7 +194,12 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
     List<BatchDescriptor> batches = assembled.listBatches();
     context.recordOrderedTransactions(
         batches.stream().mapToInt(BatchDescriptor::getTransactionCount).sum());
-    wasteThrottle.recordFinalBlock(assembled.tip().height(), batches, context.getTimeMs());
+    allocator.recordFinalBlock(
+        assembled.tip().height(),
+        IntStream.range(0, batches.size())
+            .mapToObj(index -> LaneBatch.of(batches.get(index), block.getPayloads(index)))
+            .toList(),
+        context.getTimeMs());
     host.commitBlock(block);
   }
 
@@ -262,17 +292,11 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
     return consensus == null ? CompletableFuture.completedFuture(null) : consensus.closeAsync();
   }
 
-  @Override
-  public boolean isCurrent() {
+  boolean isCurrent() {
     return consensusStatus != null
         && consensusStatus.isRejoinComplete()
         && store.getHeight() >= rejoinHeight
         && statusExchange.hasCaughtUp();
-  }
-
-  @Override
-  public long getNetworkTimeMs() {
-    return statusExchange.getNetworkTimeMs();
   }
 
   @Override
@@ -281,8 +305,8 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
   }
 
   @Override
-  public boolean validateValue(ByteString value) {
-    return pendingWork.validateValue(value) != null;
+  public ProposalVerdict checkProposal(ByteString value, List<ByteString> undecidedValues) {
+    return proposalChecker.checkProposal(value, undecidedValues);
   }
 
   @Override
@@ -291,18 +315,27 @@ final class Epoch implements ConsensusApplication, BatchAcceptor.Host {
     if (!assembler.needsDecision(position)) {
       return;
     }
-    OrderingValue value = pendingWork.validateValue(bytes);
-    if (value == null) {
-      // Treating it as a no-op would fork the chain if other orderers can apply it.
+    OrderingValue value = BlockAssembler.parseAcceptedValue(bytes);
+    if (!value.getConfigurationUpdate().isEmpty()) {
+      requireApplicableUpdate(position, value.getConfigurationUpdate());
+    }
+    assembler.applyDecision(position, value).forEach(finalizer::addDecidedBlock);
+    pendingWork.removeDecidedItems();
+  }
+
+  /** Treating the decision as a no-op would fork the chain if other orderers can apply it. */
+  private void requireApplicableUpdate(DecisionPosition position, ByteString signedUpdate) {
+    try {
+      var _ = context.getConfiguration().applyUpdate(signedUpdate);
+    } catch (ConfigurationException | UnsupportedVersionException e) {
       throw new IllegalStateException(
           String.format(
               Locale.ROOT,
               "decision %d of epoch %d is invalid under this release; check that all orderers run the same release",
               position.sequence(),
-              context.getEpoch()));
+              context.getEpoch()),
+          e);
     }
-    assembler.applyDecision(position, value).forEach(finalizer::addDecidedBlock);
-    pendingWork.removeDecidedItems();
   }
 
   @Override

@@ -17,7 +17,6 @@ import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.admission.Admission;
 import org.wuhollow.orderer.admission.AdmissionQueue;
-import org.wuhollow.orderer.admission.WasteThrottle;
 import org.wuhollow.orderer.catchup.BlockFetcher;
 import org.wuhollow.orderer.catchup.BlockServer;
 import org.wuhollow.orderer.catchup.StatusExchange;
@@ -27,6 +26,7 @@ import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionProgress;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
 import org.wuhollow.orderer.runtime.EpochContext;
+import org.wuhollow.orderer.runtime.NetworkClock;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockSource;
 import org.wuhollow.orderer.store.BlockStore;
@@ -54,8 +54,9 @@ public final class Orderer implements AutoCloseable {
   private final OrdererListener listener;
   private final BlockStore store;
   private final Admission admission;
-  private final WasteThrottle wasteThrottle;
+
   private final StatusExchange statusExchange;
+  private final NetworkClock clock;
   private final BlockFetcher fetcher;
   private final BlockServer server;
   private final UpdateSubmissions updateSubmissions;
@@ -93,9 +94,10 @@ public final class Orderer implements AutoCloseable {
     this.listener = listener;
     latestKnownConfiguration = environment.genesisConfiguration();
     store = new BlockStore(environment, new StoreListener());
-    admission = new Admission(environment.metrics());
-    wasteThrottle = new WasteThrottle(environment.selfId());
-    statusExchange = new StatusExchange(environment, store);
+    admission = new Admission(environment.selfId(), environment.metrics());
+
+    clock = new NetworkClock(environment.selfId(), environment.scheduler());
+    statusExchange = new StatusExchange(environment, store, admission.getLedgerQuota());
     fetcher = new BlockFetcher(environment, store, this::commitBlock);
     server = new BlockServer(environment, store);
     updateSubmissions = new UpdateSubmissions(environment.scheduler(), store.getConfigurations());
@@ -155,7 +157,7 @@ public final class Orderer implements AutoCloseable {
       return Admission.createRefusal(SubmitResponse.Status.UNAVAILABLE, describeUnavailability());
     }
     SubmitResponse response =
-        admission.admitBundle(organizationId, bundle, getConfiguration().getLimits(), getTimeMs());
+        admission.admitBundle(organizationId, bundle, getConfiguration(), getTimeMs());
     if (epoch != null) {
       epoch.getOwnLane().scheduleCut();
     }
@@ -180,9 +182,14 @@ public final class Orderer implements AutoCloseable {
     pruningTimer.scheduleWithin(PRUNING_INTERVAL_MS);
   }
 
-  /** Records what that peer found wasted in the blocks up to {@code height}. */
+  /** Records the wall clock of the peer {@code peerId}. */
+  public void reportPeerClock(int peerId, long wallTimeMs) {
+    clock.recordClock(peerId, wallTimeMs);
+  }
+
+  /** Records what a peer found wasted in the blocks up to {@code height}. */
   public void reportPeerWaste(int organizationId, long height, List<PayloadWaste> waste) {
-    wasteThrottle.recordReport(organizationId, height, waste);
+    admission.getLaneAllocator().recordReport(organizationId, height, waste);
   }
 
   /**
@@ -218,6 +225,7 @@ public final class Orderer implements AutoCloseable {
     }
     switch (message.getBodyCase()) {
       case CHAIN_STATUS -> {
+        clock.recordClock(senderId, message.getChainStatus().getWallTimeMs());
         statusExchange.acceptStatus(senderId, message.getChainStatus());
         fetcher.acceptStatus(senderId, message.getChainStatus());
         publishStatusIfRecovering();
@@ -303,10 +311,9 @@ public final class Orderer implements AutoCloseable {
         store.flushNow();
         Epoch started =
             new Epoch(
-                new EpochContext(environment, configuration),
+                new EpochContext(environment, configuration, clock),
                 store,
                 admission,
-                wasteThrottle,
                 statusExchange,
                 new EpochHost());
         epoch = started;
@@ -347,11 +354,11 @@ public final class Orderer implements AutoCloseable {
     deleteEndedEpochs();
     statusExchange.broadcastIfDue();
     fetcher.fetchIfBehind(!status.isCurrent());
-    if (wasteThrottle.updateLimits(getConfiguration(), getTimeMs())) {
-      environment.metrics().countEvent("lane_limited");
-      admission.getLaneThrottle().cancelReductions(getTimeMs());
-    }
     admission.updateThrottle(getConfiguration(), getTimeMs());
+    environment
+        .metrics()
+        .setClockOffset(
+            environment.scheduler().getWallTimeMs() - clock.getTimeMs(getConfiguration()));
     publishStatus();
     tickTimer.scheduleWithin(TICK_MS);
   }

@@ -78,6 +78,10 @@ final class UpdateSubmissions {
               update.getSerializedSize(),
               PendingWork.MAX_UPDATE_BYTES));
     }
+    if (!PendingWork.isCanonicalUpdate(update.toByteString())) {
+      return new ConfigurationUpdateOutcome.Refused(
+          "the signed update has unknown fields or too many approvals");
+    }
     try {
       var _ = configurations.getCurrent().applyUpdate(update);
       return null;

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.orderer.chain.BatchId;
-import org.wuhollow.orderer.consensus.ConsensusApplication;
+import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.orderer.lane.Certificates;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.replication.BatchCertificate;
@@ -74,12 +74,9 @@ class LyingOrdererTest {
   }
 
   @Test
-  void valueIsInvalidUnlessEveryCertificateHasQuorumOfDistinctCorrectSignatures()
-      throws InvalidProtocolBufferException {
-    cluster.orderBlocks(1, 1, 0);
-    BatchCertificate genuine =
-        OrderingValue.parseFrom(cluster.agreement.getLog(0).getFirst()).getCertificates(0);
-    ConsensusApplication application = cluster.agreement.instances.get(2).application;
+  void valueIsInvalidUnlessEveryCertificateHasQuorumOfDistinctCorrectSignatures() {
+    OrderingValue value = cluster.createUndecidedValue();
+    BatchCertificate genuine = value.getCertificates(0);
     List<BatchCertificate.Builder> forgeries =
         List.of(
             genuine.toBuilder().removeReceipts(0),
@@ -91,9 +88,15 @@ class LyingOrdererTest {
                 .setBatch(genuine.getBatch().toBuilder().setSequence(Long.MIN_VALUE)),
             genuine.toBuilder().setBatch(genuine.getBatch().toBuilder().setEpoch(1)));
 
-    assertThat(application.validateValue(encodeValue(genuine.toBuilder()))).isTrue();
-    assertThat(forgeries).noneMatch(forgery -> application.validateValue(encodeValue(forgery)));
-    assertThat(application.validateValue(ByteString.copyFromUtf8("garbage"))).isFalse();
+    assertThat(cluster.checkProposal(2, value.toByteString())).isEqualTo(ProposalVerdict.ACCEPTED);
+    assertThat(forgeries)
+        .map(
+            forgery ->
+                cluster.checkProposal(
+                    2, value.toBuilder().setCertificates(0, forgery).build().toByteString()))
+        .containsOnly(ProposalVerdict.REFUSED);
+    assertThat(cluster.checkProposal(2, ByteString.copyFromUtf8("garbage")))
+        .isEqualTo(ProposalVerdict.REFUSED);
   }
 
   @Test
@@ -171,10 +174,6 @@ class LyingOrdererTest {
         .setBatch(Certificates.describeBatch(new BatchId(0, LIAR_ID, 1, sequence), payload))
         .setPayload(payload)
         .build();
-  }
-
-  private static ByteString encodeValue(BatchCertificate.Builder certificate) {
-    return OrderingValue.newBuilder().addCertificates(certificate).build().toByteString();
   }
 
   private void sendBatch(BatchPayload batch) {

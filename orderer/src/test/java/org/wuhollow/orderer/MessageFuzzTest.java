@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.orderer.chain.BatchId;
+import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.orderer.lane.Certificates;
 import org.wuhollow.protocol.replication.BatchDescriptor;
 import org.wuhollow.protocol.replication.BatchPayload;
@@ -69,10 +70,11 @@ final class MessageFuzzTest {
     SimulatedCluster cluster = SimulatedCluster.startByzantine();
     cluster.orderBlocks(1, 1, 0);
     List<ByteString> decisions = cluster.agreement.getLog(0);
+    ByteString genuine = cluster.createUndecidedValue().toByteString();
 
     for (int i = ByteMutator.scaleIterationCount(500); i > 0; i--) {
-      ByteString value = mutator.mutateBytes(decisions.getFirst());
-      if (cluster.agreement.instances.get(2).application.validateValue(value)) {
+      ByteString value = mutator.mutateBytes(genuine);
+      if (cluster.checkProposal(2, value) == ProposalVerdict.ACCEPTED) {
         decisions.add(value);
       }
     }

@@ -51,7 +51,12 @@ class OrderingTest {
   @Test
   void onlyFullBlocksAreCutBeforeTheBlockTimeout() {
     SimulatedCluster cluster =
-        new SimulatedCluster("raft", 3, 1, limits -> limits.setBlockTimeoutMs(10_000)).startAll();
+        new SimulatedCluster(
+                "raft",
+                3,
+                1,
+                limits -> limits.setBlockTimeoutMs(10_000).setMaxBlockTransactions(2_000))
+            .startAll();
     cluster.orderBlocks(1, 1, 0);
     for (int index = 0; index < 20; index++) {
       cluster.submit(2, 250, 0);

@@ -23,6 +23,8 @@ import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.block.BlockVerifier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.orderer.assembly.BlockAssembler;
+import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.orderer.runtime.Ed25519Signer;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
@@ -32,6 +34,7 @@ import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.SubmitResponse;
 import org.wuhollow.protocol.replication.OrdererMessage;
+import org.wuhollow.protocol.replication.OrderingValue;
 import org.wuhollow.testsupport.EventQueue;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
@@ -65,8 +68,12 @@ final class SimulatedCluster {
 
   SimulatedCluster(
       String plugin, int ordererCount, long seed, UnaryOperator<Limits.Builder> limits) {
-    genesis = TestNetworks.createGenesis(plugin, ordererCount, limits);
-    agreement = new FakeAgreement(plugin);
+    this(TestNetworks.createGenesis(plugin, ordererCount, limits), seed);
+  }
+
+  SimulatedCluster(NetworkConfiguration genesis, long seed) {
+    this.genesis = genesis;
+    agreement = new FakeAgreement(genesis.getMessage().getOrderingPlugin());
     random = new Random(seed);
   }
 
@@ -147,6 +154,20 @@ final class SimulatedCluster {
       assertThat(submit(ordererId, 1, paddingBytes)).isEqualTo(SubmitResponse.Status.ACCEPTED);
       waitUntil(() -> getHeight(ordererId) > height);
     }
+  }
+
+  /** Returns a value with one new batch of the leader, which has not been proposed. */
+  OrderingValue createUndecidedValue() {
+    agreement.isProposing = false;
+    submit(1, 1, 0);
+    events.runFor(200);
+    agreement.isProposing = true;
+    return BlockAssembler.parseAcceptedValue(
+        agreement.instances.get(1).application.createValue(List.of()));
+  }
+
+  ProposalVerdict checkProposal(int ordererId, ByteString value) {
+    return agreement.instances.get(ordererId).application.checkProposal(value, List.of());
   }
 
   long getHeight(int ordererId) {

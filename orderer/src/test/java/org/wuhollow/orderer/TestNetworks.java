@@ -36,12 +36,18 @@ public final class TestNetworks {
 
   public static NetworkConfiguration createGenesis(
       String plugin, int ordererCount, UnaryOperator<Limits.Builder> limits) {
+    return createGenesis(plugin, ordererCount, NetworkConfiguration.RULES_VERSION, limits);
+  }
+
+  public static NetworkConfiguration createGenesis(
+      String plugin, int ordererCount, int rulesVersion, UnaryOperator<Limits.Builder> limits) {
     Configuration.Builder builder =
         ConfigurationDefaults.createBuilder(plugin)
-            .setNextOrganizationId(ORGANIZATION_COUNT + 1)
+            .setNextOrganizationId(Math.max(ORGANIZATION_COUNT, ordererCount) + 1)
+            .setRulesVersion(rulesVersion)
             .setNextNodeId(200);
     builder.setLimits(limits.apply(builder.getLimits().toBuilder()));
-    for (int id = 1; id <= ORGANIZATION_COUNT; id++) {
+    for (int id = 1; id < builder.getNextOrganizationId(); id++) {
       builder
           .addOrganizations(
               Organization.newBuilder()

@@ -1,5 +1,7 @@
 package org.wuhollow.consensus.bft;
 
+import org.wuhollow.consensus.bft.message.Message.FetchResponse;
+
 /**
  * Sizes that all orderers of a network share. Tests shrink them to reach pruning and catch-up soon.
  *
@@ -15,7 +17,8 @@ public record BftSettings(
     int retainedDecisionCount,
     int checkpointIntervalRecords,
     long segmentBytes) {
-  public static final BftSettings DEFAULT = new BftSettings(16, 128, 1024, 1024, 8L << 20);
+  public static final BftSettings DEFAULT =
+      new BftSettings(16, FetchResponse.MAX_ENTRY_COUNT, 1024, 1024, 8L << 20);
 
   /** Returns how far above its last decision a replica buffers proposals and votes. */
   int getBufferedSequenceCount() {

@@ -1,5 +1,6 @@
 package org.wuhollow.consensus.bft;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -151,6 +152,10 @@ final class Chain {
       entries.add(entry);
     }
     return entries.reversed();
+  }
+
+  List<ByteString> listUndecidedValues(EntryId id) {
+    return listUndecidedEntries(id).stream().map(Entry::value).toList();
   }
 
   /** Drops the undecided entries that lead to none of {@code ids}. */

@@ -12,6 +12,7 @@ final class DecisionSubscriber {
 
   private final Environment environment;
   private long renewalDelayMs;
+  private long remainingMs;
 
   DecisionSubscriber(Environment environment) {
     this.environment = environment;
@@ -19,12 +20,18 @@ final class DecisionSubscriber {
 
   void onTick() {
     renewalDelayMs -= Timeouts.TICK_MS;
+    remainingMs -= Timeouts.TICK_MS;
   }
 
   void renewSubscription() {
     if (renewalDelayMs <= 0) {
       renewalDelayMs = RENEWAL_INTERVAL_MS;
+      remainingMs = Timeouts.SUBSCRIPTION_MS;
       environment.outbox().broadcast(new Subscribe(environment.chain().getDecidedSequence()));
     }
+  }
+
+  boolean isSubscribed() {
+    return remainingMs > 0;
   }
 }

@@ -22,7 +22,11 @@ final class Fetcher {
   /** A source that was of no use is avoided for this long, so that it costs one timeout. */
   private static final long SOURCE_PENALTY_MS = 10_000;
 
+  /** Responses can be late or lost, so a source may owe several. */
+  private static final int MAX_UNANSWERED_COUNT = 4;
+
   private final Map<Integer, Long> penaltyMsBySource = new TreeMap<>();
+  private final Map<Integer, Integer> unansweredCountsBySource = new TreeMap<>();
   private final Environment environment;
   private final Heartbeats heartbeats;
   private final List<Integer> sourceIds;
@@ -57,6 +61,8 @@ final class Fetcher {
     }
     selectNextSource();
     isAwaitingResponse = true;
+    unansweredCountsBySource.merge(
+        sourceIds.get(sourceIndex), 1, (count, _) -> Math.min(count + 1, MAX_UNANSWERED_COUNT));
     remainingWaitMs = RETRY_MS;
     EntryId missingId = isNear(missingIds.getFirst()) ? missingIds.getFirst() : EntryId.ORIGIN;
     environment
@@ -64,6 +70,13 @@ final class Fetcher {
         .send(
             sourceIds.get(sourceIndex),
             new FetchRequest(environment.chain().getDecidedSequence(), missingId));
+  }
+
+  /** Returns whether the source owed a response, and counts it as given. */
+  boolean admitResponse(int sourceId) {
+    int unansweredCount = unansweredCountsBySource.getOrDefault(sourceId, 0);
+    unansweredCountsBySource.put(sourceId, Math.max(0, unansweredCount - 1));
+    return unansweredCount > 0;
   }
 
   /**

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.consensus.bft.message.Certificate;
-import org.wuhollow.consensus.bft.message.Entry;
 import org.wuhollow.consensus.bft.message.Message.LockReport;
 import org.wuhollow.consensus.bft.message.Message.NewView;
 import org.wuhollow.consensus.bft.message.Message.PrePrepare;
@@ -56,10 +55,7 @@ final class Leader {
 
   void proposeValues() {
     while (mayHaveWork && voter.isOpen() && !voter.isWindowFull()) {
-      List<ByteString> undecidedValues =
-          environment.chain().listUndecidedEntries(voter.getTipId()).stream()
-              .map(Entry::value)
-              .toList();
+      List<ByteString> undecidedValues = environment.chain().listUndecidedValues(voter.getTipId());
       ByteString value = environment.application().createValue(undecidedValues);
       if (value == null) {
         mayHaveWork = false;

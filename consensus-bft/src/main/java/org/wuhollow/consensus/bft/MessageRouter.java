@@ -66,7 +66,9 @@ final class MessageRouter {
 
   void route(int senderId, ByteString bytes) {
     SenderBudget budget = budgets.get(senderId);
-    if (budget == null || budget.penaltyMs > 0) {
+    if (budget == null
+        || budget.penaltyMs > 0
+        || (MessageCodec.isFetchResponse(bytes) && !replica.admitFetchResponse(senderId))) {
       return;
     }
     try {
@@ -130,9 +132,6 @@ final class MessageRouter {
     }
     // Verified even if the vote is known, because this replica relays these signature bytes.
     validator.validateVote(leaderVote);
-    if (!environment.application().validateValue(proposal.entry().value())) {
-      throw new InvalidMessageException("proposed value is invalid");
-    }
     voter.addProposal(proposal);
     replica.addVote(leaderVote);
   }

@@ -154,6 +154,11 @@ final class Replica {
     }
   }
 
+  /** Returns whether this replica has asked {@code senderId} for entries. */
+  boolean admitFetchResponse(int senderId) {
+    return fetcher.admitResponse(senderId) || subscriber.isSubscribed();
+  }
+
   void addFetchedEntries(int senderId, FetchResponse response) {
     List<EntryId> targetIds = new ArrayList<>(listFetchTargets());
     targetIds.add(chain.getPendingCommitId(response.commit().getSequence()));
@@ -163,6 +168,10 @@ final class Replica {
   }
 
   void onWorkPending() {
+    Voter voter = viewState.getVoter();
+    if (voter != null) {
+      voter.retryDeferredProposal();
+    }
     Leader leader = viewState.getLeader();
     if (leader != null) {
       leader.onWorkPending();

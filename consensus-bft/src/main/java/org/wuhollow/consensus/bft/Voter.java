@@ -17,6 +17,7 @@ import org.wuhollow.consensus.bft.message.Phase;
 import org.wuhollow.consensus.bft.message.SignedVote;
 import org.wuhollow.consensus.bft.message.Statement;
 import org.wuhollow.consensus.bft.store.ReplicaStore;
+import org.wuhollow.orderer.consensus.ProposalVerdict;
 
 /**
  * Casts this replica's votes in one view. Exists only while the replica may vote in that view.
@@ -52,6 +53,12 @@ final class Voter {
   private Message.@Nullable Vote lastPrepare;
   private Message.@Nullable Vote lastCommit;
 
+  /** The proposal that the application cannot accept yet. It stays buffered. */
+  private EntryId deferredId = EntryId.ORIGIN;
+
+  /** A leader gets one check for each sequence number, however often it proposes. */
+  private long refusedSequence;
+
   Voter(Environment environment, long view, Consumer<SignedVote> ownVoteConsumer) {
     this.environment = environment;
     this.store = environment.store();
@@ -85,6 +92,7 @@ final class Voter {
 
   boolean isNewProposal(long sequence) {
     return sequence > Math.max(tipId.sequence(), chain.getDecidedSequence())
+        && sequence != refusedSequence
         && !bufferedProposals.containsKey(sequence);
   }
 
@@ -142,6 +150,13 @@ final class Voter {
     retransmitUnlessCommitted(lastCommit);
   }
 
+  void retryDeferredProposal() {
+    deferredId = EntryId.ORIGIN;
+    if (isOpen()) {
+      acceptProposals();
+    }
+  }
+
   private void acceptProposals() {
     if (tipId.sequence() <= chain.getDecidedSequence()) {
       tipId = chain.getDecidedId();
@@ -149,12 +164,29 @@ final class Voter {
     while (!bufferedProposals.isEmpty()
         && bufferedProposals.firstKey() <= tipId.sequence() + 1
         && !isWindowFull()) {
-      PrePrepare proposal = bufferedProposals.pollFirstEntry().getValue();
-      if (proposal.entry().parentId().equals(tipId)) {
+      PrePrepare proposal = bufferedProposals.firstEntry().getValue();
+      ProposalVerdict verdict = checkEntry(proposal.entry());
+      if (verdict == ProposalVerdict.DEFERRED) {
+        deferredId = proposal.entry().id();
+        return;
+      }
+      bufferedProposals.pollFirstEntry();
+      if (verdict == ProposalVerdict.ACCEPTED) {
         appendEntry(proposal.entry());
         castVote(Phase.PREPARE, tipId, proposal.signature());
+      } else {
+        refusedSequence = proposal.entry().getSequence();
       }
     }
+  }
+
+  private ProposalVerdict checkEntry(Entry entry) {
+    if (!entry.parentId().equals(tipId)) {
+      return ProposalVerdict.REFUSED;
+    }
+    return entry.id().equals(deferredId)
+        ? ProposalVerdict.DEFERRED
+        : environment.application().checkProposal(entry.value(), chain.listUndecidedValues(tipId));
   }
 
   private void appendEntry(Entry entry) {

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.wuhollow.consensus.bft.message.Certificate;
 import org.wuhollow.consensus.bft.message.Entry;
 import org.wuhollow.consensus.bft.message.EntryId;
@@ -32,6 +35,7 @@ import org.wuhollow.consensus.bft.message.Rank;
 import org.wuhollow.consensus.bft.message.SignaturePayloads;
 import org.wuhollow.consensus.bft.message.SignedVote;
 import org.wuhollow.consensus.bft.message.Statement;
+import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.orderer.rejoin.Standing;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
@@ -109,6 +113,8 @@ class ScriptedPeerTest {
 
   @Test
   void publishedDecisionNeedsAQuorumAndTheCertifiedEntry() {
+    vote(COMMIT_A, 2, 3, 4);
+    cluster.events.runFor(2 * Timeouts.TICK_MS);
     deliver(2, new FetchResponse(false, certify(COMMIT_A, 1, 2, 3, 4), List.of(ENTRY_A)));
     deliver(3, new FetchResponse(false, certify(COMMIT_A), List.of(ENTRY_B)));
     assertThat(replica.decidedValues).isEmpty();
@@ -186,6 +192,111 @@ class ScriptedPeerTest {
   }
 
   @Test
+  void unsolicitedFetchResponseIsNotEvenVerified() {
+    int verificationCount = replica.verificationCount;
+    deliver(4, new FetchResponse(false, certify(COMMIT_A), List.of(ENTRY_A)));
+    assertThat(replica.decidedValues).isEmpty();
+    assertThat(replica.verificationCount).isEqualTo(verificationCount);
+  }
+
+  @Test
+  void deferredProposalAndItsSuccessorWaitForTheApplication() {
+    Entry next = createEntry(ENTRY_A.id(), "next");
+    replica.verdict = ProposalVerdict.DEFERRED;
+    propose(ENTRY_A);
+    propose(next);
+    assertThat(listOwnVotes()).isEmpty();
+    replica.verdict = ProposalVerdict.ACCEPTED;
+    replica.consensus.onWorkPending();
+    cluster.events.runFor(3 * TestCluster.FSYNC_MS);
+    assertThat(listOwnVotes())
+        .containsExactly(PREPARE_A, new Statement(Phase.PREPARE, 1, next.id()));
+  }
+
+  @Test
+  void forgedVotesAndProposalsDoNotCount() {
+    deliver(1, new PrePrepare(1, ENTRY_A, sign(2, PREPARE_A).signature()));
+    IntStream.rangeClosed(2, 6).forEach(id -> deliver(id, createVote(1, PREPARE_A)));
+    assertThat(listOwnVotes()).isEmpty();
+  }
+
+  @Test
+  void forgedVoteProvesNoEquivocation() {
+    Statement prepareB = new Statement(Phase.PREPARE, 1, ENTRY_B.id());
+    SignedVote forged = new SignedVote(1, prepareB, sign(2, prepareB).signature());
+    propose(ENTRY_A);
+    deliver(2, new Equivocation(sign(1, PREPARE_A), forged));
+    deliver(3, new Equivocation(forged, sign(1, PREPARE_A)));
+    deliver(4, new Vote(prepareB, sign(4, prepareB).signature(), forged.signature()));
+    deliver(5, new Equivocation(sign(1, PREPARE_A), sign(2, prepareB)));
+    deliver(6, new Equivocation(sign(1, COMMIT_A), sign(1, prepareB)));
+    assertThat(replica.getStatus().equivocationProofs()).isEmpty();
+  }
+
+  @Test
+  void signaturesOfAnotherEpochDoNotCount() {
+    SignaturePayloads earlier = new SignaturePayloads(TestReplica.EPOCH - 1);
+    for (int id = 1; id <= 5; id++) {
+      deliver(
+          id,
+          new Vote(
+              PREPARE_A,
+              TestReplica.computeSignature(id, earlier.encodeStatement(PREPARE_A)),
+              ByteString.EMPTY));
+    }
+    assertThat(listOwnVotes()).isEmpty();
+    assertThat(earlier.encodeViewChange(2, PREPARE_A.getRank()))
+        .isNotEqualTo(PAYLOADS.encodeViewChange(2, PREPARE_A.getRank()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listInvalidNewViews")
+  void invalidNewViewGetsNoVote(NewView newView) {
+    propose(ENTRY_A);
+    deliver(4, new Certified(certify(Statement.createWish(3))));
+    deliver(2, new NewView(3, reportLocks(3, PREPARE_A.getRank()), certify(PREPARE_A)));
+    deliver(3, newView);
+    assertThat(listOwnVotes()).containsExactly(PREPARE_A);
+  }
+
+  static List<NewView> listInvalidNewViews() {
+    Rank origin = Certificate.ORIGIN.getRank();
+    List<LockReport> reports = reportLocks(3, origin);
+    return List.of(
+        new NewView(3, reports, new Certificate(PREPARE_A, certify(COMMIT_A).signatures())),
+        new NewView(3, reports, certify(Statement.createWish(2))),
+        new NewView(3, reports, certify(new Statement(Phase.PREPARE, 3, ENTRY_A.id()))),
+        new NewView(3, reportLocks(2, origin), Certificate.ORIGIN),
+        new NewView(10, reportLocks(10, origin), Certificate.ORIGIN),
+        new NewView(3, reports.subList(0, 4), Certificate.ORIGIN),
+        new NewView(3, Collections.nCopies(5, reports.getFirst()), Certificate.ORIGIN));
+  }
+
+  @Test
+  void lockViewAndProofsSurviveCheckpoints() {
+    deliver(1, new Certified(certify(PREPARE_A)));
+    deliver(
+        1,
+        new Equivocation(sign(5, COMMIT_A), sign(5, new Statement(Phase.COMMIT, 1, ENTRY_B.id()))));
+    deliver(2, new Certified(certify(new Statement(Phase.COMMIT, 2, EntryId.ORIGIN))));
+    EntryId tipId = EntryId.ORIGIN;
+    for (int i = 0; i < 60; i++) {
+      Entry entry = createEntry(tipId, "x".repeat(500));
+      tipId = entry.id();
+      deliver(
+          2, new PrePrepare(2, entry, sign(2, new Statement(Phase.PREPARE, 2, tipId)).signature()));
+      deliver(2, new Certified(certify(new Statement(Phase.COMMIT, 2, tipId))));
+    }
+    replica = cluster.start(7, cluster.crash(7), false);
+    deliver(1, new RejoinRequest(9, 0));
+    RejoinResponse response = listSent(RejoinResponse.class).getLast();
+    assertThat(response.lock().statement()).isEqualTo(PREPARE_A);
+    assertThat(response.viewCertificate().getView()).isEqualTo(2);
+    assertThat(replica.getStatus().equivocationProofs()).hasSize(1);
+    assertThat(replica.lastPosition.sequence()).isGreaterThan(40);
+  }
+
+  @Test
   void joinsAViewChangeOnlyWhenACorrectReplicaMustHaveWished() {
     vote(Statement.createWish(2), 2, 3);
     assertThat(listOwnVotes()).isEmpty();
@@ -229,7 +340,7 @@ class ScriptedPeerTest {
     Certificate base = certify(new Statement(Phase.PREPARE, 1, baseId));
     deliver(3, new Certified(certify(Statement.createWish(2))));
     deliver(2, new NewView(2, reportLocks(2, base.getRank()), base));
-    deliver(2, new FetchResponse(false, Certificate.ORIGIN, entries));
+    answerFetch(entries);
     vote(new Statement(Phase.PREPARE, 2, baseId), 1, 2, 3, 4);
     vote(new Statement(Phase.COMMIT, 2, baseId), 1, 2, 3, 4);
     assertThat(replica.decidedValues).hasSize(100);
@@ -262,7 +373,7 @@ class ScriptedPeerTest {
     assertThat(listSent(ViewChange.class)).isEmpty();
     answer(5, request.nonce(), fence, certify(PREPARE_A));
     assertThat(listSent(ViewChange.class)).isEmpty();
-    deliver(5, new FetchResponse(false, Certificate.ORIGIN, List.of(ENTRY_A)));
+    answerFetch(List.of(ENTRY_A));
     assertThat(listSent(ViewChange.class).getLast().lock().statement()).isEqualTo(PREPARE_A);
   }
 
@@ -332,6 +443,16 @@ class ScriptedPeerTest {
 
   private void answer(int senderId, long nonce, Certificate viewCertificate, Certificate lock) {
     deliver(senderId, new RejoinResponse(nonce, Standing.ESTABLISHED, viewCertificate, lock));
+  }
+
+  private void answerFetch(List<Entry> entries) {
+    int sourceId =
+        cluster.sentMessages.stream()
+            .filter(envelope -> envelope.message() instanceof FetchRequest)
+            .toList()
+            .getLast()
+            .recipientId();
+    deliver(sourceId, new FetchResponse(false, Certificate.ORIGIN, entries));
   }
 
   private <T> List<T> listSent(Class<T> type) {

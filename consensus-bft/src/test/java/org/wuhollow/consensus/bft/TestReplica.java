@@ -18,6 +18,7 @@ import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionPosition;
 import org.wuhollow.orderer.consensus.MessageSigner;
+import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
@@ -32,6 +33,7 @@ final class TestReplica implements ConsensusApplication, Scheduler, MessageSigne
   final Set<String> decidedValues = new LinkedHashSet<>();
   Predicate<String> proposalFilter = _ -> true;
   DecisionPosition lastPosition = DecisionPosition.START;
+  ProposalVerdict verdict = ProposalVerdict.ACCEPTED;
   int catchUpRequestCount;
   int verificationCount;
 
@@ -89,8 +91,8 @@ final class TestReplica implements ConsensusApplication, Scheduler, MessageSigne
   }
 
   @Override
-  public boolean validateValue(ByteString value) {
-    return !value.toStringUtf8().equals(INVALID_VALUE);
+  public ProposalVerdict checkProposal(ByteString value, List<ByteString> undecidedValues) {
+    return value.toStringUtf8().equals(INVALID_VALUE) ? ProposalVerdict.REFUSED : verdict;
   }
 
   @Override

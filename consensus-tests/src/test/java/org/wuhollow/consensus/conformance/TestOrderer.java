@@ -16,6 +16,7 @@ import org.wuhollow.orderer.consensus.ConsensusFactory;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionPosition;
 import org.wuhollow.orderer.consensus.DecisionProgress;
+import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.storage.FileSystem;
 
 /**
@@ -182,8 +183,8 @@ final class TestOrderer implements ConsensusApplication {
   }
 
   @Override
-  public boolean validateValue(ByteString value) {
-    return value.isValidUtf8();
+  public ProposalVerdict checkProposal(ByteString value, List<ByteString> undecidedValues) {
+    return value.isValidUtf8() ? ProposalVerdict.ACCEPTED : ProposalVerdict.REFUSED;
   }
 
   @Override

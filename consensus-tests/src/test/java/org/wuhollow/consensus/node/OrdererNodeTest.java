@@ -79,10 +79,12 @@ class OrdererNodeTest {
   private ClusterDirectory cluster;
   private NetworkConfiguration genesis;
   private Transport client;
+  private Transport peer;
 
   @AfterEach
   void stopAll() {
     client.close();
+    peer.close();
     List.copyOf(nodes.keySet()).forEach(this::stopNode);
     assertThat(fatalErrors).isEmpty();
   }
@@ -133,6 +135,13 @@ class OrdererNodeTest {
         () ->
             ReplicationServiceGrpc.newBlockingStub(client.getChannel(1))
                 .vouchForDisk(VouchRequest.getDefaultInstance()));
+
+    assertStatus(
+        Status.Code.PERMISSION_DENIED,
+        () ->
+            DeliveryServiceGrpc.newBlockingStub(client.getChannel(1))
+                .deliver(DeliverRequest.newBuilder().setStartHeight(1).build())
+                .next());
 
     ByteString nonce = ByteString.copyFromUtf8("nonce");
     HeadResponse head =
@@ -300,6 +309,7 @@ class OrdererNodeTest {
                 .setOrderingPlugin(plugin));
     genesis = cluster.loadGenesisConfiguration();
     client = cluster.loadOrganization(genesis.getOrganizationName(1)).openTransport(() -> genesis);
+    peer = openNodeTransport(cluster.getNode(genesis.getPeers(1).getFirst().getName()));
     for (int id = 1; id <= ordererCount; id++) {
       startNode(id);
     }
@@ -414,7 +424,7 @@ class OrdererNodeTest {
   }
 
   private DeliveryServiceGrpc.DeliveryServiceBlockingStub createDeliveryStub(int ordererId) {
-    return DeliveryServiceGrpc.newBlockingStub(client.getChannel(ordererId))
+    return DeliveryServiceGrpc.newBlockingStub(peer.getChannel(ordererId))
         .withWaitForReady()
         .withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }

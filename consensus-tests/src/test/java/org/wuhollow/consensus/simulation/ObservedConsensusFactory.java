@@ -7,6 +7,7 @@ import org.wuhollow.orderer.consensus.ConsensusApplication;
 import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
 import org.wuhollow.orderer.consensus.DecisionPosition;
+import org.wuhollow.orderer.consensus.ProposalVerdict;
 
 /** Shows a plugin's decisions to the invariants, including those that make no block. */
 record ObservedConsensusFactory(ConsensusFactory delegate, List<Invariant> invariants)
@@ -35,8 +36,8 @@ record ObservedConsensusFactory(ConsensusFactory delegate, List<Invariant> invar
           }
 
           @Override
-          public boolean validateValue(ByteString value) {
-            return application.validateValue(value);
+          public ProposalVerdict checkProposal(ByteString value, List<ByteString> undecidedValues) {
+            return application.checkProposal(value, undecidedValues);
           }
 
           @Override

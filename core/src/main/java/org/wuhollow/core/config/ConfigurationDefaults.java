@@ -11,7 +11,7 @@ import org.wuhollow.protocol.Limits;
 public final class ConfigurationDefaults {
   public static final Limits LIMITS =
       Limits.newBuilder()
-          .setMaxBlockTransactions(2_000)
+          .setMaxBlockTransactions(8_000)
           .setMaxBlockBytes(4 << 20)
           .setMaxBundleTransactions(250)
           .setMaxBundleBytes(1 << 20)
@@ -19,6 +19,7 @@ public final class ConfigurationDefaults {
           .setMaxRangeRows(10_000)
           .setExpiryWindowBlocks(4_000)
           .setBlockTimeoutMs(25)
+          .setMaxOrganizationBytesPerSecond(16 << 20)
           .build();
 
   public static final ContractDefinition IDENTITY_CONTRACT =

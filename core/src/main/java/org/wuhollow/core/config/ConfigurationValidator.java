@@ -187,6 +187,11 @@ public final class ConfigurationValidator {
     requireRange("max_range_rows", limits.getMaxRangeRows(), 1, 100_000);
     requireRange("expiry_window_blocks", limits.getExpiryWindowBlocks(), 4, 100_000);
     requireRange("block_timeout_ms", limits.getBlockTimeoutMs(), 0, 10_000);
+    requireRange(
+        "max_organization_bytes_per_second",
+        limits.getMaxOrganizationBytesPerSecond(),
+        0,
+        Integer.MAX_VALUE);
   }
 
   private static void requireRange(String description, long value, long minimum, long maximum) {

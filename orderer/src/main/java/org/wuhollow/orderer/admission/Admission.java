@@ -19,10 +19,12 @@ public final class Admission {
   private final AdmissionQueue queue = new AdmissionQueue();
   private final PeerProgress peerProgress = new PeerProgress();
   private final AdmissionThrottle throttle = new AdmissionThrottle();
-  private final LaneThrottle laneThrottle = new LaneThrottle();
+  private final LaneAllocator laneAllocator;
+  private final LedgerQuota ledgerQuota = new LedgerQuota();
   private final OrdererMetrics metrics;
 
-  public Admission(OrdererMetrics metrics) {
+  public Admission(int selfId, OrdererMetrics metrics) {
+    laneAllocator = new LaneAllocator(selfId, metrics);
     this.metrics = metrics;
   }
 
@@ -57,13 +59,19 @@ public final class Admission {
   }
 
   public SubmitResponse admitBundle(
-      int organizationId, ByteString bundle, Limits limits, long nowMs) {
+      int organizationId, ByteString bundle, NetworkConfiguration configuration, long nowMs) {
     int transactionCount;
     try {
-      transactionCount = checkBundle(bundle, limits);
+      transactionCount = checkBundle(bundle, configuration.getLimits());
     } catch (MalformedDataException e) {
       metrics.countEvent("bundle_invalid");
       return createRefusal(SubmitResponse.Status.INVALID, String.valueOf(e.getMessage()));
+    }
+    if (ledgerQuota.isExceeded(organizationId, configuration, nowMs)) {
+      metrics.countEvent("bundle_over_quota");
+      return createRefusal(
+          SubmitResponse.Status.OVERLOADED,
+          "the organization exceeds max_organization_bytes_per_second");
     }
     long delayMs = throttle.acquire(organizationId, transactionCount, nowMs);
     if (delayMs > 0) {
@@ -80,6 +88,8 @@ public final class Admission {
       return createRefusal(
           SubmitResponse.Status.OVERLOADED, "the organization's queue at this orderer is full");
     }
+    ledgerQuota.recordAdmission(organizationId, bundle.size(), nowMs);
+    metrics.countAdmittedBytes(configuration.getOrganizationName(organizationId), bundle.size());
     metrics.countEvent("bundle_accepted");
     return ACCEPTED;
   }
@@ -88,7 +98,9 @@ public final class Admission {
     PeerProgress.Sample sample = peerProgress.getMajoritySample(configuration, nowMs);
     throttle.updateLimit(
         sample, peerProgress.getTransactionCount(), configuration.getOrganizations().size(), nowMs);
-    laneThrottle.updateLimit(sample, configuration.getHeaderSignatureThreshold() - 1, nowMs);
+    if (configuration.isByzantine()) {
+      laneAllocator.updateLimits(configuration, sample, nowMs);
+    }
     metrics.setBacklog(OrdererMetrics.Backlog.PEER_LAG_MS, sample.lagMs());
     metrics.setBacklog(OrdererMetrics.Backlog.ADMITTED_BYTES, queue.getSizeBytes());
   }
@@ -97,8 +109,12 @@ public final class Admission {
     return throttle.isActive();
   }
 
-  public LaneThrottle getLaneThrottle() {
-    return laneThrottle;
+  public LedgerQuota getLedgerQuota() {
+    return ledgerQuota;
+  }
+
+  public LaneAllocator getLaneAllocator() {
+    return laneAllocator;
   }
 
   public AdmissionQueue getQueue() {

@@ -87,7 +87,8 @@ public final class AdmissionQueue {
     OrganizationQueue queue = nonEmptyQueues.remove();
     Entry entry = queue.entries.removeFirst();
     virtualTime = queue.virtualTime;
-    queue.virtualTime += WasteAccount.computeCost(entry.transactionCount(), entry.bundle().size());
+    queue.virtualTime +=
+        LaneBatch.computeBundleCost(entry.transactionCount(), entry.bundle().size());
     queue.sizeBytes -= entry.getChargedBytes();
     sizeBytes -= entry.getChargedBytes();
     transactionCount -= entry.transactionCount();

@@ -2,15 +2,9 @@ package org.wuhollow.orderer.admission;
 
 import org.wuhollow.core.rate.DecayingRate;
 import org.wuhollow.protocol.PayloadWaste;
-import org.wuhollow.protocol.replication.BatchDescriptor;
 
 /** One lane's wasted and useful cost, by the reports of one organization. */
 final class WasteAccount {
-  /** A batch's receipts, certificate and messages. */
-  static final double BATCH_COST = 32;
-
-  private static final int BYTES_PER_COST_UNIT = 512;
-
   /** About a second of peak load, which leaves room for the resubmissions after an outage. */
   private static final double FLOODING_DEBT = 20_000;
 
@@ -28,20 +22,11 @@ final class WasteAccount {
     updateTimeMs = timeMs;
   }
 
-  /** Counts bytes too, since a declared transaction count can be false. */
-  static long computeCost(int transactionCount, int sizeBytes) {
-    return (long) transactionCount + sizeBytes / BYTES_PER_COST_UNIT;
-  }
-
-  void recordBatch(BatchDescriptor batch, PayloadWaste waste, long finalTimeMs) {
-    double cost = (double) computeCost(batch.getTransactionCount(), batch.getSizeBytes());
-    double wastedShare =
-        Math.clamp(computeCost(waste.getTransactionCount(), waste.getSizeBytes()) / cost, 0, 1);
-    double useful = (1 - wastedShare) * cost;
+  void recordBatch(LaneBatch batch, PayloadWaste waste, long finalTimeMs) {
+    double wasted = batch.computeWastedCost(waste);
+    double useful = batch.getCost() - wasted;
     isFlooding = isFlooding(finalTimeMs);
-    debt =
-        Math.clamp(
-            getDebt(finalTimeMs) + wastedShare * (cost + BATCH_COST) - useful, 0, FLOODING_DEBT);
+    debt = Math.clamp(getDebt(finalTimeMs) + wasted - useful, 0, FLOODING_DEBT);
     isFlooding |= debt >= FLOODING_DEBT;
     updateTimeMs = finalTimeMs;
     usefulCost.add(useful, finalTimeMs);

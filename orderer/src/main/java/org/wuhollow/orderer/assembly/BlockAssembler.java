@@ -1,12 +1,14 @@
 package org.wuhollow.orderer.assembly;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.orderer.chain.BatchId;
+import org.wuhollow.orderer.chain.BlockTime;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.chain.LaneCursors;
 import org.wuhollow.orderer.chain.OrderingMetadata;
@@ -24,6 +26,18 @@ public final class BlockAssembler {
   public BlockAssembler(NetworkConfiguration configuration, ChainTip tip) {
     this.configuration = configuration;
     this.tip = tip;
+  }
+
+  /**
+   * Parses a value that a quorum or this orderer has accepted, possibly under an earlier release.
+   */
+  public static OrderingValue parseAcceptedValue(ByteString bytes) {
+    try {
+      return OrderingValue.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(
+          "an accepted value is malformed; check that all orderers run the same release", e);
+    }
   }
 
   public ChainTip getTip() {
@@ -60,9 +74,7 @@ public final class BlockAssembler {
     }
     if (value.getConfigurationUpdate().isEmpty()) {
       return assembleBatchBlocks(
-          position,
-          value.getCertificatesList(),
-          isResumed(position) ? tip.metadata().resumeIndex() : 0);
+          position, value, isResumed(position) ? tip.metadata().resumeIndex() : 0);
     }
     ByteString update = value.getConfigurationUpdate();
     ByteString header =
@@ -75,7 +87,8 @@ public final class BlockAssembler {
   }
 
   private List<AssembledBlock> assembleBatchBlocks(
-      DecisionPosition position, List<BatchCertificate> certificates, int startIndex) {
+      DecisionPosition position, OrderingValue value, int startIndex) {
+    List<BatchCertificate> certificates = value.getCertificatesList();
     List<AssembledBlock> blocks = new ArrayList<>();
     List<BatchCertificate> included = new ArrayList<>();
     LaneCursors cursors = tip.getCursors();
@@ -89,7 +102,9 @@ public final class BlockAssembler {
         DecisionPosition completed = tip.metadata().completedPosition();
         blocks.add(
             assembleBlock(
-                included, new OrderingMetadata(position.sequence(), index, completed, cursors)));
+                value,
+                included,
+                new OrderingMetadata(position.sequence(), index, completed, cursors)));
         included.clear();
         fill = BlockFill.EMPTY;
       }
@@ -99,20 +114,23 @@ public final class BlockAssembler {
     }
     if (!included.isEmpty()) {
       blocks.add(
-          assembleBlock(included, new OrderingMetadata(position.sequence(), 0, position, cursors)));
+          assembleBlock(
+              value, included, new OrderingMetadata(position.sequence(), 0, position, cursors)));
     }
     return blocks;
   }
 
   private AssembledBlock assembleBlock(
-      List<BatchCertificate> certificates, OrderingMetadata metadata) {
+      OrderingValue value, List<BatchCertificate> certificates, OrderingMetadata metadata) {
     List<BatchDescriptor> batches = certificates.stream().map(BatchCertificate::getBatch).toList();
     ByteString header =
         appendHeader(
             BlockHeader.Kind.BATCHES,
-            certificates.stream()
-                .mapToLong(Certificates::getTimeMs)
-                .reduce(tip.timeMs(), Math::max),
+            BlockTime.isInValue(configuration)
+                ? BlockTime.computeNextTimeMs(tip.timeMs(), value.getTimeMs())
+                : certificates.stream()
+                    .mapToLong(Certificates::getTimeMs)
+                    .reduce(tip.timeMs(), Math::max),
             batches.stream().map(batch -> Hash.fromBytes(batch.getDigest())).toList(),
             metadata);
     return new AssembledBlock(header, tip, List.copyOf(certificates), ByteString.EMPTY);

@@ -22,7 +22,6 @@ import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.NodeSignature;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.replication.BatchDescriptor;
-import org.wuhollow.protocol.replication.BatchPayload;
 import org.wuhollow.protocol.replication.HeaderSignature;
 import org.wuhollow.protocol.replication.OrdererMessage;
 
@@ -66,14 +65,17 @@ public final class BlockFinalizer {
 
   /** {@code onFinal} must append to {@code store}. It runs from a timer. */
   public BlockFinalizer(
-      EpochContext context, BlockStore store, BiConsumer<AssembledBlock, Block> onFinal) {
+      EpochContext context,
+      BlockStore store,
+      PayloadFetcher payloadFetcher,
+      BiConsumer<AssembledBlock, Block> onFinal) {
     this.context = context;
     this.signer = context.createSigner(SignatureDomain.BLOCK_HEADER);
     this.store = store;
     this.onFinal = onFinal;
     completionTimer = new CoalescingTimer(context.getScheduler(), this::completeBlocks);
     retryTimer = new CoalescingTimer(context.getScheduler(), this::retransmitSignatures);
-    payloadFetcher = new PayloadFetcher(context, store);
+    this.payloadFetcher = payloadFetcher;
   }
 
   /** Signs at once: the certificates guarantee that the payloads can be fetched. */
@@ -110,12 +112,6 @@ public final class BlockFinalizer {
           .put(senderId, message.getSignature());
       scheduleCompletion();
     }
-  }
-
-  /** Stores a fetched payload. Returns false if no correct orderer sends {@code message}. */
-  public boolean acceptPayload(int senderId, BatchPayload message) {
-    scheduleCompletion();
-    return payloadFetcher.acceptPayload(senderId, message);
   }
 
   /** Schedules a check of whether the next block has become complete. */

@@ -6,7 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.wuhollow.orderer.chain.BatchId;
 import org.wuhollow.orderer.lane.Certificates;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
 import org.wuhollow.orderer.runtime.EpochContext;
@@ -16,10 +18,9 @@ import org.wuhollow.protocol.replication.BatchDescriptor;
 import org.wuhollow.protocol.replication.BatchPayload;
 import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.protocol.replication.PayloadRequest;
-import org.wuhollow.protocol.replication.StorageReceipt;
 
-/** Fetches the decided batches that their owners did not deliver, from the fastest holder. */
-final class PayloadFetcher {
+/** Fetches the certified batches that their owners did not deliver, from the fastest holder. */
+public final class PayloadFetcher {
   private static final long MAX_FETCH_BYTES = 8 << 20;
 
   /** Leaves time for a batch that is still on its way from the lane's owner. */
@@ -30,19 +31,32 @@ final class PayloadFetcher {
 
   private static final long REQUEST_TIMEOUT_MS = 120;
 
+  /**
+   * An undecided batch may exist nowhere, so its fetch ends unless an orderer announces it again.
+   */
+  private static final long ANNOUNCEMENT_LIFETIME_MS = 1_000;
+
   private static final class Fetch {
-    final PayloadRequest request;
-    final List<Integer> signerIds;
+    final BatchCertificate certificate;
+
+    /** The signers, and the orderers that have announced the batch. */
+    final Set<Integer> holderIds = new HashSet<>();
+
     final Set<Integer> askedIds = new HashSet<>();
     List<Integer> awaitedIds = List.of();
+
+    /** Its height is 0 until the batch is decided. */
+    PayloadRequest request;
+
     int attemptCount;
     long dueTimeMs;
+    long announcementTimeMs;
 
-    Fetch(PayloadRequest request, BatchCertificate certificate, long dueTimeMs) {
-      this.request = request;
-      this.signerIds =
-          certificate.getReceiptsList().stream().map(StorageReceipt::getOrdererId).toList();
+    Fetch(BatchCertificate certificate, long dueTimeMs) {
+      this.certificate = certificate;
+      this.request = PayloadRequest.newBuilder().setBatch(certificate.getBatch()).build();
       this.dueTimeMs = dueTimeMs;
+      certificate.getReceiptsList().forEach(receipt -> holderIds.add(receipt.getOrdererId()));
     }
   }
 
@@ -53,40 +67,64 @@ final class PayloadFetcher {
   private final Map<Integer, Long> withholdingEndTimesMsByLane = new HashMap<>();
 
   /** In the order of the chain. */
-  private final Map<BatchDescriptor, Fetch> fetches = new LinkedHashMap<>();
+  private final Map<BatchDescriptor, Fetch> decidedFetches = new LinkedHashMap<>();
 
-  PayloadFetcher(EpochContext context, BlockStore store) {
+  private final Map<BatchDescriptor, Fetch> undecidedFetches = new LinkedHashMap<>();
+  private final Consumer<BatchCertificate> onUndecidedBatch;
+
+  /** {@code onUndecidedBatch} gets the certificate of each undecided batch that has arrived. */
+  public PayloadFetcher(
+      EpochContext context, BlockStore store, Consumer<BatchCertificate> onUndecidedBatch) {
     this.context = context;
     this.store = store;
+    this.onUndecidedBatch = onUndecidedBatch;
     requestTimer = new CoalescingTimer(context.getScheduler(), this::sendDueRequests);
   }
 
   void fetchMissingPayloads(AssembledBlock block) {
-    long nowMs = context.getTimeMs();
     for (int index = 0; index < block.certificates().size(); index++) {
       BatchCertificate certificate = block.certificates().get(index);
       BatchDescriptor batch = certificate.getBatch();
+      Fetch started = undecidedFetches.remove(batch);
       if (store.getPayloads().findPayload(batch) == null) {
-        long delayMs =
-            nowMs < withholdingEndTimesMsByLane.getOrDefault(batch.getLaneId(), Long.MIN_VALUE)
-                ? 0
-                : FETCH_DELAY_MS;
-        PayloadRequest request =
-            PayloadRequest.newBuilder()
-                .setBatch(batch)
+        Fetch fetch = started != null ? started : startFetch(certificate);
+        fetch.request =
+            fetch.request.toBuilder()
                 .setHeight(block.tip().height())
                 .setPayloadIndex(index)
                 .build();
-        fetches.put(batch, new Fetch(request, certificate, nowMs + delayMs));
-        requestTimer.scheduleWithin(delayMs);
+        decidedFetches.put(batch, fetch);
       }
     }
   }
 
+  boolean isFetchingUndecided(BatchDescriptor batch) {
+    return undecidedFetches.containsKey(batch);
+  }
+
+  /** Starts or prolongs a fetch. The certificate of a new one must have been verified. */
+  void fetchUndecidedPayload(BatchCertificate certificate, int announcerId) {
+    Fetch fetch =
+        undecidedFetches.computeIfAbsent(certificate.getBatch(), _ -> startFetch(certificate));
+    fetch.holderIds.add(announcerId);
+    fetch.announcementTimeMs = context.getTimeMs();
+  }
+
+  private Fetch startFetch(BatchCertificate certificate) {
+    long nowMs = context.getTimeMs();
+    int laneId = certificate.getBatch().getLaneId();
+    long delayMs =
+        nowMs < withholdingEndTimesMsByLane.getOrDefault(laneId, Long.MIN_VALUE)
+            ? 0
+            : FETCH_DELAY_MS;
+    requestTimer.scheduleWithin(delayMs);
+    return new Fetch(certificate, nowMs + delayMs);
+  }
+
   /** Stores a fetched payload. Returns false if no correct orderer sends {@code message}. */
-  boolean acceptPayload(int senderId, BatchPayload message) {
+  public boolean acceptPayload(int senderId, BatchPayload message) {
     BatchDescriptor batch = message.getBatch();
-    Fetch fetch = fetches.get(batch);
+    Fetch fetch = decidedFetches.getOrDefault(batch, undecidedFetches.get(batch));
     if (fetch != null && !isComplete(fetch) && !isTooFarAhead(fetch)) {
       if (!Certificates.matchesPayload(message)) {
         return false;
@@ -95,14 +133,25 @@ final class PayloadFetcher {
       context.getMetrics().countEvent("batch_fetched");
       withholdingEndTimesMsByLane.put(
           batch.getLaneId(), context.getTimeMs() + WITHHOLDING_MEMORY_MS);
+      checkArrival(batch);
     }
     ranking.recordResponse(senderId, batch, context.getTimeMs());
     return true;
   }
 
+  /** Ends the fetch of an undecided batch if the batch is now stored. */
+  public void checkArrival(BatchDescriptor batch) {
+    Fetch fetch = undecidedFetches.get(batch);
+    if (fetch != null && store.getPayloads().findPayload(batch) != null) {
+      undecidedFetches.remove(batch);
+      onUndecidedBatch.accept(fetch.certificate);
+    }
+  }
+
   private boolean isComplete(Fetch fetch) {
-    return fetch.request.getHeight() <= store.getHeight()
-        || store.getPayloads().findPayload(fetch.request.getBatch()) != null;
+    BatchDescriptor batch = fetch.request.getBatch();
+    return store.getTip().getCursors().hasPassed(BatchId.of(batch))
+        || store.getPayloads().findPayload(batch) != null;
   }
 
   private boolean isTooFarAhead(Fetch fetch) {
@@ -111,8 +160,23 @@ final class PayloadFetcher {
 
   private void sendDueRequests() {
     long nowMs = context.getTimeMs();
+    requestDecidedPayloads(nowMs);
+    undecidedFetches
+        .values()
+        .removeIf(
+            fetch ->
+                isComplete(fetch) || nowMs - fetch.announcementTimeMs > ANNOUNCEMENT_LIFETIME_MS);
+    for (Fetch fetch : undecidedFetches.values()) {
+      requestTimer.scheduleWithin(FETCH_DELAY_MS);
+      if (nowMs >= fetch.dueTimeMs) {
+        sendRequests(fetch, nowMs);
+      }
+    }
+  }
+
+  private void requestDecidedPayloads(long nowMs) {
     long missingBytes = 0;
-    for (var iterator = fetches.values().iterator(); iterator.hasNext(); ) {
+    for (var iterator = decidedFetches.values().iterator(); iterator.hasNext(); ) {
       Fetch fetch = iterator.next();
       if (isComplete(fetch)) {
         iterator.remove();
@@ -163,13 +227,13 @@ final class PayloadFetcher {
         .toList();
   }
 
-  /** Returns the signers that were not asked yet, or else the other orderers that were not. */
+  /** Returns the holders that were not asked yet, or else the other orderers that were not. */
   private List<Integer> listCandidateIds(Fetch fetch) {
     List<Integer> unaskedIds =
         context.getOrdererIds().stream()
             .filter(id -> id != context.getSelfId() && !fetch.askedIds.contains(id))
             .toList();
-    List<Integer> signerIds = unaskedIds.stream().filter(fetch.signerIds::contains).toList();
-    return signerIds.isEmpty() ? unaskedIds : signerIds;
+    List<Integer> holderIds = unaskedIds.stream().filter(fetch.holderIds::contains).toList();
+    return holderIds.isEmpty() ? unaskedIds : holderIds;
   }
 }

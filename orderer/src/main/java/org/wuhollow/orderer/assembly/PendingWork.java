@@ -1,7 +1,6 @@
 package org.wuhollow.orderer.assembly;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,18 +9,22 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.orderer.chain.BatchId;
+import org.wuhollow.orderer.chain.BlockTime;
 import org.wuhollow.orderer.chain.LaneCursors;
 import org.wuhollow.orderer.consensus.ConsensusApplication;
+import org.wuhollow.orderer.lane.BatchAcceptor;
 import org.wuhollow.orderer.lane.Certificates;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
+import org.wuhollow.orderer.runtime.Encodings;
 import org.wuhollow.orderer.runtime.EpochContext;
 import org.wuhollow.orderer.runtime.OrdererMetrics;
+import org.wuhollow.orderer.store.PayloadStore;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.replication.BatchCertificate;
 import org.wuhollow.protocol.replication.BatchDescriptor;
 import org.wuhollow.protocol.replication.OrdererMessage;
@@ -30,10 +33,19 @@ import org.wuhollow.protocol.replication.OrderingValue;
 /**
  * The verified certificates and the configuration update that wait for a decision. A leader makes
  * values of them; a follower forwards overdue ones to the leader and measures their age.
+ *
+ * <p>A certificate is kept only while its batch is stored here. The lanes' budgets therefore bound
+ * the items, none is evicted, and a leader can get every batch that a correct follower forwards.
  */
 public final class PendingWork {
-  private static final int MAX_CERTIFICATES_PER_VALUE = 256;
-  private static final int MAX_CERTIFICATES_PER_LANE = 1_024;
+  static final int MAX_CERTIFICATES_PER_VALUE = 256;
+
+  /**
+   * A faulty lane can fill the leader's budget with uncertified batches, and have up to two more
+   * budgets certified by the other orderers.
+   */
+  private static final int LEADER_BUDGET_FACTOR = 3;
+
   private static final int MAX_FORWARDED_PER_LANE = 32;
   private static final int FIELD_OVERHEAD_BYTES = 8;
 
@@ -62,6 +74,7 @@ public final class PendingWork {
     final long arrivalTimeMs;
     long firstForwardingTimeMs = NEVER;
     long lastForwardingTimeMs;
+    boolean isDurable;
 
     Item(OrdererMessage.Builder message, long arrivalTimeMs) {
       this.message = message.build();
@@ -76,6 +89,9 @@ public final class PendingWork {
   private final EpochContext context;
   private final Certificates certificates;
   private final BlockAssembler assembler;
+  private final PayloadStore payloads;
+  private final PayloadFetcher fetcher;
+  private final BatchAcceptor acceptor;
   private final CoalescingTimer announcementTimer;
   private final CoalescingTimer forwardingTimer;
   private final Map<Integer, NavigableMap<BatchId, Item>> itemsByLane = new TreeMap<>();
@@ -85,7 +101,16 @@ public final class PendingWork {
   private long nextPartialBlockTimeMs = Long.MIN_VALUE;
 
   /** {@code onWorkPending} runs from a timer, never inside a method of this object. */
-  public PendingWork(EpochContext context, BlockAssembler assembler, Runnable onWorkPending) {
+  public PendingWork(
+      EpochContext context,
+      BlockAssembler assembler,
+      PayloadStore payloads,
+      PayloadFetcher fetcher,
+      BatchAcceptor acceptor,
+      Runnable onWorkPending) {
+    this.payloads = payloads;
+    this.fetcher = fetcher;
+    this.acceptor = acceptor;
     this.context = context;
     this.certificates = new Certificates(context);
     this.assembler = assembler;
@@ -94,9 +119,35 @@ public final class PendingWork {
   }
 
   /** Returns false if no correct orderer sends {@code certificate}. */
-  public boolean acceptCertificate(BatchCertificate certificate) {
-    BatchId id = BatchId.of(certificate.getBatch());
-    return getCursors().hasPassed(id) || findItem(id) != null || validateCertificate(certificate);
+  public boolean acceptCertificate(int senderId, BatchCertificate certificate) {
+    BatchDescriptor batch = certificate.getBatch();
+    BatchId id = BatchId.of(batch);
+    if (!certificates.isWellFormed(batch)) {
+      return false;
+    }
+    if (getCursors().hasPassed(id) || findItem(id) != null) {
+      return true;
+    }
+    boolean isStored = payloads.findPayload(batch) != null;
+    if (!isStored && !mayFetch(id)) {
+      return true;
+    }
+    boolean isRenewal = !isStored && fetcher.isFetchingUndecided(batch);
+    if (!isRenewal && !certificates.verifyCertificate(certificate)) {
+      return false;
+    }
+    if (isStored) {
+      addVerifiedCertificate(certificate);
+    } else {
+      fetcher.fetchUndecidedPayload(certificate, senderId);
+    }
+    return true;
+  }
+
+  private boolean mayFetch(BatchId id) {
+    return getCursors().isNext(id)
+        || acceptor.getBudgetUsage(id.laneId())
+            < (leaderId == context.getSelfId() ? LEADER_BUDGET_FACTOR : 1);
   }
 
   /** Only the leader needs a new certificate at once; a follower keeps it to watch the leader. */
@@ -112,19 +163,35 @@ public final class PendingWork {
     addVerifiedCertificate(certificate);
   }
 
-  private void addVerifiedCertificate(BatchCertificate certificate) {
+  /** The batch must be stored, unless its position has been passed. */
+  public void addVerifiedCertificate(BatchCertificate certificate) {
     BatchId id = BatchId.of(certificate.getBatch());
     if (getCursors().hasPassed(id) || findItem(id) != null) {
       return;
     }
-    NavigableMap<BatchId, Item> lane =
-        itemsByLane.computeIfAbsent(id.laneId(), _ -> new TreeMap<>());
-    lane.put(
-        id, new Item(OrdererMessage.newBuilder().setCertificate(certificate), context.getTimeMs()));
-    if (lane.size() > MAX_CERTIFICATES_PER_LANE) {
-      lane.pollLastEntry();
+    Item item =
+        new Item(OrdererMessage.newBuilder().setCertificate(certificate), context.getTimeMs());
+    itemsByLane.computeIfAbsent(id.laneId(), _ -> new TreeMap<>()).put(id, item);
+    Runnable onDurable =
+        () -> {
+          item.isDurable = true;
+          announceWork();
+        };
+    // Only a lying orderer withholds a certificate until its signers have lost their disks.
+    if (context.getConfiguration().isByzantine()) {
+      payloads.runWhenDurable(certificate.getBatch(), onDurable);
+    } else {
+      onDurable.run();
     }
-    announceWork();
+  }
+
+  boolean isVerified(BatchCertificate certificate) {
+    Item item = findItem(BatchId.of(certificate.getBatch()));
+    return item != null && item.getCertificate().equals(certificate);
+  }
+
+  int getLeaderId() {
+    return leaderId;
   }
 
   /** Returns false if no correct orderer sends {@code signedUpdate}. */
@@ -144,51 +211,23 @@ public final class PendingWork {
     }
   }
 
-  private void announceWork() {
+  void announceWork() {
     announcementTimer.scheduleWithin(0);
     forwardingTimer.scheduleWithin(FORWARDING_CHECK_MS);
   }
 
-  /** Returns the parsed value if it is valid. The result depends only on it and the epoch. */
-  public @Nullable OrderingValue validateValue(ByteString bytes) {
-    OrderingValue value = parseValue(bytes);
-    if (value == null || value.getCertificatesCount() > MAX_CERTIFICATES_PER_VALUE) {
-      return null;
-    }
-    boolean isValid =
-        value.getConfigurationUpdate().isEmpty()
-            ? value.getCertificatesList().stream().allMatch(this::validateCertificate)
-            : value.getCertificatesCount() == 0 && validateUpdate(value.getConfigurationUpdate());
-    return isValid ? value : null;
+  /** Returns whether {@code signedUpdate} fits into a value and has no padding. */
+  public static boolean isCanonicalUpdate(ByteString signedUpdate) {
+    return signedUpdate.size() <= MAX_UPDATE_BYTES
+        && Encodings.parseCanonical(signedUpdate, SignedConfigurationUpdate.parser()) != null;
   }
 
-  private static @Nullable OrderingValue parseValue(ByteString bytes) {
-    try {
-      return bytes.size() <= ConsensusApplication.MAX_VALUE_BYTES
-          ? OrderingValue.parseFrom(bytes)
-          : null;
-    } catch (InvalidProtocolBufferException _) {
-      return null;
-    }
-  }
-
-  private boolean validateCertificate(BatchCertificate certificate) {
-    Item item = findItem(BatchId.of(certificate.getBatch()));
-    if (item != null && item.getCertificate().equals(certificate)) {
-      return true;
-    }
-    if (!certificates.verifyCertificate(certificate)) {
-      return false;
-    }
-    addVerifiedCertificate(certificate);
-    return true;
-  }
-
-  private boolean validateUpdate(ByteString signedUpdate) {
+  /** Keeps the update if it is valid. */
+  boolean validateUpdate(ByteString signedUpdate) {
     if (update != null && update.message.getConfigurationUpdate().equals(signedUpdate)) {
       return true;
     }
-    if (signedUpdate.size() > MAX_UPDATE_BYTES) {
+    if (!isCanonicalUpdate(signedUpdate)) {
       return false;
     }
     try {
@@ -235,15 +274,17 @@ public final class PendingWork {
       return null;
     }
     firstLaneIndex = (firstLaneIndex + 1) % context.getOrdererIds().size();
+    if (BlockTime.isInValue(context.getConfiguration())) {
+      value.setTimeMs(context.getNetworkTimeMs());
+    }
     return value.addAllCertificates(selected).build().toByteString();
   }
 
   /** Returns null if the epoch ends with one of the values or has ended. */
-  private @Nullable LaneCursors computeCursorsAfter(List<ByteString> undecidedValues) {
+  @Nullable LaneCursors computeCursorsAfter(List<ByteString> undecidedValues) {
     LaneCursors cursors = getCursors();
     for (ByteString bytes : undecidedValues) {
-      OrderingValue value =
-          Objects.requireNonNullElse(parseValue(bytes), OrderingValue.getDefaultInstance());
+      OrderingValue value = BlockAssembler.parseAcceptedValue(bytes);
       if (!value.getConfigurationUpdate().isEmpty()) {
         return null;
       }
@@ -263,7 +304,7 @@ public final class PendingWork {
     laneIds.forEach(
         id -> lanes.add(listOrderableItems(id, cursors, MAX_CERTIFICATES_PER_VALUE).iterator()));
     List<BatchCertificate> selected = new ArrayList<>();
-    long sizeBytes = 0;
+    long sizeBytes = 2 * FIELD_OVERHEAD_BYTES; // The time.
     while (!lanes.isEmpty() && selected.size() < MAX_CERTIFICATES_PER_VALUE) {
       Iterator<Item> lane = lanes.removeFirst();
       if (lane.hasNext()) {
@@ -289,7 +330,7 @@ public final class PendingWork {
       if (items.size() == maxCount) {
         break;
       }
-      if (entry.getKey().follows(cursor)) {
+      if (entry.getKey().follows(cursor) && entry.getValue().isDurable) {
         cursor = entry.getKey();
         items.add(entry.getValue());
       }
@@ -330,8 +371,7 @@ public final class PendingWork {
   public void setLeaderId(int newLeaderId) {
     if (newLeaderId != leaderId) {
       leaderId = newLeaderId;
-      listWaitingItems(MAX_CERTIFICATES_PER_LANE)
-          .forEach(item -> item.firstForwardingTimeMs = NEVER);
+      listWaitingItems(Integer.MAX_VALUE).forEach(item -> item.firstForwardingTimeMs = NEVER);
       announceWork();
     }
   }

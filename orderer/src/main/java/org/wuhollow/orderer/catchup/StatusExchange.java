@@ -3,6 +3,7 @@ package org.wuhollow.orderer.catchup;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.wuhollow.orderer.admission.LedgerQuota;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockStore;
 import org.wuhollow.protocol.NodeDefinition;
@@ -13,12 +14,10 @@ import org.wuhollow.protocol.replication.OrdererMessage;
 public final class StatusExchange {
   private static final long IDLE_INTERVAL_MS = 1_000;
   private static final long MIN_ANSWER_INTERVAL_MS = 100;
-  private static final long MAX_CLOCK_OFFSET_MS = Long.MAX_VALUE / 4;
 
   private static final class Remote {
     long nonce;
     long nextAnswerTimeMs = Long.MIN_VALUE;
-    long clockOffsetMs;
 
     /** The lowest height that it reported in answer to this start's nonce. */
     long answeredHeight = Long.MAX_VALUE;
@@ -26,24 +25,28 @@ public final class StatusExchange {
 
   private final OrdererEnvironment environment;
   private final BlockStore store;
+  private final LedgerQuota quota;
   private final long nonce;
   private final Map<Integer, Remote> remotes = new TreeMap<>();
   private long sentHeight = -1;
   private long sendTimeMs;
-  private long clockOffsetMs;
+
   private boolean hasCaughtUp;
 
-  public StatusExchange(OrdererEnvironment environment, BlockStore store) {
+  public StatusExchange(OrdererEnvironment environment, BlockStore store, LedgerQuota quota) {
+    this.quota = quota;
     this.environment = environment;
     this.store = store;
     this.nonce = environment.random().nextLong() | 1;
   }
 
   public void acceptStatus(int senderId, ChainStatus status) {
+    quota.recordReport(
+        senderId,
+        status.getAdmissionRatesList(),
+        store.getConfigurations().getCurrent(),
+        environment.scheduler().getMonotonicTimeMs());
     Remote remote = remotes.computeIfAbsent(senderId, _ -> new Remote());
-    remote.clockOffsetMs =
-        Math.clamp(status.getWallTimeMs(), 0, MAX_CLOCK_OFFSET_MS)
-            - environment.scheduler().getWallTimeMs();
     if (status.getEchoedNonce() == nonce) {
       remote.answeredHeight = Math.min(remote.answeredHeight, status.getHeight());
     }
@@ -51,7 +54,6 @@ public final class StatusExchange {
       remote.nonce = status.getNonce();
       answerNewNonce(senderId, remote);
     }
-    updateClockOffset();
   }
 
   /** Two copies of one identity alternate nonces, and unlimited answers would then multiply. */
@@ -92,20 +94,6 @@ public final class StatusExchange {
         .toList();
   }
 
-  /** Returns the median of the orderers' clocks, which a minority of wrong ones cannot move. */
-  public long getNetworkTimeMs() {
-    return Math.max(0, environment.scheduler().getWallTimeMs() + clockOffsetMs);
-  }
-
-  private void updateClockOffset() {
-    long[] offsets =
-        store.getConfigurations().getCurrent().getOrderers().stream()
-            .mapToLong(orderer -> remotes.getOrDefault(orderer.getId(), new Remote()).clockOffsetMs)
-            .sorted()
-            .toArray();
-    clockOffsetMs = offsets[(offsets.length - 1) / 2];
-  }
-
   private List<Integer> listOtherIds() {
     return store.getConfigurations().getCurrent().getOrderers().stream()
         .map(NodeDefinition::getId)
@@ -120,6 +108,7 @@ public final class StatusExchange {
             .setEchoedNonce(remotes.getOrDefault(ordererId, new Remote()).nonce)
             .setHeight(store.getHeight())
             .setFirstHeight(store.getFirstHeight())
+            .addAllAdmissionRates(quota.listRates(environment.scheduler().getMonotonicTimeMs()))
             .setWallTimeMs(environment.scheduler().getWallTimeMs());
     environment
         .sender()

@@ -20,8 +20,8 @@ public interface Consensus extends AutoCloseable {
   void onMessage(int senderId, ByteString message);
 
   /**
-   * Signals that {@link ConsensusApplication#createValue} may now return a value. Called on leaders
-   * and followers alike, and possibly without cause.
+   * Signals that {@link ConsensusApplication#createValue} may now return a value, or that a
+   * deferred proposal may now be accepted. Called possibly without cause.
    */
   void onWorkPending();
 

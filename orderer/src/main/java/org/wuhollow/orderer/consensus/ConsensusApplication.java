@@ -19,10 +19,12 @@ public interface ConsensusApplication {
   @Nullable ByteString createValue(List<ByteString> undecidedValues);
 
   /**
-   * Returns whether a value may be voted for. The answer depends only on the value and the epoch,
-   * so all correct orderers give the same one at any time. An empty value is a valid no-op.
+   * Checks a proposal at the time of the vote. A plugin that tolerates lying leaders must decide
+   * only values that a quorum has accepted.
+   *
+   * @param undecidedValues as for {@link #createValue}
    */
-  boolean validateValue(ByteString value);
+  ProposalVerdict checkProposal(ByteString value, List<ByteString> undecidedValues);
 
   /**
    * Applies a decision, which must be durable on a quorum: the application signs headers at once.

@@ -4,9 +4,10 @@ import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.wuhollow.orderer.admission.LaneThrottle;
-import org.wuhollow.orderer.admission.WasteThrottle;
+import org.wuhollow.orderer.admission.LaneAllocator;
+import org.wuhollow.orderer.admission.LaneBatch;
 import org.wuhollow.orderer.chain.BatchId;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
 import org.wuhollow.orderer.runtime.EpochContext;
@@ -29,17 +30,8 @@ public final class BatchAcceptor {
   /** A deferred receipt is checked this often, because the limit can rise meanwhile. */
   private static final long MAX_DEFERRAL_STEP_MS = 100;
 
-  /** The orderer around the acceptor. */
-  public interface Host {
-    /** Returns whether the rejoin and catch-up are complete. */
-    boolean isCurrent();
-
-    /** Returns the time that receipts state. */
-    long getNetworkTimeMs();
-  }
-
   private final class Lane {
-    /** Stored batches whose receipts wait for a throttle. The lane's budget bounds them. */
+    /** Stored batches whose receipts wait for the allocator. The lane's budget bounds them. */
     final NavigableMap<BatchId, BatchDescriptor> deferredBatches = new TreeMap<>();
 
     final CoalescingTimer deferralTimer =
@@ -58,23 +50,17 @@ public final class BatchAcceptor {
   private final EpochContext context;
   private final Certificates certificates;
   private final BlockStore store;
-  private final LaneThrottle throttle;
-  private final WasteThrottle wasteThrottle;
-  private final Host host;
+  private final LaneAllocator allocator;
+  private final BooleanSupplier isCurrent;
   private final Map<Integer, Lane> lanes = new TreeMap<>();
 
   public BatchAcceptor(
-      EpochContext context,
-      BlockStore store,
-      LaneThrottle throttle,
-      WasteThrottle wasteThrottle,
-      Host host) {
-    this.wasteThrottle = wasteThrottle;
-    this.throttle = throttle;
+      EpochContext context, BlockStore store, LaneAllocator allocator, BooleanSupplier isCurrent) {
+    this.allocator = allocator;
     this.context = context;
     this.certificates = new Certificates(context);
     this.store = store;
-    this.host = host;
+    this.isCurrent = isCurrent;
   }
 
   /** Handles a batch that the lane's owner sent. Returns false if no correct orderer sends it. */
@@ -87,17 +73,17 @@ public final class BatchAcceptor {
     if (store.getTip().getCursors().hasPassed(id)) {
       return true;
     }
-    PayloadStore.LiveBatch stored = store.getPayloads().findBatch(id);
-    if (!chargeRate(senderId) || (stored == null && !isWithinBudget(senderId))) {
+    boolean isNewPosition = !store.getPayloads().hasBatchAt(id);
+    if (!chargeRate(senderId) || (isNewPosition && getBudgetUsage(senderId) >= 1)) {
       context.getMetrics().countEvent("batch_over_budget");
       return true;
     }
-    if (stored == null) {
+    if (isNewPosition) {
       if (!Certificates.matchesPayload(message)) {
         return false;
       }
       store.getPayloads().storeBatch(batch, message.getPayload());
-    } else if (!stored.descriptor().equals(batch)) {
+    } else if (store.getPayloads().findPayload(batch) == null) {
       return false;
     }
     Lane lane = getLane(senderId);
@@ -111,20 +97,16 @@ public final class BatchAcceptor {
     while (!lane.deferredBatches.isEmpty()) {
       BatchDescriptor batch = lane.deferredBatches.firstEntry().getValue();
       // The others can certify a batch without this orderer, and then its payload is not kept here.
-      boolean isStored = store.getPayloads().findPayload(batch) != null;
-      long delayMs =
-          isStored && context.getConfiguration().isByzantine()
-              ? Math.max(
-                  throttle.getDelayMs(batch.getLaneId(), context.getTimeMs()),
-                  getWasteDelayMs(batch.getLaneId()))
-              : 0;
+      ByteString payload = store.getPayloads().findPayload(batch);
+      long delayMs = payload == null ? 0 : getAllocationDelayMs(batch.getLaneId());
       if (delayMs > 0) {
         context.getMetrics().countEvent("receipt_deferred");
         lane.deferralTimer.scheduleWithin(Math.min(delayMs, MAX_DEFERRAL_STEP_MS));
         return;
       }
       lane.deferredBatches.pollFirstEntry();
-      if (isStored) {
+      if (payload != null) {
+        chargeBatch(batch, payload);
         sendReceipt(batch);
       }
     }
@@ -147,11 +129,20 @@ public final class BatchAcceptor {
     if (store.getPayloads().findPayload(batch) == null) {
       store.getPayloads().storeBatch(batch, payload);
     }
+    chargeBatch(batch, payload);
     acknowledgeWhenDurable(batch, onReceipt);
   }
 
-  long getWasteDelayMs(int laneId) {
-    return wasteThrottle.getDelayMs(laneId, context.getTimeMs());
+  private void chargeBatch(BatchDescriptor batch, ByteString payload) {
+    if (context.getConfiguration().isByzantine()) {
+      allocator.chargeBatch(LaneBatch.of(batch, payload), context.getTimeMs());
+    }
+  }
+
+  long getAllocationDelayMs(int laneId) {
+    return context.getConfiguration().isByzantine()
+        ? allocator.getDelayMs(laneId, context.getTimeMs())
+        : 0;
   }
 
   /** Returns the number of lanes that produced a batch recently. */
@@ -161,14 +152,13 @@ public final class BatchAcceptor {
   }
 
   private void acknowledgeWhenDurable(BatchDescriptor batch, Consumer<StorageReceipt> onReceipt) {
-    throttle.chargeBatch(batch, context.getTimeMs());
-    wasteThrottle.chargeBatch(batch, context.getTimeMs());
+
     store
         .getPayloads()
         .requestSync(
             () -> {
-              if (host.isCurrent() && store.getTip().getEpoch() == batch.getEpoch()) {
-                onReceipt.accept(certificates.createReceipt(batch, host.getNetworkTimeMs()));
+              if (isCurrent.getAsBoolean() && store.getTip().getEpoch() == batch.getEpoch()) {
+                onReceipt.accept(certificates.createReceipt(batch));
               }
             });
   }
@@ -183,10 +173,12 @@ public final class BatchAcceptor {
     return lanes.computeIfAbsent(laneId, _ -> new Lane(context.getTimeMs()));
   }
 
-  private boolean isWithinBudget(int laneId) {
+  /** Returns the share of its budget that the lane's stored batches occupy. */
+  public double getBudgetUsage(int laneId) {
     PayloadStore.LaneUsage usage = store.getPayloads().getLaneUsage(context.getEpoch(), laneId);
-    return usage.batchCount() < WINDOWS_PER_BUDGET * OwnLane.MAX_BATCHES_IN_FLIGHT
-        && usage.sizeBytes()
-            < WINDOWS_PER_BUDGET * context.getEnvironment().settings().laneWindowBytes();
+    return Math.max(
+            (double) usage.batchCount() / OwnLane.MAX_BATCHES_IN_FLIGHT,
+            (double) usage.sizeBytes() / context.getEnvironment().settings().laneWindowBytes())
+        / WINDOWS_PER_BUDGET;
   }
 }

@@ -8,6 +8,7 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.orderer.chain.BatchId;
+import org.wuhollow.orderer.chain.BlockTime;
 import org.wuhollow.orderer.consensus.MessageSigner;
 import org.wuhollow.orderer.runtime.EpochContext;
 import org.wuhollow.protocol.replication.BatchCertificate;
@@ -78,7 +79,7 @@ public final class Certificates {
   }
 
   /** Returns whether {@code batch} belongs to a lane of this epoch and fits into a block. */
-  boolean isWellFormed(BatchDescriptor batch) {
+  public boolean isWellFormed(BatchDescriptor batch) {
     return batch.getEpoch() == context.getEpoch()
         && context.getConfiguration().findOrderer(batch.getLaneId()) != null
         && batch.getIncarnation() > 0
@@ -92,7 +93,8 @@ public final class Certificates {
         && batch.getUnknownFields().isEmpty();
   }
 
-  StorageReceipt createReceipt(BatchDescriptor batch, long timeMs) {
+  StorageReceipt createReceipt(BatchDescriptor batch) {
+    long timeMs = BlockTime.isInValue(context.getConfiguration()) ? 0 : context.getNetworkTimeMs();
     StorageReceipt.Builder receipt =
         StorageReceipt.newBuilder().setOrdererId(context.getSelfId()).setTimeMs(timeMs);
     if (context.getConfiguration().isByzantine()) {
@@ -103,6 +105,7 @@ public final class Certificates {
 
   boolean verifyReceipt(BatchDescriptor batch, StorageReceipt receipt) {
     return receipt.getTimeMs() >= 0
+        && receipt.getUnknownFields().isEmpty()
         && receipt.getSerializedSize() <= MAX_RECEIPT_BYTES
         && context.getConfiguration().findOrderer(receipt.getOrdererId()) != null
         && (!context.getConfiguration().isByzantine()

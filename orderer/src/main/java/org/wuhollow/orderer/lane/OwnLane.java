@@ -190,7 +190,7 @@ public final class OwnLane {
                     MIN_WINDOW_MS,
                     MAX_WINDOW_MS));
     long limitDelayMs =
-        Math.max(batchRate.getDelayMs(nowMs), acceptor.getWasteDelayMs(context.getSelfId()));
+        Math.max(batchRate.getDelayMs(nowMs), acceptor.getAllocationDelayMs(context.getSelfId()));
     return Math.max(limitDelayMs, isFull ? 0 : lastCutTimeMs + windowMs - nowMs);
   }
 

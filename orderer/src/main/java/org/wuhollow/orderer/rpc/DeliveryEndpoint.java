@@ -115,6 +115,7 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
               request.getSerializedSize(),
               () -> {
                 orderer.reportPeerHeight(caller.organizationId(), height);
+                orderer.reportPeerClock(caller.nodeId(), request.getWallTimeMs());
                 orderer.reportPeerWaste(
                     caller.organizationId(), height, wasteDecorator.apply(request.getWasteList()));
               });
@@ -155,7 +156,11 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
   public void deliver(DeliverRequest request, StreamObserver<Block> responses) {
     Subscriber subscriber =
         new Subscriber(CallerIdentity.getCurrent().organizationId(), request, responses);
-    if (subscriber.nextHeight < 1 || subscriber.endHeight < subscriber.nextHeight) {
+    if (!CallerIdentity.getCurrent().isNode()) {
+      subscriber.fail(
+          Status.PERMISSION_DENIED.withDescription(
+              "an orderer delivers blocks only to nodes; read them from a peer"));
+    } else if (subscriber.nextHeight < 1 || subscriber.endHeight < subscriber.nextHeight) {
       subscriber.fail(
           Status.INVALID_ARGUMENT.withDescription(
               "start_height must be at least 1 and at most end_height"));

@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.orderer.consensus.Scheduler;
+import org.wuhollow.orderer.runtime.Encodings;
 import org.wuhollow.orderer.runtime.TokenBucket;
 import org.wuhollow.protocol.replication.OrdererEnvelope;
 import org.wuhollow.protocol.replication.OrdererMessage;
@@ -69,14 +70,14 @@ final class InboundLink {
       rate.charge(
           1
               + envelope.getMessagesCount()
-              + (double) envelope.getSerializedSize() / BYTES_PER_MESSAGE);
+              + (double) computeWeightedBytes(envelope) / BYTES_PER_MESSAGE);
       if (!source.equals(stream)) {
         return;
       }
       isRequestOpen = false;
       for (OrdererMessage message : envelope.getMessagesList()) {
         waitingMessages.add(message);
-        waitingBytes += message.getSerializedSize();
+        waitingBytes += Encodings.computeWeightedBytes(message);
       }
       if (!isHandlingScheduled) {
         isHandlingScheduled = true;
@@ -84,6 +85,15 @@ final class InboundLink {
       }
     }
     requestIfAllowed();
+  }
+
+  private static long computeWeightedBytes(OrdererEnvelope envelope) {
+    long sizeBytes =
+        (long) Encodings.STRUCTURE_WEIGHT * envelope.getUnknownFields().getSerializedSize();
+    for (OrdererMessage message : envelope.getMessagesList()) {
+      sizeBytes += Encodings.computeWeightedBytes(message);
+    }
+    return sizeBytes;
   }
 
   private void handleMessages() {
@@ -103,7 +113,7 @@ final class InboundLink {
     if (message == null) {
       isHandlingScheduled = false;
     } else {
-      waitingBytes -= message.getSerializedSize();
+      waitingBytes -= Encodings.computeWeightedBytes(message);
     }
     return message;
   }

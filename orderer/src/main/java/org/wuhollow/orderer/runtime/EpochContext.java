@@ -25,13 +25,16 @@ public final class EpochContext {
 
   private final OrdererEnvironment environment;
   private final NetworkConfiguration configuration;
+  private final NetworkClock clock;
   private final List<Integer> ordererIds;
   private final ScopedScheduler scheduler;
   private final DecayingRate orderedTransactions = new DecayingRate(/* timeConstantMs= */ 500);
   private final Map<Integer, DeferredMessages> deferredByRecipient = new TreeMap<>();
   private final CoalescingTimer deferralTimer;
 
-  public EpochContext(OrdererEnvironment environment, NetworkConfiguration configuration) {
+  public EpochContext(
+      OrdererEnvironment environment, NetworkConfiguration configuration, NetworkClock clock) {
+    this.clock = clock;
     this.environment = environment;
     this.configuration = configuration;
     this.ordererIds =
@@ -71,6 +74,10 @@ public final class EpochContext {
 
   public long getTimeMs() {
     return scheduler.getMonotonicTimeMs();
+  }
+
+  public long getNetworkTimeMs() {
+    return clock.getTimeMs(configuration);
   }
 
   public OrdererMetrics getMetrics() {

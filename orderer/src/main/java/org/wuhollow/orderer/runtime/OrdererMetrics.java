@@ -40,6 +40,9 @@ public final class OrdererMetrics {
   private final List<AtomicLong> backlogs = new ArrayList<>();
   private final Map<String, Counter> eventCounters = new ConcurrentHashMap<>();
   private final Counter verifications;
+  private final Map<String, Counter> admittedBytesByOrganization = new ConcurrentHashMap<>();
+  private final Map<Integer, Counter> orderedBytesByLane = new ConcurrentHashMap<>();
+  private final AtomicLong clockOffsetMs = new AtomicLong();
   private final DistributionSummary batchTransactions;
   private final DistributionSummary blockTransactions;
 
@@ -55,6 +58,10 @@ public final class OrdererMetrics {
           .tag("queue", formatTag(backlog))
           .register(registry);
     }
+    Gauge.builder(PREFIX + "clock.offset.seconds", () -> clockOffsetMs.get() / 1000.0)
+        .register(registry);
+    // An alert on the rate needs the series before its first event.
+    registry.counter(PREFIX + "events", "event", "bundle_over_quota");
     verifications = registry.counter(PREFIX + "verifications");
     batchTransactions = registry.summary(PREFIX + "batch.transactions");
     blockTransactions = registry.summary(PREFIX + "block.transactions");
@@ -68,6 +75,25 @@ public final class OrdererMetrics {
   @SuppressWarnings("EnumOrdinal") // The list is built from values().
   public void setBacklog(Backlog backlog, long value) {
     backlogs.get(backlog.ordinal()).set(value);
+  }
+
+  /** Exports how far the local clock is ahead of the network time. */
+  public void setClockOffset(long offsetMs) {
+    clockOffsetMs.set(offsetMs);
+  }
+
+  public void countAdmittedBytes(String organizationName, int sizeBytes) {
+    admittedBytesByOrganization
+        .computeIfAbsent(
+            organizationName, name -> registry.counter(PREFIX + "admitted.bytes", "member", name))
+        .increment(sizeBytes);
+  }
+
+  public void countLaneBytes(int laneId, int sizeBytes) {
+    orderedBytesByLane
+        .computeIfAbsent(
+            laneId, id -> registry.counter(PREFIX + "ordered.bytes", "lane", id.toString()))
+        .increment(sizeBytes);
   }
 
   public void countVerification() {

@@ -3,10 +3,12 @@ package org.wuhollow.orderer.store;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,17 +30,32 @@ public final class PayloadStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PayloadStore.class);
 
   /** A batch that is not in a final block yet. */
-  public record LiveBatch(BatchDescriptor descriptor, ByteString payload, long logIndex) {}
+  private record LiveBatch(BatchDescriptor descriptor, ByteString payload, long logIndex) {}
 
   /** What one lane's live batches occupy. */
   public record LaneUsage(int batchCount, long sizeBytes) {}
 
+  /** A faulty lane can have several batches at one position. None may displace another. */
+  private record BatchKey(BatchId id, ByteString digest) {
+    static final Comparator<BatchKey> ORDER =
+        Comparator.comparing(BatchKey::id)
+            .thenComparing(BatchKey::digest, ByteString.unsignedLexicographicalComparator());
+
+    static BatchKey of(BatchDescriptor descriptor) {
+      return new BatchKey(BatchId.of(descriptor), descriptor.getDigest());
+    }
+  }
+
   private final SegmentedLog log;
   private final Scheduler scheduler;
   private final OrdererMetrics metrics;
-  private final NavigableMap<BatchId, LiveBatch> liveBatches = new TreeMap<>();
+  private final NavigableMap<BatchKey, LiveBatch> liveBatches = new TreeMap<>(BatchKey.ORDER);
   private List<Runnable> syncWaiters = new ArrayList<>();
+  private List<Runnable> runningSyncWaiters = new ArrayList<>();
   private boolean isSyncing;
+
+  /** The running fsync covers the records below this index. */
+  private long syncingNextIndex;
 
   PayloadStore(OrdererEnvironment environment) {
     scheduler = environment.scheduler();
@@ -61,7 +78,9 @@ public final class PayloadStore implements AutoCloseable {
         BatchPayload record = log.read(index, BatchPayload::parseFrom);
         BatchId id = BatchId.of(record.getBatch());
         if (record.hasBatch() && !cursors.hasPassed(id)) {
-          liveBatches.put(id, new LiveBatch(record.getBatch(), record.getPayload(), index));
+          liveBatches.put(
+              BatchKey.of(record.getBatch()),
+              new LiveBatch(record.getBatch(), record.getPayload(), index));
         }
       } catch (DamagedFileException e) {
         LOG.warn("{}; the batch is fetched from another orderer if it is decided", e.getMessage());
@@ -69,17 +88,37 @@ public final class PayloadStore implements AutoCloseable {
     }
   }
 
-  public @Nullable LiveBatch findBatch(BatchId id) {
-    return liveBatches.get(id);
+  public boolean hasBatchAt(BatchId id) {
+    BatchKey key = liveBatches.ceilingKey(new BatchKey(id, ByteString.EMPTY));
+    return key != null && key.id().equals(id);
   }
 
-  /** Returns the payload only if the live batch at that position is exactly {@code descriptor}. */
+  /** Returns the payload of the live batch that has exactly {@code descriptor}. */
   public @Nullable ByteString findPayload(BatchDescriptor descriptor) {
-    LiveBatch batch = findBatch(BatchId.of(descriptor));
+    LiveBatch batch = liveBatches.get(BatchKey.of(descriptor));
     return batch != null && batch.descriptor().equals(descriptor) ? batch.payload() : null;
   }
 
-  /** Appends a batch, replacing any at its position. It is durable after {@link #requestSync}. */
+  /** Runs {@code onDurable}, possibly inside this call, once the live batch is durable. */
+  public void runWhenDurable(BatchDescriptor descriptor, Runnable onDurable) {
+    if (isDurable(descriptor)) {
+      onDurable.run();
+    } else if (isSyncing && getLogIndex(descriptor) < syncingNextIndex) {
+      runningSyncWaiters.add(onDurable);
+    } else {
+      requestSync(onDurable);
+    }
+  }
+
+  public boolean isDurable(BatchDescriptor liveBatch) {
+    return getLogIndex(liveBatch) < log.getSyncedNextIndex();
+  }
+
+  private long getLogIndex(BatchDescriptor liveBatch) {
+    return Objects.requireNonNull(liveBatches.get(BatchKey.of(liveBatch))).logIndex();
+  }
+
+  /** Appends a batch. It is durable after {@link #requestSync}. */
   public void storeBatch(BatchDescriptor descriptor, ByteString payload) {
     long index =
         log.append(
@@ -88,7 +127,7 @@ public final class PayloadStore implements AutoCloseable {
                 .setPayload(payload)
                 .build()
                 .toByteArray());
-    liveBatches.put(BatchId.of(descriptor), new LiveBatch(descriptor, payload, index));
+    liveBatches.put(BatchKey.of(descriptor), new LiveBatch(descriptor, payload, index));
   }
 
   public LaneUsage getLaneUsage(long epoch, int laneId) {
@@ -98,8 +137,8 @@ public final class PayloadStore implements AutoCloseable {
   }
 
   public long getHighestIncarnation(long epoch, int laneId) {
-    NavigableMap<BatchId, LiveBatch> lane = getLane(epoch, laneId);
-    return lane.isEmpty() ? 0 : lane.lastKey().incarnation();
+    NavigableMap<BatchKey, LiveBatch> lane = getLane(epoch, laneId);
+    return lane.isEmpty() ? 0 : lane.lastKey().id().incarnation();
   }
 
   /** Runs {@code onDurable} once all earlier appends are durable. Requests share fsyncs. */
@@ -113,6 +152,8 @@ public final class PayloadStore implements AutoCloseable {
   private void startSync() {
     List<Runnable> waiters = syncWaiters;
     syncWaiters = new ArrayList<>();
+    runningSyncWaiters = waiters;
+    syncingNextIndex = log.getNextIndex();
     isSyncing = true;
     long startTimeMs = scheduler.getMonotonicTimeMs();
     scheduler.executeBlocking(
@@ -144,7 +185,7 @@ public final class PayloadStore implements AutoCloseable {
     Map<ByteString, Long> indexesByDigest = new HashMap<>();
     for (var iterator = liveBatches.entrySet().iterator(); iterator.hasNext(); ) {
       var entry = iterator.next();
-      if (cursors.hasPassed(entry.getKey())) {
+      if (cursors.hasPassed(entry.getKey().id())) {
         indexesByDigest.put(entry.getValue().descriptor().getDigest(), entry.getValue().logIndex());
         iterator.remove();
       }
@@ -178,12 +219,12 @@ public final class PayloadStore implements AutoCloseable {
     return log;
   }
 
-  private NavigableMap<BatchId, LiveBatch> getLane(long epoch, int laneId) {
+  private NavigableMap<BatchKey, LiveBatch> getLane(long epoch, int laneId) {
     return liveBatches.subMap(
-        new BatchId(epoch, laneId, 0, 0),
+        new BatchKey(new BatchId(epoch, laneId, 0, 0), ByteString.EMPTY),
         true,
-        new BatchId(epoch, laneId, Long.MAX_VALUE, Long.MAX_VALUE),
-        true);
+        new BatchKey(new BatchId(epoch, laneId + 1, 0, 0), ByteString.EMPTY),
+        false);
   }
 
   @Override

@@ -26,14 +26,13 @@ class AdmissionTest {
 
   private final NetworkConfiguration configuration =
       TestNetworks.createGenesis("raft", 1, limits -> limits);
-  private final Admission admission = new Admission(new OrdererMetrics(new SimpleMeterRegistry()));
+  private final Admission admission =
+      new Admission(1, new OrdererMetrics(new SimpleMeterRegistry()));
 
   private boolean admitBundle(int organizationId, int paddingBytes, long nowMs) {
     ByteString bundle =
         TestNetworks.createBundle(BUNDLE_TRANSACTIONS, organizationId, paddingBytes);
-    return admission
-            .admitBundle(organizationId, bundle, configuration.getLimits(), nowMs)
-            .getStatus()
+    return admission.admitBundle(organizationId, bundle, configuration, nowMs).getStatus()
         == SubmitResponse.Status.ACCEPTED;
   }
 

@@ -15,6 +15,7 @@ import org.wuhollow.orderer.chain.BatchId;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.consensus.DecisionPosition;
 import org.wuhollow.orderer.lane.Certificates;
+import org.wuhollow.protocol.replication.BatchCertificate;
 import org.wuhollow.protocol.replication.OrderingValue;
 import org.wuhollow.protocol.replication.StorageReceipt;
 
@@ -40,6 +41,28 @@ class BlockAssemblerTest {
       }
     }
     assertThat(midDecisionCount).isPositive();
+  }
+
+  @Test
+  void version1BlockHasTheMedianTimeOfTheReceipts() {
+    OrderingValue.Builder value = OrderingValue.newBuilder();
+    BatchCertificate.Builder certificate =
+        value
+            .addCertificatesBuilder()
+            .setBatch(
+                Certificates.describeBatch(
+                    new BatchId(0, 1, 1, 1),
+                    Batches.encode(List.of(TestNetworks.createBundle(1, 1, 0)))));
+    for (long timeMs : List.of(9_000L, 1L, 500L, 8_000L, 2L)) {
+      certificate.addReceiptsBuilder().setTimeMs(timeMs);
+    }
+    NetworkConfiguration version1 = TestNetworks.createGenesis("bft", 7, 1, limits -> limits);
+    BlockAssembler assembler = new BlockAssembler(version1, ChainTip.ofGenesis(version1));
+    assertThat(
+            assembler.applyDecision(
+                new DecisionPosition(1, ByteString.EMPTY), value.setTimeMs(7).build()))
+        .hasSize(1);
+    assertThat(assembler.getTip().timeMs()).isEqualTo(500);
   }
 
   /** Applies what a plugin redelivers: the decisions after the tip's completed position. */

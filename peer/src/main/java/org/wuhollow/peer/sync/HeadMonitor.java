@@ -272,6 +272,7 @@ final class HeadMonitor {
     return HeadRequest.newBuilder()
         .setNonce(ByteString.copyFrom(nonce))
         .setCommittedHeight(ledger.getHeight())
+        .setWallTimeMs(System.currentTimeMillis())
         .addAllWaste(isOrderer ? recentWaste.listPayloads() : List.of())
         .setNeedsSequences(isRoutine && readiness.isWaitingFor(check.nodeId()))
         .setNeedsReceivedHead(!isRoutine)

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.orderer.consensus.ConsensusApplication;
 import org.wuhollow.orderer.consensus.DecisionPosition;
+import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.protocol.replication.BatchCertificate;
 import org.wuhollow.protocol.replication.OrderingValue;
@@ -41,21 +42,22 @@ final class FaultyApplication implements ConsensusApplication {
 
   private @Nullable ByteString removeVictims(ByteString value) {
     try {
+      OrderingValue parsed = OrderingValue.parseFrom(value);
       List<BatchCertificate> kept =
-          OrderingValue.parseFrom(value).getCertificatesList().stream()
+          parsed.getCertificatesList().stream()
               .filter(certificate -> !faults.isVictim(certificate.getBatch().getLaneId()))
               .toList();
       return kept.isEmpty()
           ? null
-          : OrderingValue.newBuilder().addAllCertificates(kept).build().toByteString();
+          : parsed.toBuilder().clearCertificates().addAllCertificates(kept).build().toByteString();
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("the application created a malformed value", e);
     }
   }
 
   @Override
-  public boolean validateValue(ByteString value) {
-    return delegate.validateValue(value);
+  public ProposalVerdict checkProposal(ByteString value, List<ByteString> undecidedValues) {
+    return delegate.checkProposal(value, undecidedValues);
   }
 
   @Override

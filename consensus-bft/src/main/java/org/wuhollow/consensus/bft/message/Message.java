@@ -64,7 +64,9 @@ public sealed interface Message {
    * @param entries each one followed by its parent
    */
   record FetchResponse(boolean isPruned, Certificate commit, List<Entry> entries)
-      implements Message {}
+      implements Message {
+    public static final int MAX_ENTRY_COUNT = 128;
+  }
 
   /** Asks for the recipient's view and lock once it has entered {@code minView} or a later view. */
   record RejoinRequest(long nonce, long minView) implements Message {}

@@ -20,6 +20,7 @@ import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.orderer.consensus.ConsensusNetwork;
 import org.wuhollow.orderer.rejoin.Standing;
 
 /** The wire format: a type byte, then the fields in the compact encoding. */
@@ -100,10 +101,18 @@ public final class MessageCodec {
    * @throws MalformedDataException if the bytes are not a message
    */
   public static Message decode(ByteString bytes) {
+    if (bytes.size() > ConsensusNetwork.MAX_MESSAGE_BYTES) {
+      throw new MalformedDataException("message has " + bytes.size() + " bytes");
+    }
     ByteReader reader = new ByteReader(bytes);
     Message message = readMessage(reader);
     reader.requireEnd();
     return message;
+  }
+
+  /** Reads only the type, because decoding a response hashes all of its entries. */
+  public static boolean isFetchResponse(ByteString bytes) {
+    return !bytes.isEmpty() && bytes.byteAt(0) == FETCH_RESPONSE;
   }
 
   private static Message readMessage(ByteReader reader) {
@@ -137,7 +146,9 @@ public final class MessageCodec {
       case FETCH_REQUEST -> new FetchRequest(reader.readUvarint(), EntryId.decode(reader));
       case FETCH_RESPONSE ->
           new FetchResponse(
-              readBoolean(reader), Certificate.decode(reader), reader.readList(Entry::decode));
+              readBoolean(reader),
+              Certificate.decode(reader),
+              reader.readList("entry count", FetchResponse.MAX_ENTRY_COUNT, Entry::decode));
       case SUBSCRIBE -> new Subscribe(reader.readUvarint());
       case RESIGNATION -> new Resignation();
       case REJOIN_REQUEST -> new RejoinRequest(reader.readSvarint(), reader.readUvarint());

@@ -2,16 +2,22 @@ package org.wuhollow.orderer.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
-import org.wuhollow.protocol.replication.BatchDescriptor;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.orderer.TestNetworks;
+import org.wuhollow.orderer.runtime.OrdererMetrics;
 
 /** Simulates seven lanes, and peers that commit at most 20,000 transactions a second. */
-class LaneThrottleTest {
+class LaneAllocatorLagTest {
+  private static final NetworkConfiguration GENESIS =
+      TestNetworks.createGenesis(NetworkConfiguration.BFT, 7, limits -> limits);
   private static final int PEER_RATE = 20_000;
   private static final int STEP_MS = 10;
 
-  private final LaneThrottle throttle = new LaneThrottle();
+  private final LaneAllocator allocator =
+      new LaneAllocator(1, new OrdererMetrics(new SimpleMeterRegistry()));
   private final long[] deferralCounts = new long[7];
   private long nowMs;
   private long backlogCount;
@@ -37,8 +43,7 @@ class LaneThrottleTest {
 
   @Test
   void singleLaneIsNotLimitedWhileThePeersKeepUp() {
-    runLanes(new int[] {19_000}, 3_000);
-    Arrays.fill(deferralCounts, 0);
+
     runLanes(new int[] {19_000}, 20_000);
 
     assertThat(deferralCounts).containsOnly(0);
@@ -50,12 +55,10 @@ class LaneThrottleTest {
     for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs += STEP_MS) {
       for (int laneId = 0; laneId < rates.length; laneId++) {
         int count = rates[laneId] * STEP_MS / 1000;
-        if (throttle.getDelayMs(laneId, nowMs) > 0) {
+        if (allocator.getDelayMs(laneId + 1, nowMs) > 0) {
           deferralCounts[laneId]++;
         } else {
-          throttle.chargeBatch(
-              BatchDescriptor.newBuilder().setLaneId(laneId).setTransactionCount(count).build(),
-              nowMs);
+          allocator.chargeBatch(new LaneBatch(laneId + 1, count, 250 * count, count / 10), nowMs);
           backlogCount += count;
         }
       }
@@ -63,7 +66,7 @@ class LaneThrottleTest {
       long lagMs = backlogCount * 1000 / PEER_RATE;
       maxLagMs = Math.max(maxLagMs, lagMs);
       if (nowMs % 250 == 240) {
-        throttle.updateLimit(new PeerProgress.Sample(lagMs, PEER_RATE), 2, nowMs);
+        allocator.updateLimits(GENESIS, new PeerProgress.Sample(lagMs, PEER_RATE), nowMs);
       }
     }
     return maxLagMs;

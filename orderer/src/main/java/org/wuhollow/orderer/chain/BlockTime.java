@@ -1,0 +1,30 @@
+package org.wuhollow.orderer.chain;
+
+import org.wuhollow.core.config.NetworkConfiguration;
+
+/** The rules for block time from rules version 2. */
+public final class BlockTime {
+  /** How far a proposal's time may be from a voter's network time. */
+  private static final long TOLERANCE_MS = 30_000;
+
+  /** Two times that one correct clock accepts in a row never decrease by more than this. */
+  private static final long MAX_LEAD_MS = 2 * TOLERANCE_MS;
+
+  private BlockTime() {}
+
+  /** Returns false under rules version 1, where the receipts state the time. */
+  public static boolean isInValue(NetworkConfiguration configuration) {
+    return configuration.getMessage().getRulesVersion() >= 2;
+  }
+
+  public static boolean isAcceptable(long proposedTimeMs, long networkTimeMs) {
+    return proposedTimeMs > 0 && Math.abs(proposedTimeMs - networkTimeMs) <= TOLERANCE_MS;
+  }
+
+  /** Never decreases, except to recover from a previous time that is far ahead of the clocks. */
+  public static long computeNextTimeMs(long previousTimeMs, long decidedTimeMs) {
+    return previousTimeMs - decidedTimeMs > MAX_LEAD_MS
+        ? decidedTimeMs
+        : Math.max(previousTimeMs, decidedTimeMs);
+  }
+}

@@ -1,0 +1,118 @@
+package org.wuhollow.orderer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.orderer.chain.BlockTime;
+import org.wuhollow.orderer.consensus.ProposalVerdict;
+import org.wuhollow.protocol.replication.OrderingValue;
+
+class BlockTimeTest {
+  private static final long THIRTY_DAYS_MS = 30 * 86_400_000L;
+  private static final long MAX_ERROR_MS = 1_000;
+
+  @ParameterizedTest
+  @CsvSource({"-31000, REFUSED", "-29000, ACCEPTED", "29000, ACCEPTED", "31000, REFUSED"})
+  void voterChecksTheTimeAgainstItsClock(long offsetMs, ProposalVerdict expected) {
+    SimulatedCluster cluster = SimulatedCluster.startByzantine();
+    OrderingValue value = cluster.createUndecidedValue();
+    assertThat(
+            cluster.checkProposal(
+                2,
+                value.toBuilder().setTimeMs(value.getTimeMs() + offsetMs).build().toByteString()))
+        .isEqualTo(expected);
+    assertThat(cluster.checkProposal(2, value.toBuilder().clearTimeMs().build().toByteString()))
+        .isEqualTo(ProposalVerdict.REFUSED);
+  }
+
+  @Test
+  void withheldCertificateGetsTheTimeOfItsDecision() {
+    SimulatedCluster cluster = SimulatedCluster.startByzantine();
+    cluster.filter = (_, _, message) -> !message.hasCertificate();
+    cluster.submit(2, 1, 0);
+    cluster.events.runFor(660_000);
+    cluster.filter = (_, _, _) -> true;
+    cluster.waitUntil(() -> !cluster.chain.isEmpty());
+    assertThat(getErrorMs(cluster)).isBetween(-MAX_ERROR_MS, 0L);
+  }
+
+  @Test
+  void leaderCannotMoveTheTimeBackWithinTheTolerance() {
+    assertThat(BlockTime.computeNextTimeMs(130_000, 70_000)).isEqualTo(130_000);
+    assertThat(BlockTime.computeNextTimeMs(130_001, 70_000)).isEqualTo(70_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raft", "bft"})
+  void peersOutvoteTheClocksOfAllOrderers(String plugin) {
+    SimulatedCluster cluster = new SimulatedCluster(plugin, 4, 1, limits -> limits).startAll();
+    reportPeerClocks(cluster, 4, 0);
+    setOrdererClocks(cluster, THIRTY_DAYS_MS);
+    cluster.orderBlocks(2, 1, 0);
+    assertThat(getErrorMs(cluster)).isBetween(-MAX_ERROR_MS, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {THIRTY_DAYS_MS, -THIRTY_DAYS_MS})
+  void halfOfTheOrganizationsCannotMoveTheTime(long offsetMs) {
+    SimulatedCluster cluster = SimulatedCluster.startByzantine();
+    reportPeerClocks(cluster, 4, 0);
+    reportPeerClocks(cluster, 3, offsetMs);
+    cluster.orderBlocks(2, 1, 0);
+    assertThat(getErrorMs(cluster)).isBetween(-MAX_ERROR_MS, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void timeThatIsAheadRecoversUnderRulesVersion2(int initialRulesVersion) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+                TestNetworks.createGenesis("bft", 4, initialRulesVersion, limits -> limits), 1)
+            .startAll();
+    setOrdererClocks(cluster, THIRTY_DAYS_MS);
+    cluster.orderBlocks(2, 1, 0);
+    assertThat(getErrorMs(cluster)).isGreaterThan(THIRTY_DAYS_MS - MAX_ERROR_MS);
+    setOrdererClocks(cluster, 0);
+    if (initialRulesVersion == 1) {
+      cluster.orderBlocks(2, 1, 0);
+      assertThat(getErrorMs(cluster)).isGreaterThan(THIRTY_DAYS_MS / 2);
+      cluster
+          .orderers
+          .get(1)
+          .submitConfigurationUpdate(
+              1,
+              TestNetworks.createUpdate(cluster.genesis, next -> next.setRulesVersion(2)),
+              _ -> {});
+      cluster.waitUntil(() -> cluster.orderers.get(2).getStatus().epoch() == 1);
+    }
+    cluster.orderBlocks(2, 1, 0);
+    assertThat(getErrorMs(cluster)).isBetween(-MAX_ERROR_MS, 0L);
+    cluster.assertAllAcceptedBundlesOrdered();
+  }
+
+  private static void setOrdererClocks(SimulatedCluster cluster, long offsetMs) {
+    cluster.orderers.keySet().forEach(id -> cluster.clockOffsetsMs.put(id, offsetMs));
+    cluster.events.runFor(2_000);
+  }
+
+  private static void reportPeerClocks(
+      SimulatedCluster cluster, int organizationCount, long offsetMs) {
+    for (Orderer orderer : cluster.orderers.values()) {
+      for (int id = 1; id <= organizationCount; id++) {
+        orderer.reportPeerClock(100 + id, getTrueTimeMs(cluster) + offsetMs);
+      }
+    }
+  }
+
+  private static long getErrorMs(SimulatedCluster cluster) {
+    return SimulatedCluster.decodeHeader(cluster.chain.lastEntry().getValue()).timeMs()
+        - getTrueTimeMs(cluster);
+  }
+
+  private static long getTrueTimeMs(SimulatedCluster cluster) {
+    return SimulatedCluster.WALL_TIME_MS + cluster.events.getTimeMs();
+  }
+}

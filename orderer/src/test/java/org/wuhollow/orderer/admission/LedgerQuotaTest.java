@@ -1,0 +1,58 @@
+package org.wuhollow.orderer.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.orderer.TestNetworks;
+import org.wuhollow.protocol.replication.AdmissionRate;
+
+/** Organization 1 offers 10 MB/s to each orderer that it uses, and may have 1 MB/s. */
+class LedgerQuotaTest {
+  @ParameterizedTest
+  @CsvSource({
+    "raft, 1, 0, 1.0",
+    "raft, 7, 0, 1.0",
+    "bft, 1, 0, 1.0",
+    "bft, 1, 2, 1.0",
+    "bft, 3, 0, 3.0",
+    "bft, 7, 0, 1.4"
+  })
+  void limitsTheSumOverAllOrderers(
+      String plugin, int usedCount, int liarCount, double expectedMbPerSecond) {
+    NetworkConfiguration genesis =
+        TestNetworks.createGenesis(
+            plugin, 7, limits -> limits.setMaxOrganizationBytesPerSecond(1_000_000));
+    List<LedgerQuota> quotas = Stream.generate(LedgerQuota::new).limit(usedCount).toList();
+    var falseRates =
+        List.of(
+            AdmissionRate.newBuilder()
+                .setOrganizationId(1)
+                .setBytesPerSecond(Long.MAX_VALUE)
+                .build());
+    long admittedBytes = 0;
+    for (long nowMs = 0; nowMs < 40_000; nowMs++) {
+      for (LedgerQuota quota : quotas) {
+        if (!quota.isExceeded(1, genesis, nowMs)) {
+          quota.recordAdmission(1, 10_000, nowMs);
+          admittedBytes += nowMs >= 20_000 ? 10_000 : 0;
+        }
+        for (int index = 0; nowMs % 250 == 0 && index < usedCount + liarCount; index++) {
+          if (index != quotas.indexOf(quota)) {
+            quota.recordReport(
+                index,
+                index < usedCount ? quotas.get(index).listRates(nowMs) : falseRates,
+                genesis,
+                nowMs);
+          }
+        }
+      }
+    }
+    assertThat(admittedBytes / 20e6)
+        .isBetween(0.95 * expectedMbPerSecond, 1.1 * expectedMbPerSecond);
+    assertThat(quotas.getFirst().isExceeded(2, genesis, 40_000)).isFalse();
+  }
+}
