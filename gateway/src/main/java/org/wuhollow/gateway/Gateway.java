@@ -1,5 +1,6 @@
 package org.wuhollow.gateway;
 
+import org.wuhollow.gateway.api.WarmUp;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -52,7 +53,7 @@ public final class Gateway implements AutoCloseable {
       metrics.addGauge("connections", server::getConnectionCount);
       metrics.addGauge("request.memory.bytes", limits.requestMemory()::getUsedBytes);
       metrics.addGauge("request.memory.limit.bytes", limits.requestMemory()::getMaxBytes);
-      health.start(() -> {});
+      health.start(() -> WarmUp.warmRequestPath(tls));
       uri = formatUri(settings, server.getAddress().getPort());
     } catch (IOException | RuntimeException e) {
       close();

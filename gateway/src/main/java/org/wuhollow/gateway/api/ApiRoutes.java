@@ -28,8 +28,6 @@ import org.wuhollow.transport.OrganizationDirectory;
 
 /** The route table. Every path under {@code /v1} needs a token. */
 public final class ApiRoutes {
-  private static final String CONTRACT_PATH = "/v1/contracts/{contract}";
-
   private final LedgerClient client;
   private final LedgerReader reader;
   private final HealthMonitor health;
@@ -37,6 +35,7 @@ public final class ApiRoutes {
   private final Authenticator authenticator;
   private final EnrollmentChecker enrollments;
   private final Router router = new Router();
+  private final TokenRouter tokenRouter;
 
   public ApiRoutes(
       OrganizationDirectory organization,
@@ -54,27 +53,20 @@ public final class ApiRoutes {
             new TokenStore(organization.getPath(), clock),
             name -> new ClientIdentity(name, organization.loadIdentityKey(name)),
             clock);
+    tokenRouter = new TokenRouter(router, authenticator);
     enrollments = new EnrollmentChecker(client);
   }
 
   public Router createRouter(MemoryBudget requestMemory) throws IOException {
-    addCallRoutes(requestMemory);
+    new ContractCalls(client, metrics).addRoutes(tokenRouter, requestMemory);
     addReadRoutes();
     addPublicRoutes();
     return router;
   }
 
-  private void addCallRoutes(MemoryBudget requestMemory) {
-    ContractCalls calls = new ContractCalls(client, metrics);
-    addRoute("POST", CONTRACT_PATH + "/transactions/{name}", calls::admitTransaction);
-    addRoute("GET", CONTRACT_PATH + "/queries/{name}", calls::admitQuery);
-    addRoute("POST", "/v1/batch", new BatchRoute(calls, authenticator, requestMemory)::admitBatch);
-    addRoute("POST", "/v1/references/cancel", calls::admitCancellation);
-  }
-
   private void addReadRoutes() {
     LedgerRoutes ledger = new LedgerRoutes(client, reader);
-    addLedgerRead(CONTRACT_PATH + "/reports/{name}", new ReportRoute(client, reader)::runReport);
+    addLedgerRead("/v1/contracts/{contract}/reports/{name}", new ReportRoute(client, reader)::runReport);
     addLedgerRead("/v1/blocks", ledger::listBlocks);
     addLedgerRead("/v1/blocks/{height}", ledger::getBlock);
     addLedgerRead("/v1/transactions/{id}", ledger::getTransaction);
@@ -85,7 +77,7 @@ public final class ApiRoutes {
     addBlockingRead("/v1/network", network::getNetwork);
     addBlockingRead("/v1/metrics", network::getMetrics);
     EventRoute events = new EventRoute(reader, this::checkAccess);
-    addRoute(
+    tokenRouter.addRoute(
         "GET",
         "/v1/events",
         (request, caller) ->
@@ -134,7 +126,7 @@ public final class ApiRoutes {
 
   /** {@code route} returns a {@link Response}, or a JSON document. */
   private void addBlockingRead(String pattern, BiFunction<Request, Caller, Object> route) {
-    addRoute(
+    tokenRouter.addRoute(
         "GET",
         pattern,
         (request, caller) ->
@@ -144,16 +136,6 @@ public final class ApiRoutes {
                   responder.sendResponse(
                       result instanceof Response response ? response : Response.ofJson(result));
                 }));
-  }
-
-  private void addRoute(
-      String method, String pattern, BiFunction<Request, Caller, Endpoint.Admission> route) {
-    router.addRoute(
-        method,
-        pattern,
-        request ->
-            route.apply(
-                request, authenticator.authenticateCaller(request.findHeader("authorization"))));
   }
 
   private static Endpoint.Admission admitBlocking(Consumer<Responder> action) {

@@ -1,5 +1,6 @@
 package org.wuhollow.gateway.api;
 
+import org.wuhollow.gateway.http.MemoryBudget;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -43,11 +44,14 @@ final class ContractCalls {
     this.metrics = metrics;
   }
 
-  Endpoint.Admission admitTransaction(Request request, Caller caller) {
-    return admitArguments(request, caller, this::submitTransaction);
+  void addRoutes(TokenRouter router, MemoryBudget requestMemory) {
+    router.addRoute("POST", "/v1/contracts/{contract}/transactions/{name}", (request, caller) -> admitArguments(request, caller, this::submitTransaction));
+    router.addRoute("GET", "/v1/contracts/{contract}/queries/{name}", this::admitQuery);
+    router.addRoute("POST", "/v1/batch", new BatchRoute(this, router.authenticator(), requestMemory)::admitBatch);
+    router.addRoute("POST", "/v1/references/cancel", this::admitCancellation);
   }
 
-  Endpoint.Admission admitQuery(Request request, Caller caller) {
+  private Endpoint.Admission admitQuery(Request request, Caller caller) {
     Call call =
         new Call(
             caller,
@@ -59,7 +63,7 @@ final class ContractCalls {
         responder -> evaluateQuery(call, responder::sendResponse));
   }
 
-  Endpoint.Admission admitCancellation(Request request, Caller caller) {
+  private Endpoint.Admission admitCancellation(Request request, Caller caller) {
     checkWritable(caller);
     String key = Parameters.parse(request, "key").getText("key");
     Duration timeout = CallOptions.parse(request).getTimeout(Operation.DEFAULT_TIMEOUT);

@@ -59,7 +59,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     public void writeHead(int status, Map<String, String> headers, int contentBytes) {
       HttpResponse head =
           new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
-      headers.forEach(head.headers()::add);
+      connection.getLoop().encodeHeaders(headers).forEach(head.headers()::add);
       head.headers().add(HttpHeaderNames.DATE, connection.getLoop().getDate());
       if (contentBytes >= 0) {
         head.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, contentBytes);

@@ -127,7 +127,7 @@ final class Http2Handler extends Http2ConnectionHandler {
       if (isWritable()) {
         Http2Headers head =
             new DefaultHttp2Headers(false).status(HttpResponseStatus.valueOf(status).codeAsText());
-        headers.forEach(head::add);
+        connection.getLoop().encodeHeaders(headers).forEach(head::add);
         head.add(HttpHeaderNames.DATE, connection.getLoop().getDate());
         if (contentBytes >= 0) {
           head.addInt(HttpHeaderNames.CONTENT_LENGTH, contentBytes);

@@ -115,13 +115,22 @@ public final class HttpServer implements AutoCloseable {
         .sslProvider(isNative ? SslProvider.OPENSSL : SslProvider.JDK)
         .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
         .applicationProtocolConfig(
-            new ApplicationProtocolConfig(
-                ApplicationProtocolConfig.Protocol.ALPN,
-                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+            createAlpn(
                 ApplicationProtocolNames.HTTP_2,
                 ApplicationProtocolNames.HTTP_1_1))
         .build();
+  }
+
+  static ApplicationProtocolConfig createAlpn(String... protocols) {
+    return new ApplicationProtocolConfig(ApplicationProtocolConfig.Protocol.ALPN, ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE, ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT, protocols);
+  }
+
+  EventLoopGroup getGroup() {
+    return group;
+  }
+
+  boolean hasTls() {
+    return tls != null;
   }
 
   public InetSocketAddress getAddress() {

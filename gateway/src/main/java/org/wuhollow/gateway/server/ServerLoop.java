@@ -1,5 +1,7 @@
 package org.wuhollow.gateway.server;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.util.AsciiString;
@@ -32,6 +34,8 @@ final class ServerLoop {
   private final BatchingWindow<Runnable> writes;
   private final Set<Connection> connections = new HashSet<>();
   private final Set<Connection> unflushedConnections = new LinkedHashSet<>();
+  private final Map<AsciiString, AsciiString> encodedHeaders = new LinkedHashMap<>();
+  private Map<String, String> lastHeaders = Map.of();
   private long unsentBytes;
   private long dateSecond;
   private AsciiString date = AsciiString.EMPTY_STRING;
@@ -89,6 +93,16 @@ final class ServerLoop {
 
   void recordWriteEnd(int byteCount) {
     unsentBytes -= byteCount;
+  }
+
+  /** Netty hashes and encodes a String anew for each response. Most responses share one map. */
+  Map<AsciiString, AsciiString> encodeHeaders(Map<String, String> headers) {
+    if (!headers.equals(lastHeaders)) {
+      lastHeaders = Map.copyOf(headers);
+      encodedHeaders.clear();
+      headers.forEach((name, value) -> encodedHeaders.put(AsciiString.of(name), AsciiString.of(value)));
+    }
+    return encodedHeaders;
   }
 
   /** Returns the value of the Date header. */
