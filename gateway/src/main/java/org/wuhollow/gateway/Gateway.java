@@ -1,6 +1,5 @@
 package org.wuhollow.gateway;
 
-import org.wuhollow.gateway.api.WarmUp;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -11,6 +10,7 @@ import java.util.Deque;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.gateway.api.ApiRoutes;
+import org.wuhollow.gateway.api.WarmUp;
 import org.wuhollow.gateway.http.Router;
 import org.wuhollow.gateway.metrics.GatewayMetrics;
 import org.wuhollow.gateway.metrics.HealthMonitor;

@@ -29,7 +29,7 @@ class LayeringTest {
     "grain, contract",
     "peer, protocol core storage transport node contract",
     "client, protocol core transport",
-    "gateway, protocol core transport client",
+    "gateway, protocol core transport client contract",
     "audit, protocol",
     "bench, protocol core storage transport node client contract grain"
   })

@@ -75,6 +75,11 @@ public final class LedgerReader implements AutoCloseable {
     }
   }
 
+  /** Returns the latest configuration verified so far, which covers every block that was read. */
+  public NetworkConfiguration getConfiguration() {
+    return client.getConfiguration();
+  }
+
   public Hash getGenesisHash() {
     return client.getConfiguration().getNetworkId();
   }

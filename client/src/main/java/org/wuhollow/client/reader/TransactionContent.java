@@ -81,7 +81,8 @@ public record TransactionContent(
         result == null ? ByteString.EMPTY : result.returnValue());
   }
 
-  private static List<KeyChange> listChanges(TransactionResult result) {
+  /** Returns the changes of a result, such as that of a simulation. */
+  public static List<KeyChange> listChanges(TransactionResult result) {
     List<KeyChange> changes = new ArrayList<>();
     for (KeyEntry entry : result.keys()) {
       Change change = entry.change();

@@ -66,7 +66,8 @@ public final class ApiRoutes {
 
   private void addReadRoutes() {
     LedgerRoutes ledger = new LedgerRoutes(client, reader);
-    addLedgerRead("/v1/contracts/{contract}/reports/{name}", new ReportRoute(client, reader)::runReport);
+    addLedgerRead(
+        "/v1/contracts/{contract}/reports/{name}", new ReportRoute(client, reader)::runReport);
     addLedgerRead("/v1/blocks", ledger::listBlocks);
     addLedgerRead("/v1/blocks/{height}", ledger::getBlock);
     addLedgerRead("/v1/transactions/{id}", ledger::getTransaction);

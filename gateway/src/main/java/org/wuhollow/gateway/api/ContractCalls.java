@@ -1,6 +1,5 @@
 package org.wuhollow.gateway.api;
 
-import org.wuhollow.gateway.http.MemoryBudget;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +12,7 @@ import org.wuhollow.client.Query;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.http.Endpoint;
 import org.wuhollow.gateway.http.Json;
+import org.wuhollow.gateway.http.MemoryBudget;
 import org.wuhollow.gateway.http.Parameters;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.ProblemCode;
@@ -45,9 +45,15 @@ final class ContractCalls {
   }
 
   void addRoutes(TokenRouter router, MemoryBudget requestMemory) {
-    router.addRoute("POST", "/v1/contracts/{contract}/transactions/{name}", (request, caller) -> admitArguments(request, caller, this::submitTransaction));
+    router.addRoute(
+        "POST",
+        "/v1/contracts/{contract}/transactions/{name}",
+        (request, caller) -> admitArguments(request, caller, this::submitTransaction));
     router.addRoute("GET", "/v1/contracts/{contract}/queries/{name}", this::admitQuery);
-    router.addRoute("POST", "/v1/batch", new BatchRoute(this, router.authenticator(), requestMemory)::admitBatch);
+    router.addRoute(
+        "POST",
+        "/v1/batch",
+        new BatchRoute(this, router.authenticator(), requestMemory)::admitBatch);
     router.addRoute("POST", "/v1/references/cancel", this::admitCancellation);
   }
 

@@ -1,14 +1,21 @@
 package org.wuhollow.gateway.api;
 
-import org.wuhollow.gateway.access.Authenticator;
 import java.util.function.BiFunction;
+import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.http.Endpoint;
 import org.wuhollow.gateway.http.Request;
 import org.wuhollow.gateway.http.Router;
+
 /** Adds the routes that need a token. */
 record TokenRouter(Router router, Authenticator authenticator) {
-  void addRoute(String method, String pattern, BiFunction<Request, Caller, Endpoint.Admission> route) {
-    router.addRoute(method, pattern, request -> route.apply(request, authenticator.authenticateCaller(request.findHeader("authorization"))));
+  void addRoute(
+      String method, String pattern, BiFunction<Request, Caller, Endpoint.Admission> route) {
+    router.addRoute(
+        method,
+        pattern,
+        request ->
+            route.apply(
+                request, authenticator.authenticateCaller(request.findHeader("authorization"))));
   }
 }

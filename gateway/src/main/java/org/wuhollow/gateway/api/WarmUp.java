@@ -1,40 +1,41 @@
 package org.wuhollow.gateway.api;
 
-import org.wuhollow.gateway.access.Authenticator;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
-import org.wuhollow.client.ClientIdentity;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import java.time.Duration;
-import java.nio.file.Files;
 import io.netty.handler.codec.http.FullHttpRequest;
-import org.wuhollow.gateway.metrics.GatewayMetrics;
-import org.wuhollow.core.crypto.Hash;
 import io.netty.handler.codec.http.HttpMethod;
-import org.wuhollow.gateway.server.HttpServer;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.time.InstantSource;
-import org.wuhollow.client.LedgerClient;
-import org.wuhollow.gateway.server.LoopbackClient;
-import org.jspecify.annotations.Nullable;
-import org.wuhollow.client.Outcome;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.wuhollow.client.QueryResult;
-import org.wuhollow.gateway.http.Router;
-import org.wuhollow.gateway.server.ServerLimits;
-import org.wuhollow.core.crypto.SigningKey;
-import io.netty.handler.ssl.SslContext;
-import java.util.stream.Stream;
-import org.wuhollow.gateway.access.TokenStore;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Collections;
 import java.util.UUID;
-import java.io.UncheckedIOException;
-import io.netty.buffer.Unpooled;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.lang.reflect.Proxy;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.Outcome;
+import org.wuhollow.client.QueryResult;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.gateway.access.Authenticator;
+import org.wuhollow.gateway.access.TokenStore;
+import org.wuhollow.gateway.http.Router;
+import org.wuhollow.gateway.metrics.GatewayMetrics;
+import org.wuhollow.gateway.server.HttpServer;
+import org.wuhollow.gateway.server.LoopbackClient;
+import org.wuhollow.gateway.server.ServerLimits;
 
 /**
  * Runs the request path until the JIT compiler has compiled it. It uses a temporary loopback server
@@ -45,7 +46,8 @@ public final class WarmUp {
   private static final int HTTP2_REQUEST_COUNT = 15_000;
   private static final int BATCH_SIZE = 50;
   private static final int QUERY_INTERVAL = 4;
-  private static final String ARGUMENTS = "{\"warehouse\":\"warehouse1\",\"serial\":\"4321\",\"price\":\"22362.50\",\"account\":\"main\"}";
+  private static final String ARGUMENTS =
+      "{\"warehouse\":\"warehouse1\",\"serial\":\"4321\",\"price\":\"22362.50\",\"account\":\"main\"}";
 
   /** Compiled code belongs to the JVM, and not to one gateway. */
   private static boolean hasRun;
@@ -73,15 +75,27 @@ public final class WarmUp {
     }
   }
 
-  private static void sendRequests(@Nullable SslContext tls, TokenStore store, GatewayMetrics metrics) throws IOException {
+  private static void sendRequests(
+      @Nullable SslContext tls, TokenStore store, GatewayMetrics metrics) throws IOException {
     String token = store.createToken("warm-up", false, Duration.ofHours(1)).text();
-    Authenticator authenticator = new Authenticator(store, name -> new ClientIdentity(name, SigningKey.generate()), InstantSource.system());
+    Authenticator authenticator =
+        new Authenticator(
+            store, name -> new ClientIdentity(name, SigningKey.generate()), InstantSource.system());
     ServerLimits limits = ServerLimits.createDefaults();
     Router router = new Router();
-    new ContractCalls(createStubClient(), metrics).addRoutes(new TokenRouter(router, authenticator), limits.requestMemory());
-    try (HttpServer server = new HttpServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls, router, limits, metrics::recordResponse)) {
-      LoopbackClient.sendRequests(server, false, HTTP1_REQUEST_COUNT, index -> createRequest(index, token));
-      LoopbackClient.sendRequests(server, true, HTTP2_REQUEST_COUNT, index -> createRequest(index, token));
+    new ContractCalls(createStubClient(), metrics)
+        .addRoutes(new TokenRouter(router, authenticator), limits.requestMemory());
+    try (HttpServer server =
+        new HttpServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            tls,
+            router,
+            limits,
+            metrics::recordResponse)) {
+      LoopbackClient.sendRequests(
+          server, false, HTTP1_REQUEST_COUNT, index -> createRequest(index, token));
+      LoopbackClient.sendRequests(
+          server, true, HTTP2_REQUEST_COUNT, index -> createRequest(index, token));
     }
   }
 
@@ -89,10 +103,16 @@ public final class WarmUp {
     String key = new UUID(index, index).toString();
     FullHttpRequest request;
     if (index % BATCH_SIZE == 0) {
-      String item = "{\"contract\":\"c\",\"transaction\":\"t\",\"idempotency_key\":\"%s\",\"arguments\":%s,\"token\":\"%s\"}".formatted(key, ARGUMENTS, token);
+      String item =
+          "{\"contract\":\"c\",\"transaction\":\"t\",\"idempotency_key\":\"%s\",\"arguments\":%s,\"token\":\"%s\"}"
+              .formatted(key, ARGUMENTS, token);
       request = createPost("/v1/batch", Collections.nCopies(BATCH_SIZE, item).toString());
     } else if (index % QUERY_INTERVAL == 0) {
-      request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/contracts/c/queries/q?warehouse=w&serial=" + index);
+      request =
+          new DefaultFullHttpRequest(
+              HttpVersion.HTTP_1_1,
+              HttpMethod.GET,
+              "/v1/contracts/c/queries/q?warehouse=w&serial=" + index);
     } else {
       request = createPost("/v1/contracts/c/transactions/t", ARGUMENTS);
       request.headers().add("idempotency-key", key);
@@ -102,13 +122,23 @@ public final class WarmUp {
   }
 
   private static FullHttpRequest createPost(String path, String body) {
-    FullHttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, path, Unpooled.wrappedBuffer(body.getBytes(UTF_8)));
-    request.headers().add("content-type", "application/json").addInt("content-length", request.content().readableBytes());
+    FullHttpRequest request =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1,
+            HttpMethod.POST,
+            path,
+            Unpooled.wrappedBuffer(body.getBytes(UTF_8)));
+    request
+        .headers()
+        .add("content-type", "application/json")
+        .addInt("content-length", request.content().readableBytes());
     return request;
   }
 
   private static LedgerClient createStubClient() {
-    Outcome outcome = new Outcome.Committed(Hash.fromBytes(ByteString.copyFrom(new byte[Hash.BYTES])), 1, 0, ByteString.EMPTY, 1);
+    Outcome outcome =
+        new Outcome.Committed(
+            Hash.fromBytes(ByteString.copyFrom(new byte[Hash.BYTES])), 1, 0, ByteString.EMPTY, 1);
     QueryResult result = new QueryResult(ByteString.copyFromUtf8(ARGUMENTS), 1);
     return (LedgerClient)
         Proxy.newProxyInstance(

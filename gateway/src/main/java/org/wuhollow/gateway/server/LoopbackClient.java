@@ -1,32 +1,32 @@
 package org.wuhollow.gateway.server;
 
-import io.netty.handler.ssl.ApplicationProtocolNames;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
-import io.netty.handler.codec.http2.DefaultHttp2Connection;
-import java.time.Duration;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpScheme;
+import io.netty.handler.codec.http2.DefaultHttp2Connection;
+import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.HttpToHttp2ConnectionHandlerBuilder;
-import java.io.IOException;
 import io.netty.handler.codec.http2.InboundHttp2ToHttpAdapterBuilder;
-import java.util.function.IntFunction;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import javax.net.ssl.SSLException;
 
 /** Sends the warm-up's requests to a server of this process, on one connection. */
@@ -46,7 +46,12 @@ public final class LoopbackClient extends SimpleChannelInboundHandler<FullHttpRe
   }
 
   /** Returns once all requests have the status 200. {@code requestFactory} gets their indexes. */
-  public static void sendRequests(HttpServer server, boolean isHttp2, int requestCount, IntFunction<FullHttpRequest> requestFactory) throws IOException {
+  public static void sendRequests(
+      HttpServer server,
+      boolean isHttp2,
+      int requestCount,
+      IntFunction<FullHttpRequest> requestFactory)
+      throws IOException {
     LoopbackClient client = new LoopbackClient(requestCount, requestFactory);
     Channel channel =
         new Bootstrap()
@@ -57,16 +62,24 @@ public final class LoopbackClient extends SimpleChannelInboundHandler<FullHttpRe
                   @Override
                   protected void initChannel(Channel created) throws SSLException {
                     if (server.hasTls()) {
-                      created.pipeline().addLast(createTlsContext(isHttp2).newHandler(created.alloc()));
+                      created
+                          .pipeline()
+                          .addLast(createTlsContext(isHttp2).newHandler(created.alloc()));
                     }
-                    created.pipeline().addLast(isHttp2 ? createHttp2Codec() : new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), client);
+                    created
+                        .pipeline()
+                        .addLast(
+                            isHttp2 ? createHttp2Codec() : new HttpClientCodec(),
+                            new HttpObjectAggregator(MAX_RESPONSE_BYTES),
+                            client);
                   }
                 })
             .connect(server.getAddress())
             .channel();
     channel.closeFuture().awaitUninterruptibly(TIMEOUT.toMillis());
     if (client.answeredCount.get() < requestCount) {
-      throw new IOException("only " + client.answeredCount + " of " + requestCount + " requests succeeded");
+      throw new IOException(
+          "only " + client.answeredCount + " of " + requestCount + " requests succeeded");
     }
   }
 
@@ -77,7 +90,8 @@ public final class LoopbackClient extends SimpleChannelInboundHandler<FullHttpRe
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
-    if (!response.status().equals(HttpResponseStatus.OK) || answeredCount.incrementAndGet() == requestCount) {
+    if (!response.status().equals(HttpResponseStatus.OK)
+        || answeredCount.incrementAndGet() == requestCount) {
       var _ = context.close();
     }
   }
@@ -100,7 +114,10 @@ public final class LoopbackClient extends SimpleChannelInboundHandler<FullHttpRe
         .connection(connection)
         .httpScheme(HttpScheme.HTTPS)
         .gracefulShutdownTimeoutMillis(0)
-        .frameListener(new InboundHttp2ToHttpAdapterBuilder(connection).maxContentLength(MAX_RESPONSE_BYTES).build())
+        .frameListener(
+            new InboundHttp2ToHttpAdapterBuilder(connection)
+                .maxContentLength(MAX_RESPONSE_BYTES)
+                .build())
         .build();
   }
 
@@ -109,7 +126,9 @@ public final class LoopbackClient extends SimpleChannelInboundHandler<FullHttpRe
     return SslContextBuilder.forClient()
         .trustManager(InsecureTrustManagerFactory.INSTANCE)
         .endpointIdentificationAlgorithm(null)
-        .applicationProtocolConfig(HttpServer.createAlpn(isHttp2 ? ApplicationProtocolNames.HTTP_2 : ApplicationProtocolNames.HTTP_1_1))
+        .applicationProtocolConfig(
+            HttpServer.createAlpn(
+                isHttp2 ? ApplicationProtocolNames.HTTP_2 : ApplicationProtocolNames.HTTP_1_1))
         .build();
   }
 }

@@ -52,6 +52,11 @@ final class Pipelines {
     }
 
     @Override
+    protected void handshakeFailure(ChannelHandlerContext context, Throwable cause) {
+      closeFailedConnection(context, cause);
+    }
+
+    @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       closeFailedConnection(context, cause);
     }

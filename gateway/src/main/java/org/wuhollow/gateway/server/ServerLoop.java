@@ -1,7 +1,5 @@
 package org.wuhollow.gateway.server;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.util.AsciiString;
@@ -11,8 +9,10 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -100,7 +100,8 @@ final class ServerLoop {
     if (!headers.equals(lastHeaders)) {
       lastHeaders = Map.copyOf(headers);
       encodedHeaders.clear();
-      headers.forEach((name, value) -> encodedHeaders.put(AsciiString.of(name), AsciiString.of(value)));
+      headers.forEach(
+          (name, value) -> encodedHeaders.put(AsciiString.of(name), AsciiString.of(value)));
     }
     return encodedHeaders;
   }
