@@ -169,19 +169,20 @@ public final class PeerNode implements AutoCloseable {
     var references = new OrganizationReferences(context, self.getOrganizationId(), ledger);
     resources.push(references);
     missingReferenceHeights = references::listMissingHeights;
+    var blocks = new BlockSource(ledger::getFirstHeight, ledger::readBlock);
     SessionService sessions =
         SessionService.start(
             context,
             self.getOrganizationId(),
             ledger,
-            new BundledContracts(ServiceLoader.load(Contract.class)));
+            new SessionService.Sources(new BundledContracts(ServiceLoader.load(Contract.class)), blocks, references));
     resources.push(sessions);
     InspectionService inspection =
         new InspectionService(
             context,
             self.getOrganizationId(),
             ledger,
-            new BlockSource(ledger::getFirstHeight, ledger::readBlock),
+            blocks,
             ServiceLoader.load(Contract.class));
     resources.push(inspection);
     hotKeys = sessions::describeHotKeys;

@@ -1,40 +1,58 @@
 package org.wuhollow.peer.endorse;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.block.StoredTransaction;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.VerifyingKey;
+import org.wuhollow.core.transaction.Authorization;
+import org.wuhollow.core.transaction.Delegation;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.SessionSignature;
+import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
-import org.wuhollow.peer.state.StateEntry;
-import org.wuhollow.protocol.ClientRecord;
 import org.wuhollow.protocol.Failure;
-import org.wuhollow.protocol.Organization;
+import org.wuhollow.storage.DamagedLogException;
+import org.wuhollow.transport.Budget;
 
 /** Checks who sent a proposal or query, and when. Thread-safe. */
 public final class Authenticator {
-  static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
-  private static final int MAX_CACHED_KEYS = 65_536;
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
+  private static final int HEAP_BYTES_PER_ENTRY = 512;
 
-  /** An authenticated creator, with the version of its identity record. */
-  record Creator(Set<String> roles, long identityVersion) {}
+  /**
+   * A session key that has signed the IDs of all delegated proposals of a request.
+   *
+   * @param digest what the endorsement covers
+   */
+  record VerifiedSession(VerifyingKey key, Hash digest) {}
 
-  private record Credential(VerifyingKey key, Set<String> roles, boolean isRevoked) {}
+  private record DelegationKey(
+      String identity,
+      long identityVersion,
+      VerifyingKey sessionKey,
+      Authorization authorization) {}
 
   private final InstantSource clock;
-  private final Map<ByteString, Credential> credentialsByRecord = new ConcurrentHashMap<>();
+  private final CredentialStore credentials;
+  private final BlockSource blocks;
+  private final OrganizationCache<ByteString, VerifyingKey> sessionKeys;
+  private final OrganizationCache<DelegationKey, Delegation> delegations;
 
-  public Authenticator(InstantSource clock) {
+  public Authenticator(InstantSource clock, BlockSource blocks, Budget cacheBudget) {
     this.clock = clock;
+    this.blocks = blocks;
+    credentials = new CredentialStore(cacheBudget);
+    sessionKeys = new OrganizationCache<>(cacheBudget);
+    delegations = new OrganizationCache<>(cacheBudget);
   }
 
   /** Rivals see proposals too, so only the creator's organization may present one. */
@@ -50,94 +68,151 @@ public final class Authenticator {
     }
   }
 
-  Creator authenticate(
+  /** Returns the inline delegation of the entry at {@code position}, if that has a verdict. */
+  public static Authorization.@Nullable InlineDelegation findRecordedDelegation(
+      BlockSource blocks, long position, long maxHeight) {
+    long height = Versions.getHeight(position);
+    if (height < Math.max(1, blocks.getFirstHeight()) || height > maxHeight) {
+      return null;
+    }
+    int index = Versions.getTransactionIndex(position);
+    try {
+      for (StoredTransaction stored :
+          StoredTransaction.decodeRange(blocks.readBlock(height), index, index + 1)) {
+        if (stored.entry() != null
+            && ValidityFlags.isFinal(stored.flag())
+            && stored.entry().authorization() instanceof Authorization.InlineDelegation inline) {
+          return inline;
+        }
+      }
+      return null;
+    } catch (DamagedLogException e) {
+      return null;
+    }
+  }
+
+  VerifiedSession verifySession(
+      Hash networkId, int organizationId, ByteString encoded, List<Hash> delegatedIds) {
+    try {
+      SessionSignature session = SessionSignature.decode(delegatedIds.size(), encoded);
+      VerifyingKey key = sessionKeys.get(organizationId, session.sessionKey());
+      if (key == null) {
+        key = VerifyingKey.fromBytes(ByteString.copyFrom(session.sessionKey().toByteArray()));
+        sessionKeys.put(organizationId, key.getBytes(), key, HEAP_BYTES_PER_ENTRY);
+      }
+      Hash idsDigest = session.computeIdsDigest(delegatedIds);
+      if (!key.verify(SignatureDomain.SESSION, networkId, idsDigest, session.signature())) {
+        throw new RequestFailure(
+            Failure.Code.UNAUTHORIZED,
+            "the session key did not sign the IDs of the request's delegated proposals");
+      }
+      return new VerifiedSession(key, session.computeSessionDigest(idsDigest));
+    } catch (MalformedDataException e) {
+      throw new RequestFailure(
+          Failure.Code.INVALID_REQUEST, "the session signature is malformed: " + e.getMessage());
+    }
+  }
+
+  Credential authenticateSignature(
       LedgerSnapshot snapshot,
       Proposal proposal,
       SignatureDomain domain,
       ByteString payload,
       ByteString signature) {
-    checkTimestamp(proposal.timestampMs());
+    Credential creator = loadCreator(snapshot, proposal);
     NetworkConfiguration configuration = snapshot.getConfiguration();
-    Organization organization = configuration.findOrganization(proposal.organizationId());
-    if (organization == null) {
-      throw createFailure(proposal, configuration, "is of no member");
+    if (!creator.hasSigned(domain, configuration.getNetworkId(), payload, signature)) {
+      throw new RequestFailure(
+          Failure.Code.UNAUTHORIZED,
+          CredentialStore.describeIdentity(
+                  configuration, proposal.organizationId(), proposal.identity())
+              + " did not sign the request: the signature is missing, or is by another key or for"
+              + " another network");
     }
-    StateEntry entry = snapshot.get(proposal.createIdentityKey());
-    List<Credential> credentials;
-    if (proposal.identity().equals(Proposal.ADMIN_IDENTITY)) {
-      credentials =
-          organization.getAdminKeysList().stream()
-              .map(
-                  key ->
-                      loadCredential(
-                          ClientRecord.newBuilder().setPublicKey(key).build().toByteString()))
-              .toList();
-    } else if (entry == null) {
-      throw createFailure(proposal, configuration, "is not enrolled");
-    } else {
-      credentials = List.of(loadCredential(entry.value()));
-    }
-    for (Credential credential : credentials) {
-      if (credential.isRevoked()) {
-        throw createFailure(proposal, configuration, "is revoked");
-      }
-      if (credential.key().verify(domain, configuration.getNetworkId(), payload, signature)) {
-        return new Creator(credential.roles(), entry == null ? Versions.ABSENT : entry.version());
-      }
-    }
-    throw createFailure(
-        proposal,
-        configuration,
-        "did not sign the request: the signature is missing, or is by another key or for another network");
+    return creator;
   }
 
-  private void checkTimestamp(long timestampMs) {
+  Credential authenticateDelegation(
+      LedgerSnapshot snapshot,
+      Proposal proposal,
+      Authorization authorization,
+      VerifiedSession session) {
+    if (proposal.identity().equals(Proposal.ADMIN_IDENTITY)) {
+      throw new RequestFailure(Failure.Code.UNAUTHORIZED, "identity admin cannot delegate");
+    }
+    Credential creator = loadCreator(snapshot, proposal);
+    Delegation delegation = loadDelegation(snapshot, proposal, creator, authorization, session.key());
+    if (!delegation.isValidAt(proposal.timestampMs()) || clock.millis() > delegation.expiryMs()) {
+      throw new RequestFailure(
+          Failure.Code.UNAUTHORIZED,
+          "the delegation is valid only in the hour up to expiry_ms " + delegation.expiryMs());
+    }
+    return creator;
+  }
+
+  private Delegation loadDelegation(
+      LedgerSnapshot snapshot,
+      Proposal proposal,
+      Credential creator,
+      Authorization authorization,
+      VerifyingKey sessionKey) {
+    var key =
+        new DelegationKey(
+            proposal.identity(), creator.identityVersion(), sessionKey, authorization);
+    Delegation delegation = delegations.get(proposal.organizationId(), key);
+    if (delegation == null) {
+      delegation = verifyDelegation(snapshot, proposal.organizationId(), creator, key);
+      delegations.put(proposal.organizationId(), key, delegation, HEAP_BYTES_PER_ENTRY);
+    }
+    return delegation;
+  }
+
+  private Delegation verifyDelegation(
+      LedgerSnapshot snapshot, int organizationId, Credential creator, DelegationKey key) {
+    Authorization resolved =
+        key.authorization() instanceof Authorization.RecordedDelegation(long position)
+            ? findRecordedDelegation(blocks, position, snapshot.getHeight())
+            : key.authorization();
+    if (!(resolved instanceof Authorization.InlineDelegation(long expiryMs, ByteString signature))) {
+      throw new RequestFailure(
+          Failure.Code.UNAUTHORIZED,
+          "the peer holds no decided entry with an inline delegation at the named position");
+    }
+    var delegation =
+        new Delegation(
+            organizationId,
+            key.identity(),
+            key.identityVersion(),
+            key.sessionKey().getBytes(),
+            expiryMs);
+    Hash networkId = snapshot.getConfiguration().getNetworkId();
+    if (!creator.hasSigned(SignatureDomain.DELEGATION, networkId, delegation.encode(), signature)) {
+      throw new RequestFailure(
+          Failure.Code.UNAUTHORIZED,
+          "identity "
+              + key.identity()
+              + " did not delegate to the session key at its current version, "
+              + key.identityVersion());
+    }
+    return delegation;
+  }
+
+  private Credential loadCreator(LedgerSnapshot snapshot, Proposal proposal) {
+    checkTimestamp(proposal.timestampMs(), clock);
+    return credentials.loadCredential(snapshot, proposal.organizationId(), proposal.identity());
+  }
+
+  /** Throws CLOCK_SKEW unless {@code timestampMs} is close to the time of {@code clock}. */
+  public static void checkTimestamp(long timestampMs, InstantSource clock) {
     long skewMs = timestampMs - clock.millis();
     if (Math.abs(skewMs) > MAX_CLOCK_SKEW.toMillis()) {
       throw new RequestFailure(
-          Failure.Code.INVALID_REQUEST,
+          Failure.Code.CLOCK_SKEW,
           "the timestamp differs from the peer's clock by "
               + skewMs / 1000
               + " s, and the limit is "
               + MAX_CLOCK_SKEW.toSeconds()
               + " s; synchronize the clocks");
     }
-  }
-
-  private Credential loadCredential(ByteString recordBytes) {
-    Credential credential = credentialsByRecord.get(recordBytes);
-    if (credential == null) {
-      credential = decodeCredential(recordBytes);
-      if (credentialsByRecord.size() >= MAX_CACHED_KEYS) {
-        credentialsByRecord.clear();
-      }
-      credentialsByRecord.put(recordBytes, credential);
-    }
-    return credential;
-  }
-
-  private static Credential decodeCredential(ByteString recordBytes) {
-    try {
-      ClientRecord client = ClientRecord.parseFrom(recordBytes);
-      return new Credential(
-          VerifyingKey.fromEnrolledBytes(client.getPublicKey()),
-          Set.copyOf(client.getRolesList()),
-          client.getIsRevoked());
-    } catch (InvalidProtocolBufferException | MalformedDataException e) {
-      throw new RequestFailure(
-          Failure.Code.UNAUTHORIZED, "the identity's record is malformed: " + e.getMessage());
-    }
-  }
-
-  private static RequestFailure createFailure(
-      Proposal proposal, NetworkConfiguration configuration, String cause) {
-    return new RequestFailure(
-        Failure.Code.UNAUTHORIZED,
-        "identity "
-            + proposal.identity()
-            + " of "
-            + configuration.getOrganizationName(proposal.organizationId())
-            + " "
-            + cause);
   }
 }

@@ -1,50 +1,64 @@
 package org.wuhollow.peer.endorse;
 
+import org.wuhollow.peer.reference.ReferenceChecker;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.spi.SimulationResult;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.VerifyingKey;
+import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
-import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.ProposalOutcome;
 import org.wuhollow.protocol.SignedProposal;
-import org.wuhollow.protocol.TransactionStatus;
-import org.wuhollow.protocol.ValidityFlag;
 
 /** Decides which proposals of a request this peer endorses. Thread-safe. */
 public final class Endorser {
   /**
    * The decisions on one request.
    *
-   * @param leafHashes those of the endorsed proposals, in order
+   * @param subsetDigest what to sign, or null if no proposal is endorsed
    */
-  public record Decisions(List<ProposalOutcome> outcomes, List<Hash> leafHashes) {}
+  public record Decisions(List<ProposalOutcome> outcomes, @Nullable Hash subsetDigest) {}
 
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
+  private static final int MAX_RECORDED_MESSAGE_LENGTH = 1_024;
+
+  private record EncodedResult(TransactionResult result, ByteString bytes) {}
 
   private final int organizationId;
   private final Authenticator authenticator;
   private final FunctionRunner runner;
+  private final ReferenceChecker references;
   private final KeyClaims claims;
 
   public Endorser(
-      int organizationId, Authenticator authenticator, FunctionRunner runner, KeyClaims claims) {
+      int organizationId,
+      Authenticator authenticator,
+      FunctionRunner runner,
+      ReferenceChecker references,
+      KeyClaims claims) {
     this.organizationId = organizationId;
     this.authenticator = authenticator;
     this.runner = runner;
+    this.references = references;
     this.claims = claims;
   }
 
@@ -52,93 +66,218 @@ public final class Endorser {
     return claims.hasExactReaders();
   }
 
+  /** Throws {@link RequestFailure} if the whole request is refused. */
   public Decisions executeProposals(
-      LedgerSnapshot snapshot,
-      int connectionOrganizationId,
-      List<SignedProposal> proposals,
-      long deadlineNanos) {
-    Decisions decisions =
-        new Decisions(new ArrayList<>(proposals.size()), new ArrayList<>(proposals.size()));
-    int responseBytes = 0;
-    for (SignedProposal signed : proposals) {
-      ProposalOutcome.Builder outcome = ProposalOutcome.newBuilder();
-      try {
-        if (responseBytes > MAX_RESPONSE_BYTES) {
-          throw new RequestFailure(Failure.Code.OVERLOADED, "the response is full");
+      LedgerSnapshot snapshot, Requester requester, EndorseRequest request, long deadlineNanos) {
+    int rulesVersion = snapshot.getConfiguration().getMessage().getRulesVersion();
+    if (rulesVersion != NetworkConfiguration.RULES_VERSION) {
+      throw new RequestFailure(
+          Failure.Code.UNAVAILABLE,
+          "the network has rules_version "
+              + rulesVersion
+              + ", and this release endorses only under "
+              + NetworkConfiguration.RULES_VERSION
+              + "; the members must approve the upgrade (see CHANGELOG.md)");
+    }
+    return new Execution(snapshot, requester, request).decideProposals(deadlineNanos);
+  }
+
+  /** The work on one request. */
+  private final class Execution {
+    private final LedgerSnapshot snapshot;
+    private final NetworkConfiguration configuration;
+    private final Requester requester;
+    private final List<SignedProposal> proposals;
+    private final List<Hash> ids;
+    private final List<Hash> leafHashes;
+    private final Authenticator.@Nullable VerifiedSession session;
+
+    Execution(LedgerSnapshot snapshot, Requester requester, EndorseRequest request) {
+      this.snapshot = snapshot;
+      this.requester = requester;
+      configuration = snapshot.getConfiguration();
+      proposals = request.getProposalsList();
+      ids = new ArrayList<>(proposals.size());
+      leafHashes = new ArrayList<>(proposals.size());
+      List<Hash> delegatedIds = new ArrayList<>(proposals.size());
+      for (SignedProposal signed : proposals) {
+        ids.add(computeId(configuration.getNetworkId(), signed));
+        if (!signed.getDelegation().isEmpty()) {
+          delegatedIds.add(ids.getLast());
         }
-        RequestFailure.checkDeadline(deadlineNanos);
-        decisions
-            .leafHashes()
-            .add(endorseProposal(snapshot, connectionOrganizationId, signed, outcome));
-        responseBytes += outcome.getResult().size();
-      } catch (RequestFailure e) {
-        outcome.setFailure(e.getFailure());
       }
-      decisions.outcomes().add(outcome.build());
+      session =
+          delegatedIds.isEmpty() && request.getSession().isEmpty()
+              ? null
+              : authenticator.verifySession(
+                  configuration.getNetworkId(),
+                  requester.getOrganizationId(),
+                  request.getSession(),
+                  delegatedIds);
     }
-    return decisions;
+
+    Decisions decideProposals(long deadlineNanos) {
+      List<ProposalOutcome> outcomes = new ArrayList<>(proposals.size());
+      int responseBytes = 0;
+      for (int i = 0; i < proposals.size(); i++) {
+        try {
+          if (responseBytes > MAX_RESPONSE_BYTES) {
+            throw new RequestFailure(Failure.Code.OVERLOADED, "the response is full");
+          }
+          RequestFailure.checkDeadline(deadlineNanos);
+          outcomes.add(decideProposal(proposals.get(i), ids.get(i)));
+        } catch (RequestFailure e) {
+          outcomes.add(ProposalOutcome.newBuilder().setFailure(e.getFailure()).build());
+        }
+        responseBytes += outcomes.getLast().getSerializedSize();
+      }
+      Hash sessionDigest = session == null ? null : session.digest();
+      return new Decisions(
+          outcomes,
+          leafHashes.isEmpty() ? null : Endorsement.computeSubsetDigest(sessionDigest, leafHashes));
+    }
+
+    private ProposalOutcome decideProposal(SignedProposal signed, Hash id) {
+      Proposal proposal = FunctionRunner.decodeProposal(signed.getProposal(), configuration);
+      Authenticator.checkConnection(proposal, requester.getOrganizationId(), configuration);
+      Authorization authorization = decodeAuthorization(signed);
+      if (signed.getIsCancellation()) {
+        // The connection is enough: the creator can have been revoked, and the timestamp be old.
+        Authenticator.checkConnection(proposal, organizationId, configuration);
+        leafHashes.add(BundleEntry.computeLeafHash(id, authorization, ByteString.EMPTY));
+        return ProposalOutcome.getDefaultInstance();
+      }
+      checkExpiry(proposal.expiryHeight(), snapshot);
+      Credential creator =
+          authorization.isDelegated()
+              ? authenticator.authenticateDelegation(
+                  snapshot, proposal, authorization, Objects.requireNonNull(session))
+              : authenticator.authenticateSignature(
+                  snapshot,
+                  proposal,
+                  SignatureDomain.PROPOSAL,
+                  id.toByteString(),
+                  signed.getSignature());
+      checkReference(proposal);
+      EncodedResult encoded = computeResult(signed, proposal, id, creator);
+      if (!signed.getIsSimulation()) {
+        Hash leafHash = BundleEntry.computeLeafHash(id, authorization, encoded.bytes());
+        checkExpectation(signed.getExpectedLeafHash(), leafHash, encoded.result());
+        claims.claimKeys(new KeyClaims.Attempt(id, proposal, requester, snapshot.getHeight()), encoded.result().keys(), configuration.getGuardRules(proposal.contractId()));
+leafHashes.add(leafHash);
+      }
+      return signed.getExpectedLeafHash().isEmpty()
+          ? ProposalOutcome.newBuilder().setResult(encoded.bytes()).build()
+          : ProposalOutcome.getDefaultInstance();
+    }
+
+    private void checkReference(Proposal proposal) {
+      if (proposal.organizationId() == organizationId) {
+        RequestFailure.throwIfPresent(references.checkReference(proposal, snapshot.getHeight()));
+      }
+    }
+
+    private EncodedResult computeResult(
+        SignedProposal signed, Proposal proposal, Hash id, Credential creator) {
+      if (proposal.isReferenceCall()) {
+        Authenticator.checkConnection(proposal, organizationId, configuration);
+        return createRecord(ResultKind.REFERENCE_CANCELLATION, creator, "");
+      }
+      int maxResultBytes =
+          configuration.getLimits().getMaxTransactionBytes() - signed.getProposal().size();
+      try {
+        return requireFit(runContract(proposal, id, creator), signed, Failure.Code.REJECTED);
+      } catch (RequestFailure e) {
+        claims.withdrawOperation(proposal);
+ if (e.getFailure().getCode() != Failure.Code.REJECTED
+            || !signed.getRecordsRejection()
+            || proposal.reference().isEmpty()
+            || proposal.organizationId() != organizationId) {
+          throw e;
+        }
+        String message = e.getFailure().getMessage();
+        // A char takes up to three bytes, which leaves a quarter for the other fields.
+        int maxLength = Math.min(MAX_RECORDED_MESSAGE_LENGTH, maxResultBytes / 4);
+        return requireFit(
+            createRecord(
+                ResultKind.REJECTION,
+                creator,
+                message.substring(0, Math.min(message.length(), maxLength))),
+            signed,
+            Failure.Code.INVALID_REQUEST);
+      }
+    }
+
+    private EncodedResult runContract(Proposal proposal, Hash id, Credential creator) {
+      ContractDefinition contract = FunctionRunner.resolveContract(proposal, false, configuration);
+      SimulationResult simulation =
+          runner.runFunction(snapshot, contract, proposal, creator.roles(), id.toByteArray());
+      TransactionResult result =
+          ResultConverter.convertResult(
+              simulation, contract, creator.identityVersion(), configuration);
+      return new EncodedResult(result, result.encode(proposal.arguments()));
+    }
+
+    private EncodedResult createRecord(ResultKind kind, Credential creator, String message) {
+      TransactionResult result =
+          TransactionResult.createRecord(kind, organizationId, creator.identityVersion(), message);
+      return new EncodedResult(result, result.encode());
+    }
+
+    private EncodedResult requireFit(
+        EncodedResult encoded, SignedProposal signed, Failure.Code failureCode) {
+      int transactionBytes = signed.getProposal().size() + encoded.bytes().size();
+      int maxBytes = configuration.getLimits().getMaxTransactionBytes();
+      if (transactionBytes > maxBytes) {
+        throw new RequestFailure(
+            failureCode,
+            "the proposal and its result have "
+                + transactionBytes
+                + " bytes; max_transaction_bytes is "
+                + maxBytes);
+      }
+      return encoded;
+    }
+
+    private void checkExpectation(ByteString expected, Hash leafHash, TransactionResult result) {
+      if (!expected.isEmpty() && !expected.equals(leafHash.toByteString())) {
+        throw new RequestFailure(
+            Failure.Code.RESULT_MISMATCH,
+            configuration.getOrganizationName(organizationId)
+                + " computed another result at height "
+                + snapshot.getHeight()
+                + describeReads(result));
+      }
+    }
   }
 
-  /** Returns the leaf hash, and puts the result in {@code outcome} if the caller asked for it. */
-  private Hash endorseProposal(
-      LedgerSnapshot snapshot,
-      int connectionOrganizationId,
-      SignedProposal signed,
-      ProposalOutcome.Builder outcome) {
-    NetworkConfiguration configuration = snapshot.getConfiguration();
-    Proposal proposal = FunctionRunner.decodeProposal(signed.getProposal(), configuration);
-    Authenticator.checkConnection(proposal, connectionOrganizationId, configuration);
-    if (signed.getNonce().size() != Hash.BYTES
-        || signed.getSignature().size() != VerifyingKey.SIGNATURE_BYTES) {
-      throw new RequestFailure(
-          Failure.Code.INVALID_REQUEST, "a proposal needs a 32-byte nonce and a 64-byte signature");
-    }
-    Hash id =
-        Proposal.computeTransactionId(
-            configuration.getNetworkId(), Hash.fromBytes(signed.getNonce()), signed.getProposal());
-    if (signed.getIsCancellation()) {
-      // The connection is enough: the creator can have been revoked, and the timestamp can be old.
-      Authenticator.checkConnection(proposal, organizationId, configuration);
-      return BundleEntry.computeLeafHash(id, signed.getSignature(), ByteString.EMPTY);
-    }
-    TransactionResult result = executeProposal(snapshot, proposal, id, signed.getSignature());
-    ByteString resultBytes = result.encode(proposal.arguments());
-    checkSize(signed.getProposal().size() + resultBytes.size(), configuration);
-    Hash leafHash = BundleEntry.computeLeafHash(id, signed.getSignature(), resultBytes);
-    boolean hasExpectation = !signed.getExpectedLeafHash().isEmpty();
-    if (hasExpectation && !signed.getExpectedLeafHash().equals(leafHash.toByteString())) {
-      throw new RequestFailure(
-          Failure.Code.RESULT_MISMATCH,
-          configuration.getOrganizationName(organizationId)
-              + " computed another result at height "
-              + snapshot.getHeight()
-              + describeReads(result));
-    }
-    claims.claimKeys(
-        id,
-        proposal,
-        result,
-        configuration.getGuardRules(proposal.contractId()),
-        snapshot.getHeight());
-    if (!hasExpectation) {
-      outcome.setResult(resultBytes);
-    }
-    return leafHash;
+  /** A proposal whose nonce is malformed gets an arbitrary ID, and is refused later. */
+  private static Hash computeId(Hash networkId, SignedProposal signed) {
+    return signed.getNonce().size() == Hash.BYTES
+        ? Proposal.computeTransactionId(
+            networkId, Hash.fromBytes(signed.getNonce()), signed.getProposal())
+        : networkId;
   }
 
-  private TransactionResult executeProposal(
-      LedgerSnapshot snapshot, Proposal proposal, Hash id, ByteString signature) {
-    NetworkConfiguration configuration = snapshot.getConfiguration();
-    ContractDefinition contract = FunctionRunner.resolveContract(proposal, false, configuration);
-    checkExpiry(proposal.expiryHeight(), snapshot);
-    Authenticator.Creator creator =
-        authenticator.authenticate(
-            snapshot, proposal, SignatureDomain.PROPOSAL, id.toByteString(), signature);
-    checkReference(proposal, snapshot);
-    SimulationResult simulation =
-        runner.runFunction(snapshot, contract, proposal, creator.roles(), id.toByteArray());
-    return ResultConverter.convertResult(
-        simulation, contract, creator.identityVersion(), configuration);
+  private static Authorization decodeAuthorization(SignedProposal signed) {
+    if (signed.getNonce().size() == Hash.BYTES) {
+      try {
+        if (signed.getDelegation().isEmpty()) {
+          if (signed.getSignature().size() == VerifyingKey.SIGNATURE_BYTES) {
+            return new Authorization.Direct(signed.getSignature());
+          }
+        } else if (signed.getSignature().isEmpty()
+            && signed.getDelegation().byteAt(0) != Authorization.DIRECT) {
+          return Authorization.decode(signed.getDelegation());
+        }
+      } catch (MalformedDataException e) {
+        throw new RequestFailure(
+            Failure.Code.INVALID_REQUEST, "the delegation is malformed: " + e.getMessage());
+      }
+    }
+    throw new RequestFailure(
+        Failure.Code.INVALID_REQUEST,
+        "a proposal needs a 32-byte nonce, and either a 64-byte signature or a delegation");
   }
 
   /** The caller's or this peer's height is stale in either case, so a new proposal can succeed. */
@@ -149,38 +288,6 @@ public final class Endorser {
       throw new RequestFailure(
           Failure.Code.RESULT_MISMATCH,
           "expiry_height is " + expiryHeight + ", outside " + nextHeight + " to " + maxHeight);
-    }
-  }
-
-  private static void checkReference(Proposal proposal, LedgerSnapshot snapshot) {
-    StateEntry holder =
-        proposal.reference().isEmpty() ? null : snapshot.get(proposal.createReferenceKey());
-    if (holder != null) {
-      long height = Versions.getHeight(holder.version());
-      throw new RequestFailure(
-          Failure.newBuilder()
-              .setCode(Failure.Code.REFERENCE_COMMITTED)
-              .setMessage("the reference was committed at height " + height)
-              .setReferenceHolder(
-                  TransactionStatus.newBuilder()
-                      .setTransactionId(holder.value())
-                      .setState(TransactionStatus.State.DECIDED)
-                      .setFlag(ValidityFlag.VALID)
-                      .setHeight(height)
-                      .setIndex(Versions.getTransactionIndex(holder.version())))
-              .build());
-    }
-  }
-
-  private static void checkSize(int transactionBytes, NetworkConfiguration configuration) {
-    int maxBytes = configuration.getLimits().getMaxTransactionBytes();
-    if (transactionBytes > maxBytes) {
-      throw new RequestFailure(
-          Failure.Code.REJECTED,
-          "the proposal and its result have "
-              + transactionBytes
-              + " bytes; max_transaction_bytes is "
-              + maxBytes);
     }
   }
 

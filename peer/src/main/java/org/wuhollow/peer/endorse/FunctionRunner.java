@@ -50,7 +50,7 @@ public final class FunctionRunner {
           "the request has " + bytes.size() + " bytes; max_transaction_bytes is " + maxBytes);
     }
     try {
-      return Proposal.decode(bytes);
+      return Proposal.decode(bytes, NetworkConfiguration.RULES_VERSION);
     } catch (MalformedDataException e) {
       throw new RequestFailure(
           Failure.Code.INVALID_REQUEST, "the request is malformed: " + e.getMessage());

@@ -1,6 +1,5 @@
 package org.wuhollow.peer.endorse;
 
-import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,50 +8,97 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
-import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.peer.endorse.KeyQueue.Claim;
+import org.wuhollow.peer.endorse.KeyQueue.OperationId;
+import org.wuhollow.peer.endorse.KeyQueue.Waiter;
 import org.wuhollow.peer.ledger.CommittedBlock;
+import org.wuhollow.peer.state.StateKey;
 import org.wuhollow.protocol.Failure;
+import org.wuhollow.transport.BatchingWindow;
+import org.wuhollow.transport.TimeBudget;
 
 /**
- * Advisory claims on keys by endorsed transactions that have no verdict yet. They refuse early what
- * would conflict, and give an exact read its turn among deltas. Validity never depends on them.
+ * Advisory claims on keys by endorsed transactions that have no verdict yet. An operation that
+ * would conflict is queued, and its client is told when its turn comes. Validity never depends on
+ * claims. An organization whose claims repeatedly lapse while others wait gets none for a while.
  *
  * <p>Every change of a key passes all of its derived guards, so the one that its rule names first
  * arbitrates alone. Thread-safe.
  */
 public final class KeyClaims {
-  private static final int MAX_TRANSACTIONS = 200_000;
-  private static final int MAX_EVICTIONS_PER_CLAIM = 4;
+  private static final long MAX_CLAIM_COUNT = Runtime.getRuntime().maxMemory() / 8_192;
+  private static final int MAX_WAITERS_PER_ORGANIZATION = 2_048;
   private static final long MIN_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
   private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
-
+  private static final long SWEEP_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
   private static final long EXACT_READER_MEMORY_NANOS = Duration.ofMinutes(1).toNanos();
 
-  private record ClaimedTransaction(List<KeyState.Claim> claims, long startNanos) {}
+  /** Outlasts the second after which the SDK repeats a queued operation by itself. */
+  private static final long WAITER_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Together, these allow three lapses at once and then one a minute. */
+  private static final long LAPSE_COST_NANOS = Duration.ofMillis(150).toNanos();
+
+  private static final double LAPSE_SHARE = 0.15 / 60;
+
+  /** One execution of an operation at {@code snapshotHeight}. */
+  record Attempt(Hash transactionId, Proposal proposal, Requester requester, long snapshotHeight) {}
+
+  private record ClaimedTransaction(List<Claim> claims, long startNanos) {}
+
+  private record Access(StateKey stateKey, KeyEntry entry) {}
+
+  private static final class Member {
+    final TimeBudget lapses;
+    int waiterCount;
+
+    Member(long nowNanos) {
+      lapses = new TimeBudget(LAPSE_SHARE, nowNanos);
+    }
+  }
 
   private final int organizationId;
   private final ConflictSketch conflicts;
   private final LongSupplier nanoTime;
-  private final Map<ByteString, KeyState> keys = new HashMap<>();
-  private final LinkedHashMap<Hash, ClaimedTransaction> transactions = new LinkedHashMap<>();
+  private final BatchingWindow.Scheduler scheduler;
+  private final Map<StateKey, KeyQueue> keys = new HashMap<>();
+  private final SequencedMap<Hash, ClaimedTransaction> transactions = new LinkedHashMap<>();
 
-  /** Keys that were retained when their last claim ended. */
-  private final LinkedHashSet<KeyState> unclaimedKeys = new LinkedHashSet<>();
+  /** In the order of their last attempt. */
+  private final SequencedMap<OperationId, Waiter> waiters = new LinkedHashMap<>();
 
+  private final Set<KeyQueue> contendedKeys = new LinkedHashSet<>();
+  private final Map<Integer, Member> members = new HashMap<>();
+
+  /** Kept for one more block, so that a read from an older snapshot is recognized as stale. */
+  private final List<KeyQueue> drainedKeys = new ArrayList<>();
+
+  private long claimCount;
   private long meanCommitNanos = MIN_TIMEOUT_NANOS;
+  private long lastBlockNanos;
+  private boolean isSweepScheduled;
   private volatile long exactReaderEndNanos;
 
-  public KeyClaims(int organizationId, ConflictSketch conflicts, LongSupplier nanoTime) {
+  public KeyClaims(
+      int organizationId,
+      ConflictSketch conflicts,
+      LongSupplier nanoTime,
+      BatchingWindow.Scheduler scheduler) {
     this.conflicts = conflicts;
     this.organizationId = organizationId;
     this.nanoTime = nanoTime;
+    this.scheduler = scheduler;
     exactReaderEndNanos = nanoTime.getAsLong();
+    lastBlockNanos = exactReaderEndNanos;
   }
 
   /** Returns whether a transaction has lately read a key that had deltas. */
@@ -60,124 +106,254 @@ public final class KeyClaims {
     return exactReaderEndNanos - nanoTime.getAsLong() > 0;
   }
 
-  /** Claims all arbitrated keys that the transaction changes, or none and throws KEY_BUSY. */
-  void claimKeys(
-      Hash transactionId,
-      Proposal proposal,
-      TransactionResult result,
-      GuardRules rules,
-      long snapshotHeight) {
-    List<KeyEntry> entries = new ArrayList<>(2);
-    for (KeyEntry entry : result.keys()) {
+  /** Claims all arbitrated keys that the attempt changes, or queues it and throws KEY_BUSY. */
+  void claimKeys(Attempt attempt, List<KeyEntry> entries, GuardRules rules) {
+    List<Access> accesses = new ArrayList<>(2);
+    for (KeyEntry entry : entries) {
       if (rules.findArbiter(entry.stateKey()) == organizationId) {
-        entries.add(entry);
+        accesses.add(new Access(new StateKey(entry.stateKey()), entry));
       }
     }
-    if (!entries.isEmpty()) {
-      claimEntries(
-          transactionId,
-          Objects.hash(
-              proposal.organizationId(),
-              proposal.identity(),
-              proposal.functionId(),
-              proposal.arguments(),
-              proposal.reference()),
-          entries,
-          snapshotHeight);
+    if (!accesses.isEmpty()) {
+      claimAccesses(attempt, identifyOperation(attempt.proposal()), accesses);
     }
   }
 
-  /** Releases the claims of the block's transactions. */
-  public synchronized void releaseClaims(CommittedBlock block) {
-    long nowNanos = nanoTime.getAsLong();
-    long maxAgeNanos = 0;
-    for (int i = 0; i < block.transactions().size() && !transactions.isEmpty(); i++) {
-      ClaimedTransaction transaction = transactions.remove(block.transactions().get(i).id());
-      if (transaction != null) {
-        maxAgeNanos = Math.max(maxAgeNanos, nowNanos - transaction.startNanos());
-        for (KeyState.Claim claim : transaction.claims()) {
-          claim.key().recordDecision(block.height(), nowNanos);
-          releaseClaim(claim, nowNanos);
-        }
-      }
+  /** Ends the wait or the turn of an operation that will not be endorsed. */
+  void withdrawOperation(Proposal proposal) {
+    OperationId operation = identifyOperation(proposal);
+    synchronized (this) {
+      removeWaiter(waiters.get(operation));
     }
-    // A block's last transactions did not wait for the cut, so they would understate the latency.
-    if (maxAgeNanos > 0) {
-      meanCommitNanos += (maxAgeNanos - meanCommitNanos) / 4;
-    }
+  }
+
+  /** Releases the claims of the block's transactions, and announces the turns that follow. */
+  public void releaseClaims(CommittedBlock block) {
+    removeDecided(block);
+    announceTurns();
   }
 
   public synchronized int getKeyCount() {
     return keys.size();
   }
 
-  private synchronized void claimEntries(
-      Hash transactionId, int operationHash, List<KeyEntry> entries, long snapshotHeight) {
+  private static OperationId identifyOperation(Proposal proposal) {
+    return new OperationId(
+        proposal.organizationId(),
+        proposal.reference().isEmpty()
+            ? Objects.hash(proposal.identity(), proposal.functionId(), proposal.arguments())
+            : proposal.reference().hashCode());
+  }
+
+  private synchronized void claimAccesses(
+      Attempt attempt, OperationId operation, List<Access> accesses) {
     long nowNanos = nanoTime.getAsLong();
     evictExpired(nowNanos);
-    if (transactions.containsKey(transactionId)) {
+    if (transactions.containsKey(attempt.transactionId())) {
       return;
     }
-    for (KeyEntry entry : entries) {
-      KeyState key = keys.get(entry.stateKey());
-      if (key != null && entry.isRead() && key.hasSeenDelta()) {
+    Waiter waiter = waiters.get(operation);
+    for (Access access : accesses) {
+      KeyQueue key = keys.get(access.stateKey());
+      if (key == null) {
+        continue;
+      }
+      boolean isRead = access.entry().isRead();
+      if (isRead && key.hasSeenDelta()) {
         exactReaderEndNanos = nowNanos + EXACT_READER_MEMORY_NANOS;
       }
-      if (key != null
-          && !(entry.isRead()
-              ? key.admitRead(operationHash, snapshotHeight, nowNanos)
-              : key.admitDelta(operationHash, nowNanos))) {
-        conflicts.recordBusy(entry.stateKey());
+      if (isRead
+          ? !key.admitsRead(operation, attempt.snapshotHeight(), nowNanos)
+          : !key.admitsDelta(operation, nowNanos) && !hasTurn(waiter, key, nowNanos)) {
+        enqueueOperation(attempt, operation, key, isRead, nowNanos);
+        conflicts.recordBusy(access.entry().stateKey());
         throw new RequestFailure(
             Failure.Code.KEY_BUSY,
             "another transaction in flight uses key "
-                + StateKeys.getContractKey(entry.stateKey()).toStringUtf8());
+                + StateKeys.getContractKey(access.entry().stateKey()).toStringUtf8());
       }
     }
-    List<KeyState.Claim> claims = new ArrayList<>(entries.size());
-    for (KeyEntry entry : entries) {
-      if (entry.change() != null) {
-        claims.add(addClaim(entry, operationHash, nowNanos));
-      }
+    removeWaiter(waiter);
+    if (mayHoldClaims(operation, nowNanos)) {
+      addClaims(attempt.transactionId(), operation, accesses, nowNanos);
     }
-    transactions.put(transactionId, new ClaimedTransaction(claims, nowNanos));
   }
 
-  private KeyState.Claim addClaim(KeyEntry entry, int operationHash, long nowNanos) {
+  private static boolean hasTurn(@Nullable Waiter waiter, KeyQueue key, long nowNanos) {
+    return waiter != null
+        && waiter.key.equals(key)
+        && waiter.turn != null
+        && waiter.turn.isLive(nowNanos);
+  }
+
+  private void addClaims(Hash id, OperationId operation, List<Access> accesses, long nowNanos) {
+    List<Claim> claims = new ArrayList<>(accesses.size());
+    for (Access access : accesses) {
+      if (access.entry().change() != null) {
+        KeyQueue key = keys.computeIfAbsent(access.stateKey(), KeyQueue::new);
+        if (access.entry().isRead() && !key.isUnused()) {
+ chargeLapses(key, nowNanos);
+}
+// A retry keeps the deadline of its abandoned attempt, or it could hold the key forever.
+        Claim earlier = key.findExclusiveClaim(operation, nowNanos);
+        claims.add(earlier == null
+            ? new Claim(key, operation, nowNanos + computeTimeoutNanos(id), nowNanos + meanCommitNanos / 2)
+            : new Claim(key, operation, earlier.deadlineNanos, earlier.deltaReleaseNanos));
+key.addClaim(claims.getLast(), access.entry().isRead());
+      }
+    }
+    if (!claims.isEmpty()) {
+      claimCount += claims.size();
+      transactions.put(id, new ClaimedTransaction(claims, nowNanos));
+    }
+  }
+
+  /** The jitter lets one of two operations win that each hold a key that the other needs. */
+  private long computeTimeoutNanos(Hash transactionId) {
     long timeoutNanos = Math.clamp(3 * meanCommitNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
-    return keys.computeIfAbsent(entry.stateKey(), stateKey -> new KeyState(stateKey, nowNanos))
-        .addClaim(operationHash, !entry.isRead(), nowNanos + timeoutNanos);
+    return timeoutNanos + timeoutNanos * (transactionId.hashCode() >>> 24) / 512;
   }
 
-  private void releaseClaim(KeyState.Claim claim, long nowNanos) {
-    KeyState key = claim.key();
-    if (key.removeClaim(claim, nowNanos) && !key.hasClaims()) {
-      if (key.isRetained(nowNanos)) {
-        unclaimedKeys.add(key);
-      } else {
-        keys.remove(key.getStateKey(), key);
+  private void enqueueOperation(
+      Attempt attempt, OperationId operation, KeyQueue key, boolean isRead, long nowNanos) {
+    // An organization without claims is notified with the deltas, and so delays nobody.
+    boolean isExclusive = isRead && mayHoldClaims(operation, nowNanos);
+    Waiter waiter = waiters.get(operation);
+    if (waiter == null || !waiter.key.equals(key) || waiter.turn != null) {
+      Member member = members.computeIfAbsent(operation.organizationId(), _ -> new Member(nowNanos));
+      if (waiter == null && member.waiterCount >= MAX_WAITERS_PER_ORGANIZATION) {
+        return;
+      }
+      Waiter replaced = waiter;
+      waiter = new Waiter(key, operation, isExclusive, attempt.requester(), attempt.transactionId());
+      key.addWaiter(waiter);
+      member.waiterCount++;
+      removeWaiter(replaced);
+    }
+    waiter.requester = attempt.requester();
+    waiter.transactionId = attempt.transactionId();
+    waiter.expiryNanos = nowNanos + WAITER_TIMEOUT_NANOS;
+    waiters.putLast(operation, waiter);
+    contendedKeys.add(key);
+    scheduleSweep();
+  }
+
+  private void removeWaiter(@Nullable Waiter waiter) {
+    if (waiter != null) {
+      waiters.remove(waiter.operation);
+      Objects.requireNonNull(members.get(waiter.operation.organizationId())).waiterCount--;
+      waiter.key.removeWaiter(waiter);
+      removeIfUnused(waiter.key);
+    }
+  }
+
+  private synchronized void removeDecided(CommittedBlock block) {
+    lastBlockNanos = nanoTime.getAsLong();
+    drainedKeys.forEach(this::removeIfUnused);
+    drainedKeys.clear();
+    long maxAgeNanos = 0;
+    for (int i = 0; i < block.transactions().size() && !transactions.isEmpty(); i++) {
+      ClaimedTransaction transaction = transactions.remove(block.transactions().get(i).id());
+      if (transaction != null) {
+        maxAgeNanos = Math.max(maxAgeNanos, lastBlockNanos - transaction.startNanos());
+        transaction.claims().forEach(claim -> releaseDecided(claim, block.height()));
       }
     }
+    // A block's last transactions did not wait for the cut, so they would understate the latency.
+    if (maxAgeNanos > 0) {
+      meanCommitNanos += (Math.min(maxAgeNanos, 2 * meanCommitNanos) - meanCommitNanos) / 4;
+    }
+  }
+
+  private void releaseDecided(Claim claim, long height) {
+    claimCount--;
+    claim.key.removeClaim(claim);
+    claim.key.recordDecision(height);
+    if (claim.key.hasSeenDelta()) {
+      drainedKeys.add(claim.key);
+    } else {
+      removeIfUnused(claim.key);
+    }
+  }
+
+  private void announceTurns() {
+    grantTurns().forEach(Requester::sendKeyTurns);
+  }
+
+  private synchronized Map<Requester, List<Hash>> grantTurns() {
+    long nowNanos = nanoTime.getAsLong();
+    evictExpired(nowNanos);
+    Map<Requester, List<Hash>> turns = new HashMap<>();
+    for (KeyQueue key : contendedKeys) {
+      chargeLapses(key, nowNanos);
+      for (Waiter waiter : key.pollTurns(nowNanos)) {
+        boolean isHeld = mayHoldClaims(waiter.operation, nowNanos);
+        long endNanos = nowNanos + (isHeld ? Math.max(MIN_TIMEOUT_NANOS, meanCommitNanos) : 0);
+        waiter.turn = new Claim(key, waiter.operation, endNanos, endNanos);
+        if (isHeld) {
+          key.addClaim(waiter.turn, waiter.isExclusive);
+        }
+        turns.computeIfAbsent(waiter.requester, _ -> new ArrayList<>()).add(waiter.transactionId);
+      }
+      removeIfUnused(key);
+    }
+    contendedKeys.removeIf(key -> !key.hasWaiters());
+    scheduleSweep();
+    return turns;
+  }
+
+  /** While no blocks arrive, claims lapse without their holders' fault. */
+  private void chargeLapses(KeyQueue key, long nowNanos) {
+    List<Claim> lapsed = key.removeLapsedClaims(nowNanos);
+    if (!lapsed.isEmpty() && nowNanos - lastBlockNanos < MIN_TIMEOUT_NANOS) {
+      lapsed.stream()
+          .map(claim -> claim.operation.organizationId())
+          .distinct()
+          .filter(key::hasHadWaiterOutside)
+          .map(id -> members.computeIfAbsent(id, _ -> new Member(nowNanos)))
+          .forEach(member -> member.lapses.chargeWork(LAPSE_COST_NANOS, nowNanos));
+    }
+  }
+
+  private boolean mayHoldClaims(OperationId operation, long nowNanos) {
+    Member member = members.get(operation.organizationId());
+    return member == null
+        || operation.organizationId() == organizationId
+        || member.lapses.getDelayNanos(nowNanos) == 0;
+  }
+
+  private void scheduleSweep() {
+    if (!isSweepScheduled && !contendedKeys.isEmpty()) {
+      isSweepScheduled = true;
+      scheduler.schedule(this::sweepKeys, SWEEP_INTERVAL_NANOS);
+    }
+  }
+
+  private void sweepKeys() {
+    synchronized (this) {
+      isSweepScheduled = false;
+    }
+    announceTurns();
   }
 
   private void evictExpired(long nowNanos) {
     while (!transactions.isEmpty()
-        && (transactions.size() >= MAX_TRANSACTIONS
+        && (claimCount >= MAX_CLAIM_COUNT
             || nowNanos - transactions.firstEntry().getValue().startNanos() > MAX_TIMEOUT_NANOS)) {
-      transactions
-          .pollFirstEntry()
-          .getValue()
-          .claims()
-          .forEach(claim -> releaseClaim(claim, nowNanos));
-    }
-    // A key that is still in use goes to the tail, so that it never hides the expired ones.
-    for (int count = Math.min(unclaimedKeys.size(), MAX_EVICTIONS_PER_CLAIM); count > 0; count--) {
-      KeyState key = unclaimedKeys.removeFirst();
-      if (!key.hasClaims() && key.isRetained(nowNanos)) {
-        unclaimedKeys.add(key);
-      } else if (!key.hasClaims()) {
-        keys.remove(key.getStateKey(), key);
+      for (Claim claim : transactions.pollFirstEntry().getValue().claims()) {
+        claimCount--;
+        claim.key.removeClaim(claim);
+        removeIfUnused(claim.key);
       }
+    }
+    while (!waiters.isEmpty() && nowNanos - waiters.firstEntry().getValue().expiryNanos > 0) {
+      removeWaiter(waiters.firstEntry().getValue());
+    }
+  }
+
+  private void removeIfUnused(KeyQueue key) {
+    if (key.isUnused()) {
+      keys.remove(key.stateKey, key);
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.endorse;
 
+import org.wuhollow.peer.reference.ReferenceChecker;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
@@ -19,8 +20,10 @@ public final class QueryEvaluator {
 
   private final Authenticator authenticator;
   private final FunctionRunner runner;
+ private final ReferenceChecker references;
 
-  public QueryEvaluator(Authenticator authenticator, FunctionRunner runner) {
+  public QueryEvaluator(Authenticator authenticator, FunctionRunner runner, ReferenceChecker references) {
+ this.references = references;
     this.authenticator = authenticator;
     this.runner = runner;
   }
@@ -42,7 +45,8 @@ public final class QueryEvaluator {
         responseBytes += value.size();
         response.addOutcomesBuilder().setValue(value);
       } catch (RequestFailure e) {
-        response.addOutcomesBuilder().setFailure(e.getFailure());
+        responseBytes += e.getFailure().getSerializedSize();
+ response.addOutcomesBuilder().setFailure(e.getFailure());
       }
     }
     return response.build();
@@ -53,10 +57,12 @@ public final class QueryEvaluator {
     NetworkConfiguration configuration = snapshot.getConfiguration();
     Proposal query = FunctionRunner.decodeProposal(signed.getQuery(), configuration);
     Authenticator.checkConnection(query, connectionOrganizationId, configuration);
+    Credential creator = authenticator.authenticateSignature(snapshot, query, SignatureDomain.QUERY, signed.getQuery(), signed.getSignature());
+    if (query.isReferenceCall()) {
+      RequestFailure.throwIfPresent(references.checkReference(query, snapshot.getHeight()));
+      return ByteString.EMPTY;
+    }
     ContractDefinition contract = FunctionRunner.resolveContract(query, true, configuration);
-    Authenticator.Creator creator =
-        authenticator.authenticate(
-            snapshot, query, SignatureDomain.QUERY, signed.getQuery(), signed.getSignature());
     byte[] value =
         runner
             .runFunction(snapshot, contract, query, creator.roles(), new byte[Hash.BYTES])

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.endorse;
 
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.protocol.Failure;
 
 /** Refuses a proposal, a query or a whole request. */
@@ -20,6 +21,12 @@ public final class RequestFailure extends RuntimeException {
     if (System.nanoTime() - deadlineNanos > 0) {
       throw new RequestFailure(
           Failure.Code.UNAVAILABLE, "earlier calls exceeded the execution timeout of the request");
+    }
+  }
+
+  static void throwIfPresent(@Nullable Failure failure) {
+    if (failure != null) {
+      throw new RequestFailure(failure);
     }
   }
 

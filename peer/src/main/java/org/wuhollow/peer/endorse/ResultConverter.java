@@ -1,5 +1,7 @@
 package org.wuhollow.peer.endorse;
 
+import org.wuhollow.core.transaction.TimeBounds;
+import org.wuhollow.core.transaction.ResultKind;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
@@ -71,7 +73,7 @@ final class ResultConverter {
         keys,
         ranges,
         events,
-        unsafeWrap(simulation.returnValue()));
+        unsafeWrap(simulation.returnValue()), ResultKind.EXECUTION, new TimeBounds(simulation.timeBounds().notBeforeMs(), simulation.timeBounds().notAfterMs()));
   }
 
   private static OrganizationSet deriveGuards(GuardRules rules, ByteString stateKey) {

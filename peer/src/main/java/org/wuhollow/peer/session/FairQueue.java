@@ -1,93 +1,117 @@
 package org.wuhollow.peer.session;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.transport.TimeBudget;
 
 /**
- * A bounded blocking queue that gives each organization an equal share of the work. It refuses a
- * request on arrival if the measured speed of the workers predicts too long a wait.
+ * A blocking queue that gives each organization an equal share of the workers' measured time. It
+ * refuses an organization's requests while the oldest of them has waited too long.
  */
 final class FairQueue {
-  /** The speed is averaged over this much cost, so that one collector pause hardly moves it. */
-  private static final double SPEED_WINDOW_COST = 200_000;
+  private static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
 
-  private static final class OrganizationQueue {
-    final ArrayDeque<PendingRequest> requests = new ArrayDeque<>();
-    long queuedCost;
+  private record Entry(PendingRequest request, long enqueueNanos) {}
 
-    /** Total cost served, on the queue's common scale. */
-    long virtualTime;
+  private static final class Account {
+    final ArrayDeque<Entry> entries = new ArrayDeque<>();
+    final TimeBudget cpuBudget;
+    int runningCount;
+
+    /** Worker time received, on the queue's common scale. */
+    long virtualNanos;
+
+    Account(TimeBudget cpuBudget) {
+      this.cpuBudget = cpuBudget;
+    }
   }
 
-  private final long maxCostPerOrganization;
-  private final Map<Integer, OrganizationQueue> queues = new HashMap<>();
-  private final PriorityQueue<OrganizationQueue> backlogged =
-      new PriorityQueue<>(Comparator.comparingLong(queue -> queue.virtualTime));
-  private double nanosPerCost;
-  private long virtualTime;
+  private final int maxWorkersPerOrganization;
+  private final IntToDoubleFunction coreLimits;
+  private final LongSupplier nanoTime;
+  private final Map<Integer, Account> accounts = new HashMap<>();
+  private final List<Account> backlogged = new ArrayList<>();
+  private long virtualNanos;
   private int size;
   private boolean isClosed;
 
-  FairQueue(long maxCostPerOrganization) {
-    this.maxCostPerOrganization = maxCostPerOrganization;
+  /** {@code coreLimits} maps an organization ID to the CPU that it may use even of an idle peer. */
+  FairQueue(int maxWorkersPerOrganization, IntToDoubleFunction coreLimits, LongSupplier nanoTime) {
+    this.maxWorkersPerOrganization = maxWorkersPerOrganization;
+    this.coreLimits = coreLimits;
+    this.nanoTime = nanoTime;
   }
 
-  /** Returns false if the organization's share is full. An empty share takes any request. */
-  synchronized boolean offer(PendingRequest request, long maxWaitNanos) {
-    OrganizationQueue queue =
-        queues.computeIfAbsent(request.session().getOrganizationId(), _ -> new OrganizationQueue());
-    if (queue.requests.isEmpty()) {
+  /** Returns a queue whose {@code workerCount} workers one organization may use fully. */
+  static FairQueue createUnlimited(int workerCount) {
+    return new FairQueue(workerCount, _ -> workerCount, System::nanoTime);
+  }
+
+  synchronized boolean offer(PendingRequest request) {
+    long nowNanos = nanoTime.getAsLong();
+    Account account = getAccount(request);
+    Entry oldest = account.entries.peek();
+    if (oldest == null) {
       // Idle time earns no credit.
-      queue.virtualTime = Math.max(queue.virtualTime, virtualTime);
-      backlogged.add(queue);
-    } else if (queue.queuedCost + request.estimateCost() > maxCostPerOrganization
-        || predictWaitNanos(queue) > maxWaitNanos) {
+      account.virtualNanos = Math.max(account.virtualNanos, virtualNanos);
+      backlogged.add(account);
+    } else if (!request.isWatch() && nowNanos - oldest.enqueueNanos() > MAX_WAIT_NANOS) {
       return false;
     }
-    queue.requests.add(request);
-    queue.queuedCost += request.estimateCost();
+    account.entries.add(new Entry(request, nowNanos));
     size++;
-    notify();
+    if (account.runningCount < maxWorkersPerOrganization) {
+      notify();
+    }
     return true;
   }
 
-  /** Records that {@code request} took {@code elapsedNanos} of the time of all workers together. */
-  synchronized void recordService(PendingRequest request, long elapsedNanos) {
-    double cost = (double) request.estimateCost();
-    nanosPerCost += (elapsedNanos - nanosPerCost * cost) / Math.max(cost, SPEED_WINDOW_COST);
-  }
-
-  /** Until its queue is served, each other organization gets at most as much service. */
-  private double predictWaitNanos(OrganizationQueue queue) {
-    long costAhead = 0;
-    for (OrganizationQueue other : backlogged) {
-      costAhead += Math.min(other.queuedCost, queue.queuedCost);
-    }
-    return costAhead * nanosPerCost;
-  }
-
-  /** Returns null once the queue is closed. */
+  /** Returns null once the queue is closed. The caller then calls {@link #recordService}. */
   synchronized @Nullable PendingRequest take() throws InterruptedException {
-    while (backlogged.isEmpty() && !isClosed) {
-      wait();
+    while (!isClosed) {
+      long nowNanos = nanoTime.getAsLong();
+      long waitNanos = Long.MAX_VALUE;
+      Account next = null;
+      for (Account account : backlogged) {
+        long delayNanos = account.cpuBudget.getDelayNanos(nowNanos);
+        if (delayNanos > 0) {
+          waitNanos = Math.min(waitNanos, delayNanos);
+        } else if (account.runningCount < maxWorkersPerOrganization
+            && (next == null || account.virtualNanos < next.virtualNanos)) {
+          next = account;
+        }
+      }
+      if (next != null) {
+        return startRequest(next);
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, waitNanos);
     }
-    if (isClosed) {
-      return null;
+    return null;
+  }
+
+  synchronized void recordService(PendingRequest request, long elapsedNanos, long cpuNanos) {
+    Account account = getAccount(request);
+    account.runningCount--;
+    account.virtualNanos += elapsedNanos;
+    account.cpuBudget.chargeWork(cpuNanos, nanoTime.getAsLong());
+  }
+
+  synchronized void removeSession(Session session) {
+    Account account = accounts.get(session.getOrganizationId());
+    if (account != null) {
+      size -= account.entries.size();
+      account.entries.removeIf(entry -> entry.request().session().equals(session));
+      size += account.entries.size();
+      backlogged.removeIf(other -> other.entries.isEmpty());
     }
-    OrganizationQueue queue = backlogged.remove();
-    PendingRequest request = queue.requests.remove();
-    virtualTime = queue.virtualTime;
-    queue.virtualTime += request.estimateCost();
-    queue.queuedCost -= request.estimateCost();
-    size--;
-    if (!queue.requests.isEmpty()) {
-      backlogged.add(queue);
-    }
-    return request;
   }
 
   synchronized void close() {
@@ -95,7 +119,34 @@ final class FairQueue {
     notifyAll();
   }
 
+  /** Returns how long the best served organization has waited, apart from those in CPU debt. */
+  synchronized long getMinWaitNanos() {
+    long nowNanos = nanoTime.getAsLong();
+    return backlogged.stream()
+        .filter(account -> account.cpuBudget.getDelayNanos(nowNanos) == 0)
+        .mapToLong(account -> nowNanos - account.entries.element().enqueueNanos())
+        .min()
+        .orElse(0);
+  }
+
   synchronized int size() {
     return size;
+  }
+
+  private PendingRequest startRequest(Account account) {
+    PendingRequest request = account.entries.remove().request();
+    virtualNanos = Math.max(virtualNanos, account.virtualNanos);
+    account.runningCount++;
+    size--;
+    if (account.entries.isEmpty()) {
+      backlogged.remove(account);
+    }
+    return request;
+  }
+
+  private Account getAccount(PendingRequest request) {
+    return accounts.computeIfAbsent(
+        request.session().getOrganizationId(),
+        id -> new Account(new TimeBudget(coreLimits.applyAsDouble(id), nanoTime.getAsLong())));
   }
 }

@@ -13,13 +13,11 @@ import java.util.function.Predicate;
  */
 final class HeightGate {
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
-  private static final long MAX_WAITING_COST = 4_000_000;
 
   private final ScheduledExecutorService timer;
   private final Consumer<PendingRequest> onReached;
   private final Consumer<PendingRequest> onBehind;
   private final List<PendingRequest> waiting = new ArrayList<>();
-  private long waitingCost;
   private boolean isSweepScheduled;
   private volatile long height;
 
@@ -46,6 +44,10 @@ final class HeightGate {
     removeWaiting(this::isReached).forEach(onReached);
   }
 
+  synchronized void removeSession(Session session) {
+    waiting.removeIf(request -> request.session().equals(session));
+  }
+
   synchronized int size() {
     return waiting.size();
   }
@@ -55,11 +57,10 @@ final class HeightGate {
   }
 
   private synchronized boolean addWaiting(PendingRequest request) {
-    if (isReached(request) || waitingCost + request.estimateCost() > MAX_WAITING_COST) {
+    if (isReached(request) ) {
       return false;
     }
     waiting.add(request);
-    waitingCost += request.estimateCost();
     scheduleSweep();
     return true;
   }
@@ -67,7 +68,6 @@ final class HeightGate {
   private synchronized List<PendingRequest> removeWaiting(Predicate<PendingRequest> filter) {
     List<PendingRequest> removed = new ArrayList<>();
     waiting.removeIf(request -> filter.test(request) && removed.add(request));
-    removed.forEach(request -> waitingCost -= request.estimateCost());
     return removed;
   }
 

@@ -26,7 +26,6 @@ final class InstalledContractWorkers implements AutoCloseable {
 
   private final ContractStore store;
   private final ContractRuntime bundledContracts;
-  private final long maxQueuedCost;
   private final BiFunction<FairQueue, ContractRuntime, Thread> workerStarter;
   private final Map<Integer, FairQueue> queuesByContractId = new HashMap<>();
   private final List<InstalledContract> runtimes = new ArrayList<>();
@@ -36,11 +35,10 @@ final class InstalledContractWorkers implements AutoCloseable {
   InstalledContractWorkers(
       ContractStore store,
       ContractRuntime bundledContracts,
-      long maxQueuedCost,
+      
       BiFunction<FairQueue, ContractRuntime, Thread> workerStarter) {
     this.store = store;
     this.bundledContracts = bundledContracts;
-    this.maxQueuedCost = maxQueuedCost;
     this.workerStarter = workerStarter;
   }
 
@@ -65,6 +63,10 @@ final class InstalledContractWorkers implements AutoCloseable {
     return contract == null || contract.getCodeHash().isEmpty() ? null : getQueue(contract.getId());
   }
 
+  synchronized void removeSession(Session session) {
+    queuesByContractId.values().forEach(queue -> queue.removeSession(session));
+  }
+
   synchronized int countQueuedRequests() {
     return queuesByContractId.values().stream().mapToInt(FairQueue::size).sum();
   }
@@ -84,7 +86,7 @@ final class InstalledContractWorkers implements AutoCloseable {
   }
 
   private FairQueue startWorkers(int contractId) {
-    FairQueue queue = new FairQueue(maxQueuedCost);
+    FairQueue queue = FairQueue.createUnlimited(WORKERS_PER_CONTRACT);
     for (int index = 0; index < WORKERS_PER_CONTRACT; index++) {
       InstalledContract runtime = new InstalledContract(contractId, store, bundledContracts);
       runtimes.add(runtime);

@@ -2,8 +2,10 @@ package org.wuhollow.peer.session;
 
 import org.wuhollow.protocol.SessionRequest;
 
-/** A request that has been admitted and not yet answered. */
+/** A request that has arrived and is not yet answered. */
 record PendingRequest(Session session, SessionRequest message, long arrivalNanos) {
+  private static final int HEAP_BYTES_PER_ITEM = 256;
+
   /** Returns the number of proposals, queries or transactions, and at least 1. */
   int countItems() {
     return Math.max(
@@ -13,8 +15,17 @@ record PendingRequest(Session session, SessionRequest message, long arrivalNanos
             + message.getStatus().getTransactionsCount());
   }
 
-  /** Returns the share of the queue that the request takes: roughly its microseconds of CPU. */
-  long estimateCost() {
-    return 20L + (message.hasStatus() ? 2L : 70L) * countItems() + message.getSerializedSize() / 16;
+  /** A watch is not refused for load, which would delay the verdict of work that is done. */
+  boolean isWatch() {
+    return message.getStatus().getWatch();
+  }
+
+  /** Returns whether no transaction waits for the answer. */
+  boolean isRead() {
+    return message.hasQuery() || (message.hasStatus() && !isWatch());
+  }
+
+  long estimateHeapBytes() {
+    return message.getSerializedSize() + (long) HEAP_BYTES_PER_ITEM * countItems();
   }
 }

@@ -1,12 +1,12 @@
 package org.wuhollow.peer.session;
 
+import org.wuhollow.core.crypto.Hash;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.peer.endorse.Endorser;
 import org.wuhollow.peer.endorse.QueryEvaluator;
 import org.wuhollow.peer.endorse.RequestFailure;
@@ -23,11 +23,8 @@ import org.wuhollow.protocol.SessionResponse;
 final class RequestHandler {
   private static final Logger LOG = LoggerFactory.getLogger(RequestHandler.class);
 
-  /**
-   * A request that waited longer is refused: its caller has asked another peer by then. An earlier
-   * refusal would waste the work of the other endorsers, and would hit a cold JVM below capacity.
-   */
-  private static final long MAX_AGE_NANOS = Duration.ofSeconds(5).toNanos();
+  /** The queue refuses on arrival. This catches a burst that arrived before the queue was old. */
+  private static final long MAX_AGE_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** Bounds how long a request with many slow calls holds its worker and its snapshot. */
   private static final long EXECUTION_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
@@ -64,7 +61,7 @@ final class RequestHandler {
       return;
     }
     try {
-      if (!request.message().hasStatus() && startNanos - request.arrivalNanos() > MAX_AGE_NANOS) {
+      if (!request.isWatch() && startNanos - request.arrivalNanos() > MAX_AGE_NANOS) {
         throw new RequestFailure(
             Failure.Code.OVERLOADED, "the request waited too long in the peer's queue");
       }
@@ -150,18 +147,18 @@ final class RequestHandler {
     Endorser.Decisions decisions =
         endorser.executeProposals(
             snapshot,
-            request.session().getOrganizationId(),
-            request.message().getEndorse().getProposalsList(),
+            request.session(), request.message().getEndorse(),
             System.nanoTime() + EXECUTION_TIMEOUT_NANOS);
     metrics.recordOutcomes(decisions.outcomes());
     EndorseResponse.Builder endorsement =
         EndorseResponse.newBuilder().addAllOutcomes(decisions.outcomes());
-    if (decisions.leafHashes().isEmpty()) {
+    Hash subsetDigest = decisions.subsetDigest();
+ if (subsetDigest == null) {
       sendResponse(request, response.setEndorse(endorsement), configuration);
     } else {
       signer.adaptWindow(configuration, utilizationMeter.getUtilizationPercent());
       signer.signDigest(
-          Endorsement.computeSubsetDigest(decisions.leafHashes()),
+          subsetDigest,
           signature ->
               sendResponse(
                   request,
@@ -174,9 +171,8 @@ final class RequestHandler {
       PendingRequest request,
       SessionResponse.Builder response,
       NetworkConfiguration configuration) {
-    request
-        .session()
-        .sendResponse(
+    request.session().getRequestMemory().release(request.estimateHeapBytes());
+ request.session().sendResponse(
             response
                 .setRequestId(request.message().getRequestId())
                 .setConfigurationNumber(configuration.getNumber())

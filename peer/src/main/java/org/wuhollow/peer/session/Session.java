@@ -1,38 +1,78 @@
 package org.wuhollow.peer.session;
 
+import java.util.concurrent.atomic.AtomicReference;
 import io.grpc.Status;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.endorse.Requester;
+import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.protocol.SessionResponse;
+import org.wuhollow.transport.Budget;
 import org.wuhollow.transport.StreamWriter;
 
 /** One client stream. Thread-safe. */
-final class Session {
+final class Session implements Requester {
+  private static final Status OVER_BUDGET =
+      Status.RESOURCE_EXHAUSTED.withDescription(
+          "the organization's unanswered requests exceed its share of the peer's memory");
+
   private final int organizationId;
   private final StreamWriter<SessionResponse> writer;
+  private final LedgerView ledger;
+  private final Budget.Lease requestMemory;
   private final @Nullable LoadMeter loadMeter;
-  private volatile long lastSentHeight;
+  private final AtomicReference<Runnable> onClose = new AtomicReference<>(() -> {});
+ private volatile long lastSentHeight;
   private volatile long lastSentConfigurationNumber;
 
   /** {@code loadMeter} is null for a client of another organization. */
-  Session(int organizationId, StreamWriter<SessionResponse> writer, @Nullable LoadMeter loadMeter) {
-    this.loadMeter = loadMeter;
+  Session(
+      int organizationId,
+      StreamWriter<SessionResponse> writer,
+      LedgerView ledger,
+      Budget requestBudget,
+      @Nullable LoadMeter loadMeter) {
     this.organizationId = organizationId;
     this.writer = writer;
+    this.ledger = ledger;
+    this.loadMeter = loadMeter;
+    requestMemory = requestBudget.openLease(organizationId, () -> close(OVER_BUDGET));
   }
 
-  int getOrganizationId() {
+  @Override
+  public int getOrganizationId() {
     return organizationId;
   }
 
+  @Override
+  public void sendKeyTurns(List<Hash> transactionIds) {
+    SessionResponse.Builder notification = SessionResponse.newBuilder();
+    transactionIds.forEach(id -> notification.addKeyTurns(id.toByteString()));
+    sendNotification(notification);
+  }
+
+  Budget.Lease getRequestMemory() {
+    return requestMemory;
+  }
+
   boolean isClosed() {
-    return writer.isClosed();
+    return requestMemory.isClosed();
   }
 
   /** Returns whether the client's height would soon give its proposals a useless expiry. */
   boolean isOutdated(long height, NetworkConfiguration configuration) {
     return configuration.getNumber() > lastSentConfigurationNumber
         || height - lastSentHeight > configuration.getLimits().getExpiryWindowBlocks() / 8;
+  }
+
+  /** Blocks are published in groups, so an answer can be above the block that is announced. */
+  void sendNotification(SessionResponse.Builder notification) {
+    sendResponse(
+        notification
+            .setHeight(ledger.getHeight())
+            .setConfigurationNumber(ledger.getConfiguration().getNumber()));
   }
 
   void sendResponse(SessionResponse.Builder response) {
@@ -49,5 +89,18 @@ final class Session {
 
   void close(Status status) {
     writer.fail(status);
+    discard();
+  }
+
+  /** Frees what the session holds, for a call that has ended. */
+  void discard() {
+    writer.discard();
+    requestMemory.close();
+    onClose.getAndSet(() -> {}).run();
+  }
+
+  /** {@code callback} runs once. */
+  void setOnClose(Runnable callback) {
+    onClose.set(callback);
   }
 }

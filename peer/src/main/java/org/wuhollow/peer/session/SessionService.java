@@ -1,9 +1,15 @@
 package org.wuhollow.peer.session;
 
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.wuhollow.peer.reference.ReferenceChecker;
+import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.transport.TransportLimits;
+import org.wuhollow.transport.Budget;
+import io.grpc.stub.ServerCallStreamObserver;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,127 +43,106 @@ import org.wuhollow.transport.StreamWriter;
 /** Serves client sessions. Create it before the ledger commits new blocks. */
 public final class SessionService extends SessionServiceGrpc.SessionServiceImplBase
     implements AutoCloseable {
-  private static final int MAX_SESSIONS_PER_ORGANIZATION = 2_048;
   private static final int MAX_ITEMS_PER_REQUEST = 10_000;
-  private static final long MAX_QUEUED_RESPONSE_BYTES = 32 << 20;
-  private static final long MAX_QUEUED_COST_PER_WORKER = 250_000;
-  private static final int MAX_WORKERS = 8;
-  private static final long MAX_QUEUE_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long REQUEST_BUDGET_BYTES = Math.max(Runtime.getRuntime().maxMemory() / 16, 2L * TransportLimits.MAX_REQUEST_BYTES);
+  private static final long CACHE_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+  /** The share of the cores that the requests of one other organization may take. */
+  private static final double FOREIGN_CPU_SHARE = 0.25;
+
   private static final int MAX_REPORTED_HOT_KEYS = 10;
+  private static final long MAX_QUEUED_RESPONSE_BYTES = 32 << 20;
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /** More than the cores of a small machine, since a worker can wait for the disk. */
+  private static final int WORKER_COUNT = Math.clamp(CORE_COUNT, 4, 8);
+
+  private static final int READ_WORKER_COUNT = WORKER_COUNT / 2;
+
+  /** What requests need besides the state. */
+  public record Sources(ContractRuntime contracts, BlockSource blocks, ReferenceChecker references) {}
+
 
   private final LedgerView ledger;
   private final int organizationId;
   private final ConflictSketch conflicts = new ConflictSketch(System::nanoTime);
   private final KeyClaims claims;
   private final LoadMeter loadMeter;
-  private final ValidationPriority validationPriority;
+ private final RootSigner signer;
+ private final ValidationPriority validationPriority;
   private final StatusWatcher watcher;
   private final RequestHandler handler;
   private final FairQueue queue;
+ private final FairQueue readQueue;
+ private final Budget requestBudget = new Budget(REQUEST_BUDGET_BYTES);
   private final InstalledContractWorkers installedWorkers;
   private final HeightGate gate;
-  private final Map<Integer, Set<Session>> sessionsByOrganization = new ConcurrentHashMap<>();
+  private final Set<Session> ownSessions = ConcurrentHashMap.newKeySet();
   private final List<Thread> workers = new ArrayList<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("session-signer").daemon().factory());
 
-  private SessionService(
-      NodeContext context,
-      int organizationId,
-      LedgerView ledger,
-      ContractRuntime runtime,
-      int workerCount) {
+  private SessionService(NodeContext context, int organizationId, LedgerView ledger, Sources sources) {
     this.ledger = ledger;
     this.organizationId = organizationId;
-    Authenticator authenticator = new Authenticator(context.getClock());
-    RootSigner signer =
-        new RootSigner(
-            ledger.getConfiguration().getNetworkId(),
-            context.getNodeId(),
-            context.getSigningKey(),
-            timer);
+    var authenticator = new Authenticator(context.getClock(), sources.blocks(), new Budget(CACHE_BUDGET_BYTES));
+    signer = new RootSigner(ledger.getConfiguration().getNetworkId(), context.getNodeId(), context.getSigningKey(), timer);
     SessionMetrics metrics = new SessionMetrics(context.getMeterRegistry());
-    claims = new KeyClaims(organizationId, conflicts, System::nanoTime);
+    claims = new KeyClaims(organizationId, conflicts, System::nanoTime, this::scheduleTask);
     loadMeter = new LoadMeter(organizationId);
-    validationPriority = new ValidationPriority(ledger::getBacklogAgeNanos);
     watcher = new StatusWatcher(ledger);
     Function<ContractRuntime, RequestHandler> handlerFactory =
         contracts -> {
           FunctionRunner runner = new FunctionRunner(contracts);
           return new RequestHandler(
               ledger,
-              new Endorser(organizationId, authenticator, runner, claims),
+              new Endorser(organizationId, authenticator, runner, sources.references(), claims),
               signer,
-              new QueryEvaluator(authenticator, runner),
+              new QueryEvaluator(authenticator, runner, sources.references()),
               watcher,
               metrics);
         };
-    handler = handlerFactory.apply(runtime);
+    handler = handlerFactory.apply(sources.contracts());
+    validationPriority = new ValidationPriority(ledger::getBacklogAgeNanos);
     installedWorkers =
         new InstalledContractWorkers(
             new ContractStore(context.getDirectory()),
-            runtime,
-            MAX_QUEUED_COST_PER_WORKER * InstalledContractWorkers.WORKERS_PER_CONTRACT,
-            (contractQueue, contract) -> {
-              RequestHandler contractHandler = handlerFactory.apply(contract);
-              return startWorker(
-                  context,
-                  "contract-worker",
-                  () ->
-                      runWorker(
-                          contractQueue,
-                          contractHandler,
-                          InstalledContractWorkers.WORKERS_PER_CONTRACT));
-            });
-    metrics.registerDepth("installed_contracts", installedWorkers::countQueuedRequests);
-    queue = new FairQueue(MAX_QUEUED_COST_PER_WORKER * workerCount);
+            sources.contracts(),
+            (contractQueue, contract) ->
+                new Worker(contractQueue, handlerFactory.apply(contract), validationPriority::computePauseNanos)
+                    .startThread("contract-worker", context::reportFatalError));
+    queue = new FairQueue(WORKER_COUNT / 2, id -> CORE_COUNT * (id == organizationId ? 1 : FOREIGN_CPU_SHARE), System::nanoTime);
+    readQueue = FairQueue.createUnlimited(READ_WORKER_COUNT);
     gate = new HeightGate(ledger.getHeight(), timer, this::enqueueRequest, this::refuseAsBehind);
-    metrics.registerDepth("min_height", gate::size);
-    metrics.registerDepth("execution", queue::size);
-    metrics.registerBundlingWindow(() -> loadMeter.getReport().getBundlingWindowMs());
-    metrics.registerDepth("signing", signer::getPendingCount);
-    metrics.registerDepth("watches", watcher::size);
-    metrics.registerDepth("claimed_keys", claims::getKeyCount);
+    registerGauges(metrics);
   }
 
   /** Starts the workers of a peer that belongs to {@code organizationId}. */
-  public static SessionService start(
-      NodeContext context, int organizationId, LedgerView ledger, ContractRuntime runtime) {
-    int workerCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_WORKERS);
-    SessionService service =
-        new SessionService(context, organizationId, ledger, runtime, workerCount);
+  public static SessionService start(NodeContext context, int organizationId, LedgerView ledger, Sources sources) {
+    SessionService service = new SessionService(context, organizationId, ledger, sources);
     ledger.addCommitListener(service::handleCommit);
-    for (int i = 0; i < workerCount; i++) {
-      service.workers.add(
-          startWorker(
-              context,
-              "session-worker-" + i,
-              () -> service.runWorker(service.queue, service.handler, workerCount)));
-    }
+    service.startWorkers(context);
     return service;
   }
 
   @Override
   public StreamObserver<SessionRequest> openSession(StreamObserver<SessionResponse> responses) {
     int callerOrganizationId = CallerIdentity.getCurrent().organizationId();
+    boolean isOwn = callerOrganizationId == organizationId;
     Session session =
         new Session(
             callerOrganizationId,
             StreamWriter.forServer(responses, MAX_QUEUED_RESPONSE_BYTES, () -> {}),
-            callerOrganizationId == organizationId ? loadMeter : null);
-    Set<Session> sessions =
-        sessionsByOrganization.computeIfAbsent(
-            callerOrganizationId, _ -> ConcurrentHashMap.newKeySet());
-    sessions.add(session);
-    if (sessions.size() > MAX_SESSIONS_PER_ORGANIZATION) {
-      sessions.remove(session);
-      session.close(
-          Status.RESOURCE_EXHAUSTED.withDescription(
-              "the organization has its limit of "
-                  + MAX_SESSIONS_PER_ORGANIZATION
-                  + " sessions on this peer"));
+            ledger,
+            requestBudget,
+            isOwn ? loadMeter : null);
+    if (isOwn) {
+      ownSessions.add(session);
     }
+    // gRPC ends the call by itself after a malformed request.
+ ((ServerCallStreamObserver<SessionResponse>) responses).setOnCloseHandler(session::discard);
+ session.setOnClose(() -> scheduleTask(() -> removeSession(session), 0));
     return new StreamObserver<>() {
       @Override
       public void onNext(SessionRequest message) {
@@ -172,10 +157,6 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
       @Override
       public void onCompleted() {
         session.close(Status.CANCELLED.withDescription("the client ended the session"));
-        sessions.remove(session);
-        if (callerOrganizationId == organizationId) {
-          watcher.removeSession(session);
-        }
       }
     };
   }
@@ -198,12 +179,57 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   public void close() {
     // An interrupt would close the file channel that a worker reads from.
     queue.close();
+ readQueue.close();
     installedWorkers.close();
     workers.forEach(Uninterruptibles::joinUninterruptibly);
     timer.shutdownNow();
   }
 
+  private void registerGauges(SessionMetrics metrics) {
+    metrics.registerDepth("installed_contracts", installedWorkers::countQueuedRequests);
+    metrics.registerDepth("min_height", gate::size);
+    metrics.registerDepth("execution", queue::size);
+    metrics.registerDepth("reads", readQueue::size);
+    metrics.registerDepth("signing", signer::getPendingCount);
+    metrics.registerDepth("watches", watcher::size);
+    metrics.registerDepth("claimed_keys", claims::getKeyCount);
+    metrics.registerBundlingWindow(() -> loadMeter.getReport().getBundlingWindowMs());
+  }
+
+  private void startWorkers(NodeContext context) {
+    var endorsing = new Worker(queue, handler, validationPriority::computePauseNanos);
+    for (int i = 0; i < WORKER_COUNT; i++) {
+      workers.add(endorsing.startThread("session-worker-" + i, context::reportFatalError));
+    }
+    // Reads yield to endorsements as both yield to validation.
+    var priority = new ValidationPriority(() -> Math.max(ledger.getBacklogAgeNanos(), queue.getMinWaitNanos()));
+    var reading = new Worker(readQueue, handler, priority::computePauseNanos);
+    for (int i = 0; i < READ_WORKER_COUNT; i++) {
+      workers.add(reading.startThread("read-worker-" + i, context::reportFatalError));
+    }
+  }
+
+  private void scheduleTask(Runnable task, long delayNanos) {
+    try {
+      var _ = timer.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException e) {
+      // The service is closed, and so needs no timers.
+    }
+  }
+
+  /** The requests of a closed session are no longer charged, so they must not stay queued. */
+  private void removeSession(Session session) {
+    gate.removeSession(session);
+    queue.removeSession(session);
+    readQueue.removeSession(session);
+    installedWorkers.removeSession(session);
+    if (ownSessions.remove(session)) {
+      watcher.removeSession(session);
+    }
+  }
+
   private void admitRequest(PendingRequest request) {
+    request.session().getRequestMemory().acquire(request.estimateHeapBytes());
     if (request.session().isClosed()) {
       return;
     }
@@ -218,24 +244,20 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
               + request.countItems()
               + " items; the limit is "
               + MAX_ITEMS_PER_REQUEST);
-    } else if (request.message().hasStatus()
-        && request.session().getOrganizationId() != organizationId) {
+    } else if ((request.message().hasStatus() || request.message().hasQuery()) && request.session().getOrganizationId() != organizationId) {
       handler.sendFailure(
           request,
           Failure.Code.UNAUTHORIZED,
-          "a peer reports statuses to its own organization only");
+          "a peer answers queries and reports statuses to its own organization only");
     } else {
       gate.admitRequest(request);
     }
   }
 
   private void enqueueRequest(PendingRequest request) {
-    // A refused status request would delay the verdict of work that is done already.
-    boolean mayWait = request.message().hasStatus() || loadMeter.getReport().getIsWarmingUp();
-    FairQueue target =
-        Objects.requireNonNullElse(
-            installedWorkers.findQueue(request.message(), ledger.getConfiguration()), queue);
-    if (!target.offer(request, mayWait ? Long.MAX_VALUE : MAX_QUEUE_WAIT_NANOS)) {
+    FairQueue target = Objects.requireNonNullElse(
+            installedWorkers.findQueue(request.message(), ledger.getConfiguration()), request.isRead() ? readQueue : queue);
+    if (!target.offer(request)) {
       handler.sendFailure(
           request, Failure.Code.OVERLOADED, "the organization's share of the peer's queue is full");
     }
@@ -251,48 +273,20 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
             + Long.toUnsignedString(request.message().getMinHeight()));
   }
 
-  private static Thread startWorker(NodeContext context, String name, Runnable task) {
-    return Thread.ofPlatform()
-        .name(name)
-        .daemon()
-        .uncaughtExceptionHandler((_, error) -> context.reportFatalError(error))
-        .start(task);
-  }
-
-  private void runWorker(FairQueue source, RequestHandler requestHandler, int workerCount) {
-    try {
-      for (PendingRequest request = source.take(); request != null; request = source.take()) {
-        long startNanos = System.nanoTime();
-        requestHandler.handleRequest(request);
-        validationPriority.yieldToValidation(System.nanoTime() - startNanos);
-        source.recordService(request, (System.nanoTime() - startNanos) / workerCount);
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
   private void handleCommit(CommittedBlock block) {
     // Claims go first: a request that waits for this height must not meet them.
     claims.releaseClaims(block);
     conflicts.recordBlock(block);
-    Set<Session> ownSessions = sessionsByOrganization.getOrDefault(organizationId, Set.of());
     loadMeter.recordBlock(block, ownSessions.size(), System.nanoTime());
     Map<Session, StatusResponse.Builder> notifications = watcher.collectNotifications(block);
     gate.advanceHeight(block.height());
     notifications.forEach(
-        (session, statuses) -> session.sendResponse(createNotification().setStatus(statuses)));
+        (session, statuses) -> session.sendNotification(SessionResponse.newBuilder().setStatus(statuses)));
     for (Session session : ownSessions) {
       if (ledger.isReady() && session.isOutdated(block.height(), block.configuration())) {
-        session.sendResponse(createNotification());
+        session.sendNotification(SessionResponse.newBuilder());
       }
     }
   }
 
-  /** Blocks are published in groups, so an answer can be above the block that is announced. */
-  private SessionResponse.Builder createNotification() {
-    return SessionResponse.newBuilder()
-        .setHeight(ledger.getHeight())
-        .setConfigurationNumber(ledger.getConfiguration().getNumber());
-  }
 }

@@ -57,10 +57,13 @@ final class StatusWatcher {
       TransactionStatus status =
           ledger.getTransactionStatus(
               ids.get(i), request.getTransactions(i).getExpiryHeight(), statusHeight);
-      if (request.getWatch() && status.getState() != TransactionStatus.State.PENDING) {
+      boolean isPending = status.getState() == TransactionStatus.State.PENDING;
+      if (request.getWatch() && !isPending) {
         removeWatch(ids.get(i), session);
       }
-      response.addStatuses(status);
+      if (!isPending || !request.getOmitsPending()) {
+        response.addStatuses(status);
+      }
     }
     return SessionResponse.newBuilder().setHeight(statusHeight).setStatus(response);
   }

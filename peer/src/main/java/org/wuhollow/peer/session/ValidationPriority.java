@@ -1,7 +1,6 @@
 package org.wuhollow.peer.session;
 
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -27,7 +26,4 @@ final class ValidationPriority {
     return ageNanos > MAX_BACKLOG_AGE_NANOS ? Math.min(MAX_PAUSE_NANOS, factor * workNanos) : 0;
   }
 
-  void yieldToValidation(long workNanos) throws InterruptedException {
-    TimeUnit.NANOSECONDS.sleep(computePauseNanos(workNanos));
-  }
 }

@@ -1,5 +1,9 @@
 package org.wuhollow.peer.endorse;
 
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -7,14 +11,12 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.config.GuardRules;
-import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
-import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.CommittedTransaction;
 import org.wuhollow.protocol.Failure;
@@ -32,18 +34,22 @@ class KeyClaimsTest {
   private static final KeyEntry UPDATE =
       new KeyEntry(KEY, 1, new Change.Write(ByteString.EMPTY, null));
 
-  private long nowNanos;
+  private final Queue<Runnable> timers = new ArrayDeque<>();
+ private final List<Hash> turns = new ArrayList<>();
+ private long nowNanos;
   private long snapshotHeight = 1;
   private final ConflictSketch conflicts = new ConflictSketch(() -> nowNanos);
-  private final KeyClaims claims = new KeyClaims(1, conflicts, () -> nowNanos);
+  private final KeyClaims claims = new KeyClaims(1, conflicts, () -> nowNanos, (task, _) -> timers.add(task));
 
   @Test
   void refusesSecondUpdateUntilFirstHasVerdict() {
     assertThat(tryClaim(1, "first", UPDATE)).isTrue();
     assertThat(tryClaim(2, "second", UPDATE)).isFalse();
     commitTransaction(1);
-    assertThat(claims.getKeyCount()).isZero();
-    assertThat(tryClaim(3, "second", UPDATE)).isTrue();
+    assertTurns(2);
+assertThat(tryClaim(3, "second", UPDATE)).isTrue();
+commitTransaction(3);
+assertThat(claims.getKeyCount()).isZero();
   }
 
   @Test
@@ -84,19 +90,66 @@ class KeyClaimsTest {
   }
 
   @Test
-  void servesWaitingReadersInOrderBeforeDeltasResume() {
+  void announcesTurnsToReadersInOrderAndToAllDeltasBetweenThem() {
     tryClaim(1, "deltaA", DELTA);
     assertThat(tryClaim(2, "firstCount", UPDATE)).isFalse();
     assertThat(tryClaim(3, "secondCount", UPDATE)).isFalse();
     assertThat(tryClaim(4, "deltaB", DELTA)).isFalse();
+    assertThat(tryClaim(5, "deltaC", DELTA)).isFalse();
+    advanceTime(10);
+    assertTurns();
     commitTransaction(1);
-    assertThat(tryClaim(5, "secondCount", UPDATE)).isFalse();
-    assertThat(tryClaim(6, "firstCount", UPDATE)).isTrue();
-    commitTransaction(6);
-    assertThat(tryClaim(7, "deltaB", DELTA)).isFalse();
-    assertThat(tryClaim(8, "secondCount", UPDATE)).isTrue();
+    assertTurns(2);
+    assertThat(tryClaim(6, "secondCount", UPDATE)).isFalse();
+    assertThat(tryClaim(7, "firstCount", UPDATE)).isTrue();
+    commitTransaction(7);
+    assertTurns(4, 5);
+    assertThat(tryClaim(8, "deltaB", DELTA)).isTrue();
     commitTransaction(8);
-    assertThat(tryClaim(9, "deltaB", DELTA)).isTrue();
+    assertTurns();
+    claims.withdrawOperation(createProposal("deltaC"));
+    advanceTime(10);
+    assertTurns(6);
+    assertThat(tryClaim(9, "secondCount", UPDATE)).isTrue();
+  }
+
+  @Test
+  void releasesDeltasOnceTheExactReadIsHalfwayToItsCommit() {
+    tryClaim(1, "count", UPDATE);
+    assertThat(tryClaim(2, "delta", DELTA)).isFalse();
+    advanceTime(140);
+    assertTurns();
+    advanceTime(20);
+    assertTurns(2);
+  }
+
+  @Test
+  void rivalThatSubmitsNothingDelaysAnotherMemberByAtMostTwoClaims() {
+    int id = 0;
+    do {
+      for (int index = 0; index < 200; index++) {
+        tryClaim(++id, "rival" + index, UPDATE);
+      }
+      advanceTime(50);
+    } while (!tryClaim(++id, "seller", UPDATE) && id < 100_000);
+    assertThat(Duration.ofNanos(nowNanos)).isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void rivalWhoseClaimsLapseStopsDelayingOthers() {
+    int id = 0;
+    int refusalCount = 0;
+    for (int step = 0; step < 600; step++) {
+      tryClaim(++id, "rival", UPDATE);
+      if (tryClaim(++id, "delta", DELTA)) {
+        commitTransaction(id);
+      } else {
+        refusalCount++;
+      }
+      advanceTime(50);
+      commitTransaction(0);
+    }
+    assertThat(refusalCount).isLessThan(30);
   }
 
   @Test
@@ -111,7 +164,7 @@ class KeyClaimsTest {
       advanceTime(300);
       commitTransaction(100 + readerCount++);
     }
-    assertThat(readerCount).isBetween(2, 10);
+    assertThat(readerCount).isEqualTo(1);
   }
 
   @Test
@@ -121,7 +174,9 @@ class KeyClaimsTest {
     snapshotHeight = 0;
     assertThat(tryClaim(2, "count", UPDATE)).isFalse();
     snapshotHeight = 1;
-    assertThat(tryClaim(3, "count", UPDATE)).isTrue();
+advanceTime(10);
+assertTurns(2);
+assertThat(tryClaim(3, "count", UPDATE)).isTrue();
   }
 
   @Test
@@ -157,20 +212,24 @@ class KeyClaimsTest {
     assertThat(tryClaim(2, "second", foreign)).isTrue();
   }
 
+  private void assertTurns(int... expectedIds) {
+    assertThat(turns).containsExactlyInAnyOrderElementsOf(Arrays.stream(expectedIds).mapToObj(KeyClaimsTest::createId).toList());
+    turns.clear();
+  }
+
   private void advanceTime(long milliseconds) {
     nowNanos += Duration.ofMillis(milliseconds).toNanos();
+ if (!timers.isEmpty()) {
+ timers.remove().run();
+ }
   }
 
   private boolean tryClaim(int id, String operation, KeyEntry entry) {
     try {
-      claims.claimKeys(
-          new Hash(id, 0, 0, 0),
-          createProposal(operation),
-          new TransactionResult(
-              1, 0, OrganizationSet.EMPTY, List.of(entry), List.of(), List.of(), ByteString.EMPTY),
-          RULES,
-          snapshotHeight);
-      return true;
+      Proposal proposal = createProposal(operation);
+ var requester = new RecordingRequester(proposal.organizationId(), turns);
+ claims.claimKeys(new KeyClaims.Attempt(createId(id), proposal, requester, snapshotHeight), List.of(entry), RULES);
+return true;
     } catch (RequestFailure e) {
       assertThat(e.getFailure().getCode()).isEqualTo(Failure.Code.KEY_BUSY);
       return false;
@@ -184,11 +243,35 @@ class KeyClaimsTest {
             null,
             List.of(
                 new CommittedTransaction(
-                    new Hash(id, 0, 0, 0), 0, ValidityFlag.VALID, 0, createProposal("any"), null)),
+                    createId(id), 0, ValidityFlag.VALID, 0, createProposal("any"), null)),
             StoredBlock.getDefaultInstance()));
   }
 
+  private static Hash createId(int id) {
+    return new Hash(id, 0, 0, 0);
+  }
+
   private static Proposal createProposal(String identity) {
-    return new Proposal(1, identity, 1, 0, List.of(), ByteString.EMPTY, 0, 1);
+    return new Proposal(identity.startsWith("rival") ? 2 : 1, identity, 1, 0, List.of(), ByteString.EMPTY, 0, 1);
+  }
+
+  private static final class RecordingRequester implements Requester {
+    private final int organizationId;
+    private final List<Hash> turns;
+
+    RecordingRequester(int organizationId, List<Hash> turns) {
+      this.organizationId = organizationId;
+      this.turns = turns;
+    }
+
+    @Override
+    public int getOrganizationId() {
+      return organizationId;
+    }
+
+    @Override
+    public void sendKeyTurns(List<Hash> transactionIds) {
+      turns.addAll(transactionIds);
+    }
   }
 }

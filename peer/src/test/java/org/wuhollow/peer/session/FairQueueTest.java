@@ -1,5 +1,6 @@
 package org.wuhollow.peer.session;
 
+import org.wuhollow.transport.Budget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -8,36 +9,62 @@ import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.StatusRequest;
 
 class FairQueueTest {
-  private final FairQueue queue = new FairQueue(100);
+  private static final long MILLISECOND = 1_000_000;
+
+  private long nowNanos;
+  private final FairQueue queue = new FairQueue(2, _ -> 0.5, () -> nowNanos);
 
   @Test
-  void boundsEachOrganizationAndInterleavesThem() throws Exception {
-    for (int i = 0; i < 100; i++) {
-      queue.offer(createRequest(1), Long.MAX_VALUE);
+  void sharesMeasuredTimeEquallyWhateverARequestCosts() throws Exception {
+    for (int i = 0; i < 200; i++) {
+      queue.offer(createRequest(1));
+      queue.offer(createRequest(2));
     }
-    assertThat(queue.offer(createRequest(1), Long.MAX_VALUE)).isFalse();
-    assertThat(queue.offer(createRequest(2), Long.MAX_VALUE)).isTrue();
-    assertThat(
-            List.of(
-                queue.take().session().getOrganizationId(),
-                queue.take().session().getOrganizationId()))
-        .containsExactlyInAnyOrder(1, 2);
+    int slowCount = 0;
+    for (int i = 0; i < 202; i++) {
+      PendingRequest request = queue.take();
+      boolean isSlow = request.session().getOrganizationId() == 1;
+      slowCount += isSlow ? 1 : 0;
+      queue.recordService(request, isSlow ? 100 * MILLISECOND : MILLISECOND, 0);
+    }
+    assertThat(slowCount).isEqualTo(2);
   }
 
   @Test
-  void refusesOnlyOrganizationWhosePredictedWaitIsTooLong() {
-    FairQueue largeQueue = new FairQueue(Long.MAX_VALUE);
-    for (int i = 0; i < 100_000; i++) {
-      largeQueue.recordService(createRequest(1), 1_000);
-    }
-    int acceptedCount = 0;
-    for (int i = 0; i < 1_000; i++) {
-      acceptedCount += largeQueue.offer(createRequest(1), 100_000) ? 1 : 0;
-    }
-    assertThat(acceptedCount).isBetween(99, 102);
-    for (int i = 0; i < 40; i++) {
-      assertThat(largeQueue.offer(createRequest(2), 100_000)).isTrue();
-    }
+  void refusesOnlyTheOrganizationWhoseRequestsHaveWaitedTooLong() {
+    queue.offer(createRequest(1));
+    nowNanos += 500 * MILLISECOND;
+    assertThat(queue.offer(createRequest(1))).isTrue();
+    nowNanos += MILLISECOND;
+    assertThat(queue.offer(createRequest(1))).isFalse();
+    assertThat(queue.offer(createRequest(2))).isTrue();
+    assertThat(queue.offer(createRequest(2))).isTrue();
+  }
+
+  @Test
+  void skipsAnOrganizationThatHasItsWorkersOrIsInCpuDebt() throws Exception {
+    queue.offer(createRequest(3));
+    queue.recordService(queue.take(), 1_000 * MILLISECOND, 0);
+    queue.offer(createRequest(2));
+    queue.recordService(queue.take(), 1, 600 * MILLISECOND);
+    List.of(1, 1, 1, 2, 3).forEach(id -> queue.offer(createRequest(id)));
+
+    assertThat(List.of(queue.take(), queue.take(), queue.take()))
+        .extracting(request -> request.session().getOrganizationId())
+        .containsExactly(1, 1, 3);
+    nowNanos += 200 * MILLISECOND;
+    assertThat(queue.take().session().getOrganizationId()).isEqualTo(2);
+  }
+
+  @Test
+  void dropsTheRequestsOfARemovedSession() throws Exception {
+    PendingRequest removed = createRequest(1);
+    PendingRequest kept = createRequest(2);
+    queue.offer(removed);
+    queue.offer(kept);
+    queue.removeSession(removed.session());
+    assertThat(queue.take()).isSameAs(kept);
+    assertThat(queue.size()).isZero();
   }
 
   @Test
@@ -50,7 +77,7 @@ class FairQueueTest {
 
   private static PendingRequest createRequest(int organizationId) {
     return new PendingRequest(
-        new Session(organizationId, null, null),
+        new Session(organizationId, null, null, new Budget(1), null),
         SessionRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()).build(),
         0);
   }

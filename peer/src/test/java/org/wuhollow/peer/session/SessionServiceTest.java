@@ -1,5 +1,14 @@
 package org.wuhollow.peer.session;
 
+import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.core.block.Batches;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.SessionSignature;
+import org.wuhollow.core.transaction.Delegation;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.Authorization;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -61,6 +70,10 @@ class SessionServiceTest {
   private static final int ENROLL = 0;
   private static final int REVOKE = 1;
   private static final int LIST = 3;
+  private static final SigningKey SESSION_KEY = SigningKey.generate();
+  private static final ByteString TAKEN_REFERENCE = ByteString.copyFromUtf8("taken");
+  private static final ByteString FREE_REFERENCE = ByteString.copyFromUtf8("free");
+  private static final Failure HOLDER = Failure.newBuilder().setCode(Failure.Code.REFERENCE_COMMITTED).setMessage("holder").build();
 
   @TempDir Path directory;
   private final BlockingQueue<SessionResponse> responses = new LinkedBlockingQueue<>();
@@ -71,6 +84,8 @@ class SessionServiceTest {
   private Transport transport;
   private StreamObserver<SessionRequest> requests;
   private SigningKey adminKey;
+ private volatile StoredBlock storedBlock = StoredBlock.getDefaultInstance();
+ private final long expiryMs = System.currentTimeMillis() + 1_800_000;
 
   @BeforeEach
   void startPeer() throws Exception {
@@ -85,7 +100,7 @@ class SessionServiceTest {
     NodeDefinition peer = configuration.getPeers(1).getFirst();
     ledger = new FakeLedger(configuration);
     context = NodeContext.open(cluster.getNode(peer.getName()));
-    service = SessionService.start(context, 1, ledger, new BundledContracts(List.of()));
+    service = SessionService.start(context, 1, ledger, new SessionService.Sources(new BundledContracts(List.of()), new BlockSource(() -> 1, _ -> storedBlock), (proposal, _) -> proposal.reference().equals(TAKEN_REFERENCE) ? HOLDER : null));
     context.startServer(List.of(service));
     OrganizationDirectory organization =
         cluster.loadOrganization(configuration.getOrganizationName(1));
@@ -107,8 +122,8 @@ class SessionServiceTest {
                   @Override
                   public void onCompleted() {}
                 });
-    putIdentity("clerk", false);
-    putIdentity("former", true);
+    putIdentity("clerk", false, 1);
+ putIdentity("former", true, 1);
   }
 
   @AfterEach
@@ -154,16 +169,101 @@ class SessionServiceTest {
   }
 
   @Test
+  void endorsementOfADelegatedProposalCoversTheSession() throws Exception {
+    Authorization delegation = signDelegation("clerk", CLERK_KEY, 1, expiryMs);
+    EndorseRequest request = createDelegatedRequest("clerk", delegation, SESSION_KEY);
+    EndorseResponse response = sendEndorseRequest(request).getEndorse();
+
+    Hash id = computeId(request.getProposals(0).getProposal());
+    SessionSignature session = SessionSignature.decode(1, request.getSession());
+    Hash digest = Endorsement.computeSubsetDigest(
+        session.computeSessionDigest(session.computeIdsDigest(List.of(id))),
+        List.of(BundleEntry.computeLeafHash(id, delegation, response.getOutcomes(0).getResult())));
+    assertThat(context.getSigningKey().getVerifyingKey().verify(SignatureDomain.ENDORSEMENT_ROOT, configuration.getNetworkId(), digest, response.getRootSignature().getSignature())).isTrue();
+  }
+
+  @Test
+  void refusesEveryBrokenLinkOfADelegation() throws Exception {
+    Authorization valid = signDelegation("clerk", CLERK_KEY, 1, expiryMs);
+    assertThat(getRefusal("clerk", valid, SESSION_KEY)).isEmpty();
+    assertThat(getRefusal("clerk", valid, SigningKey.generate())).contains("did not delegate");
+    assertThat(getRefusal("clerk", signDelegation("clerk", adminKey, 1, expiryMs), SESSION_KEY)).contains("did not delegate");
+    assertThat(getRefusal("admin", signDelegation("admin", adminKey, 0, expiryMs), SESSION_KEY)).contains("cannot delegate");
+    for (long offsetMs : List.of(-1_860_000L, 1_920_000L)) {
+      assertThat(getRefusal("clerk", signDelegation("clerk", CLERK_KEY, 1, expiryMs + offsetMs), SESSION_KEY)).contains("valid only in the hour");
+    }
+    putIdentity("twin", false, 1);
+    assertThat(getRefusal("twin", valid, SESSION_KEY)).contains("did not delegate");
+    putIdentity("clerk", false, 2);
+    assertThat(getRefusal("clerk", valid, SESSION_KEY)).contains("did not delegate");
+    putIdentity("clerk", true, 3);
+    assertThat(getRefusal("clerk", valid, SESSION_KEY)).contains("revoked");
+  }
+
+  @Test
+  void refusesAProposalThatTheSessionDidNotSign() throws Exception {
+    EndorseRequest.Builder request = createDelegatedRequest("clerk", signDelegation("clerk", CLERK_KEY, 1, expiryMs), SESSION_KEY).toBuilder();
+    request.getProposalsBuilder(0).setProposal(createProposal(1, "clerk", REVOKE, 0, "clerk"));
+    assertThat(sendEndorseRequest(request.build()).getFailure().getCode()).isEqualTo(Failure.Code.UNAUTHORIZED);
+    assertThat(sendEndorseRequest(request.clearSession().build()).getFailure().getCode()).isEqualTo(Failure.Code.INVALID_REQUEST);
+  }
+
+  @Test
+  void resolvesARecordedDelegationOnlyFromADecidedEntry() throws Exception {
+    var entry = new BundleEntry.Transaction(ByteString.copyFrom(new byte[Proposal.SALT_BYTES]), createReferenceCall("clerk", FREE_REFERENCE), signDelegation("clerk", CLERK_KEY, 1, expiryMs), ByteString.EMPTY);
+    var bundle = new Bundle(List.of(entry), List.of(), SessionSignature.sign(SESSION_KEY, configuration.getNetworkId(), List.of()));
+    StoredBlock.Builder block = StoredBlock.newBuilder();
+    block.getBlockBuilder().addPayloads(Batches.encode(List.of(bundle.encode())));
+    var recorded = new Authorization.RecordedDelegation(Versions.of(1, 0));
+    ledger.commitBlock();
+
+    storedBlock = block.setFlags(ByteString.copyFrom(new byte[] {ValidityFlag.DUPLICATE_VALUE})).build();
+    assertThat(getRefusal("clerk", recorded, SESSION_KEY)).contains("no decided entry");
+    storedBlock = block.setFlags(ByteString.copyFrom(new byte[] {ValidityFlag.VALID_VALUE})).build();
+    assertThat(getRefusal("clerk", recorded, SESSION_KEY)).isEmpty();
+    for (long position : List.of(0L, Versions.of(1, 1), Versions.of(2, 0))) {
+      assertThat(getRefusal("clerk", new Authorization.RecordedDelegation(position), SESSION_KEY)).contains("no decided entry");
+    }
+  }
+
+  @Test
+  void endorsesTheRecordOfARejectionOnlyOnRequest() throws Exception {
+    var proposal = new Proposal(1, "clerk", 0, REVOKE, List.of(), FREE_REFERENCE, System.currentTimeMillis(), 10, 0);
+    SignedProposal signed = signProposal(proposal.encode(), CLERK_KEY);
+    assertRefused(signed, Failure.Code.REJECTED, "admin");
+
+    EndorseResponse response = endorseProposals(signed.toBuilder().setRecordsRejection(true).build());
+    TransactionResult result = TransactionResult.decode(proposal, response.getOutcomes(0).getResult());
+    assertThat(result.kind()).isEqualTo(ResultKind.REJECTION);
+    assertThat(result.returnValue().toStringUtf8()).contains("admin");
+    assertThat(response.hasRootSignature()).isTrue();
+  }
+
+  @Test
+  void cancelsOnlyAFreeReferenceOfAnEnrolledIdentity() throws Exception {
+    assertRefused(signProposal(createReferenceCall("clerk", TAKEN_REFERENCE), CLERK_KEY), Failure.Code.REFERENCE_COMMITTED, "holder");
+    assertRefused(signProposal(createReferenceCall("former", TAKEN_REFERENCE), CLERK_KEY), Failure.Code.UNAUTHORIZED, "revoked");
+    ByteString call = createReferenceCall("clerk", FREE_REFERENCE);
+    ByteString result = endorseProposals(signProposal(call, CLERK_KEY)).getOutcomes(0).getResult();
+    assertThat(TransactionResult.decode(Proposal.decode(call), result).kind()).isEqualTo(ResultKind.REFERENCE_CANCELLATION);
+  }
+
+  @Test
+  void simulationReturnsAResultWithoutASignature() throws Exception {
+    EndorseResponse response = endorseProposals(signProposal(createProposal(1, "admin", REVOKE, 0, "clerk"), adminKey).toBuilder().setIsSimulation(true).build());
+    assertThat(response.getOutcomes(0).getResult()).isNotEmpty();
+    assertThat(response.hasRootSignature()).isFalse();
+  }
+
+  @Test
   void refusesBackdatedAndPostdatedProposals() throws Exception {
     long skewMs = Duration.ofHours(1).toMillis();
     assertRefused(
         signProposal(createProposal(1, "admin", REVOKE, -skewMs, "clerk"), adminKey),
-        Failure.Code.INVALID_REQUEST,
-        "timestamp");
+        Failure.Code.CLOCK_SKEW, "timestamp");
     assertRefused(
         signProposal(createProposal(1, "admin", REVOKE, skewMs, "clerk"), adminKey),
-        Failure.Code.INVALID_REQUEST,
-        "timestamp");
+        Failure.Code.CLOCK_SKEW, "timestamp");
   }
 
   @Test
@@ -294,6 +394,36 @@ class SessionServiceTest {
             tuple(expired.toByteString(), TransactionStatus.State.EXPIRED, 0));
   }
 
+  private Authorization signDelegation(String identity, SigningKey key, long identityVersion, long delegationExpiryMs) {
+    var delegation = new Delegation(1, identity, identityVersion, SESSION_KEY.getVerifyingKey().getBytes(), delegationExpiryMs);
+    return new Authorization.InlineDelegation(delegationExpiryMs, key.sign(SignatureDomain.DELEGATION, configuration.getNetworkId(), delegation.encode()));
+  }
+
+  /** The session also signs an ID that the request omits. */
+  private EndorseRequest createDelegatedRequest(String identity, Authorization delegation, SigningKey sessionKey) {
+    ByteString proposal = createReferenceCall(identity, FREE_REFERENCE);
+    List<Hash> ids = List.of(new Hash(1, 2, 3, 4), computeId(proposal));
+    return EndorseRequest.newBuilder()
+        .addProposals(signProposal(proposal, sessionKey).toBuilder().clearSignature().setDelegation(delegation.encode()))
+        .setSession(SessionSignature.sign(sessionKey, configuration.getNetworkId(), ids).retainIds(ids, ids.getLast()::equals).encode())
+        .build();
+  }
+
+  /** Returns the empty string if the proposal is endorsed. */
+  private String getRefusal(String identity, Authorization delegation, SigningKey sessionKey) throws Exception {
+    EndorseResponse response = sendEndorseRequest(createDelegatedRequest(identity, delegation, sessionKey)).getEndorse();
+    assertThat(response.hasRootSignature()).isNotEqualTo(response.getOutcomes(0).hasFailure());
+    return response.getOutcomes(0).getFailure().getMessage();
+  }
+
+  private SessionResponse sendEndorseRequest(EndorseRequest request) throws Exception {
+    return sendRequest(SessionRequest.newBuilder().setEndorse(request));
+  }
+
+  private static ByteString createReferenceCall(String identity, ByteString reference) {
+    return Proposal.createReferenceCall(1, identity, reference, System.currentTimeMillis(), 10, 0).encode();
+  }
+
   private void assertRefused(
       SignedProposal proposal, Failure.Code expectedCode, String expectedMessage) throws Exception {
     EndorseResponse response = endorseProposals(proposal);
@@ -344,11 +474,10 @@ class SessionServiceTest {
         configuration.getNetworkId(), configuration.getNetworkId(), proposal);
   }
 
-  private void putIdentity(String name, boolean isRevoked) {
+  private void putIdentity(String name, boolean isRevoked, long version) {
     ledger.state.put(
         StateKeys.createIdentityKey(1, name),
-        new StateEntry(
-            1,
+        new StateEntry(version,
             OrganizationSet.EMPTY,
             ClientRecord.newBuilder()
                 .setPublicKey(CLERK_KEY.getVerifyingKey().getBytes())

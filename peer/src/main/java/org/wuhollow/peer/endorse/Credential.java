@@ -1,0 +1,26 @@
+package org.wuhollow.peer.endorse;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Set;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.crypto.VerifyingKey;
+
+/**
+ * An identity that is enrolled and not revoked, or an admin.
+ *
+ * @param identityVersion the version of the identity's record in the state
+ * @param keys one key, or all of an admin's
+ */
+public record Credential(long identityVersion, List<VerifyingKey> keys, Set<String> roles) {
+  public boolean hasSigned(
+      SignatureDomain domain, Hash networkId, ByteString payload, ByteString signature) {
+    for (VerifyingKey key : keys) {
+      if (key.verify(domain, networkId, payload, signature)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
