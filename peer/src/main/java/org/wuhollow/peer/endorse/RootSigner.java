@@ -1,5 +1,8 @@
 package org.wuhollow.peer.endorse;
 
+import java.util.concurrent.TimeUnit;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.peer.ledger.CommittedBlock;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +28,7 @@ public final class RootSigner {
   private final Hash networkId;
   private final int peerId;
   private final SigningKey key;
+  private final RootRateMeter rates = new RootRateMeter();
   private final BatchingWindow<PendingDigest> window;
 
   public RootSigner(Hash networkId, int peerId, SigningKey key, ScheduledExecutorService executor) {
@@ -47,9 +51,17 @@ public final class RootSigner {
     }
   }
 
-  public void adaptWindow(NetworkConfiguration configuration, int utilizationPercent) {
-    window.setInterval(
-        Duration.ofMillis(RootWindows.computeWindowMs(configuration, utilizationPercent)));
+  /** Adapts the window to the number of signers. Called by the committing thread only. */
+  public void recordBlock(CommittedBlock block, int organizationId) {
+    NetworkConfiguration configuration = block.configuration();
+    long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    for (int signerId : block.rootSignerIds()) {
+      NodeDefinition signer = configuration.findPeer(signerId);
+      if (signer != null && signer.getOrganizationId() == organizationId) {
+        rates.recordRoot(signerId, nowMs);
+      }
+    }
+    window.setInterval(Duration.ofMillis(RootWindows.computeWindowMs(configuration, rates.estimateSignerCount(nowMs))));
   }
 
   public int getPendingCount() {

@@ -156,7 +156,7 @@ final class RequestHandler {
  if (subsetDigest == null) {
       sendResponse(request, response.setEndorse(endorsement), configuration);
     } else {
-      signer.adaptWindow(configuration, utilizationMeter.getUtilizationPercent());
+      
       signer.signDigest(
           subsetDigest,
           signature ->

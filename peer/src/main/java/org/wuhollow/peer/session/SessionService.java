@@ -277,6 +277,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     // Claims go first: a request that waits for this height must not meet them.
     claims.releaseClaims(block);
     conflicts.recordBlock(block);
+ signer.recordBlock(block, organizationId);
     loadMeter.recordBlock(block, ownSessions.size(), System.nanoTime());
     Map<Session, StatusResponse.Builder> notifications = watcher.collectNotifications(block);
     gate.advanceHeight(block.height());
