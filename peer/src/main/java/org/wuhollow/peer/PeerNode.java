@@ -175,15 +175,12 @@ public final class PeerNode implements AutoCloseable {
             context,
             self.getOrganizationId(),
             ledger,
-            new SessionService.Sources(new BundledContracts(ServiceLoader.load(Contract.class)), blocks, references));
+            new SessionService.Sources(
+                new BundledContracts(ServiceLoader.load(Contract.class)), blocks, references));
     resources.push(sessions);
     InspectionService inspection =
         new InspectionService(
-            context,
-            self.getOrganizationId(),
-            ledger,
-            blocks,
-            ServiceLoader.load(Contract.class));
+            context, self.getOrganizationId(), ledger, blocks, ServiceLoader.load(Contract.class));
     resources.push(inspection);
     hotKeys = sessions::describeHotKeys;
     var recoveryService =

@@ -141,7 +141,8 @@ public final class Authenticator {
       throw new RequestFailure(Failure.Code.UNAUTHORIZED, "identity admin cannot delegate");
     }
     Credential creator = loadCreator(snapshot, proposal);
-    Delegation delegation = loadDelegation(snapshot, proposal, creator, authorization, session.key());
+    Delegation delegation =
+        loadDelegation(snapshot, proposal, creator, authorization, session.key());
     if (!delegation.isValidAt(proposal.timestampMs()) || clock.millis() > delegation.expiryMs()) {
       throw new RequestFailure(
           Failure.Code.UNAUTHORIZED,
@@ -173,7 +174,8 @@ public final class Authenticator {
         key.authorization() instanceof Authorization.RecordedDelegation(long position)
             ? findRecordedDelegation(blocks, position, snapshot.getHeight())
             : key.authorization();
-    if (!(resolved instanceof Authorization.InlineDelegation(long expiryMs, ByteString signature))) {
+    if (!(resolved
+        instanceof Authorization.InlineDelegation(long expiryMs, ByteString signature))) {
       throw new RequestFailure(
           Failure.Code.UNAUTHORIZED,
           "the peer holds no decided entry with an inline delegation at the named position");

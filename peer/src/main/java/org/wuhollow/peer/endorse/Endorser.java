@@ -1,6 +1,5 @@
 package org.wuhollow.peer.endorse;
 
-import org.wuhollow.peer.reference.ReferenceChecker;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,6 +22,7 @@ import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.peer.reference.ReferenceChecker;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.Failure;
@@ -163,8 +163,11 @@ public final class Endorser {
       if (!signed.getIsSimulation()) {
         Hash leafHash = BundleEntry.computeLeafHash(id, authorization, encoded.bytes());
         checkExpectation(signed.getExpectedLeafHash(), leafHash, encoded.result());
-        claims.claimKeys(new KeyClaims.Attempt(id, proposal, requester, snapshot.getHeight()), encoded.result().keys(), configuration.getGuardRules(proposal.contractId()));
-leafHashes.add(leafHash);
+        claims.claimKeys(
+            new KeyClaims.Attempt(id, proposal, requester, snapshot.getHeight()),
+            encoded.result().keys(),
+            configuration.getGuardRules(proposal.contractId()));
+        leafHashes.add(leafHash);
       }
       return signed.getExpectedLeafHash().isEmpty()
           ? ProposalOutcome.newBuilder().setResult(encoded.bytes()).build()
@@ -189,7 +192,7 @@ leafHashes.add(leafHash);
         return requireFit(runContract(proposal, id, creator), signed, Failure.Code.REJECTED);
       } catch (RequestFailure e) {
         claims.withdrawOperation(proposal);
- if (e.getFailure().getCode() != Failure.Code.REJECTED
+        if (e.getFailure().getCode() != Failure.Code.REJECTED
             || !signed.getRecordsRejection()
             || proposal.reference().isEmpty()
             || proposal.organizationId() != organizationId) {

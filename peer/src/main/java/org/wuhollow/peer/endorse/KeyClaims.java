@@ -192,14 +192,19 @@ public final class KeyClaims {
       if (access.entry().change() != null) {
         KeyQueue key = keys.computeIfAbsent(access.stateKey(), KeyQueue::new);
         if (access.entry().isRead() && !key.isUnused()) {
- chargeLapses(key, nowNanos);
-}
-// A retry keeps the deadline of its abandoned attempt, or it could hold the key forever.
+          chargeLapses(key, nowNanos);
+        }
+        // A retry keeps the deadline of its abandoned attempt, or it could hold the key forever.
         Claim earlier = key.findExclusiveClaim(operation, nowNanos);
-        claims.add(earlier == null
-            ? new Claim(key, operation, nowNanos + computeTimeoutNanos(id), nowNanos + meanCommitNanos / 2)
-            : new Claim(key, operation, earlier.deadlineNanos, earlier.deltaReleaseNanos));
-key.addClaim(claims.getLast(), access.entry().isRead());
+        claims.add(
+            earlier == null
+                ? new Claim(
+                    key,
+                    operation,
+                    nowNanos + computeTimeoutNanos(id),
+                    nowNanos + meanCommitNanos / 2)
+                : new Claim(key, operation, earlier.deadlineNanos, earlier.deltaReleaseNanos));
+        key.addClaim(claims.getLast(), access.entry().isRead());
       }
     }
     if (!claims.isEmpty()) {
@@ -220,12 +225,14 @@ key.addClaim(claims.getLast(), access.entry().isRead());
     boolean isExclusive = isRead && mayHoldClaims(operation, nowNanos);
     Waiter waiter = waiters.get(operation);
     if (waiter == null || !waiter.key.equals(key) || waiter.turn != null) {
-      Member member = members.computeIfAbsent(operation.organizationId(), _ -> new Member(nowNanos));
+      Member member =
+          members.computeIfAbsent(operation.organizationId(), _ -> new Member(nowNanos));
       if (waiter == null && member.waiterCount >= MAX_WAITERS_PER_ORGANIZATION) {
         return;
       }
       Waiter replaced = waiter;
-      waiter = new Waiter(key, operation, isExclusive, attempt.requester(), attempt.transactionId());
+      waiter =
+          new Waiter(key, operation, isExclusive, attempt.requester(), attempt.transactionId());
       key.addWaiter(waiter);
       member.waiterCount++;
       removeWaiter(replaced);

@@ -1,22 +1,22 @@
 package org.wuhollow.peer.endorse;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.state.StateKey;
 
 /**
  * The claims on one key and the operations that wait for it: a phase-fair lock that deltas share
- * and that an exact read holds alone. Exact reads take turns by organization. Guarded by the lock of
- * {@link KeyClaims}.
+ * and that an exact read holds alone. Exact reads take turns by organization. Guarded by the lock
+ * of {@link KeyClaims}.
  */
 final class KeyQueue {
   /** Equal for all attempts of one operation. */
@@ -71,8 +71,10 @@ final class KeyQueue {
   }
 
   /** {@code organizationIds} are those of all present and past waiters. */
- private record WaitLists(Set<Integer> organizationIds,
-      SequencedSet<Waiter> shared, SequencedMap<Integer, SequencedSet<Waiter>> exclusive) {}
+  private record WaitLists(
+      Set<Integer> organizationIds,
+      SequencedSet<Waiter> shared,
+      SequencedMap<Integer, SequencedSet<Waiter>> exclusive) {}
 
   final StateKey stateKey;
   private @Nullable Claim exclusiveClaim;
@@ -108,7 +110,9 @@ final class KeyQueue {
 
   /** A request that began before the key's last decision was published has read a stale value. */
   boolean admitsRead(OperationId operation, long snapshotHeight, long nowNanos) {
-    return snapshotHeight >= decidedHeight && !hasLiveDelta(nowNanos) && (findExclusiveClaim(operation, nowNanos) != null
+    return snapshotHeight >= decidedHeight
+        && !hasLiveDelta(nowNanos)
+        && (findExclusiveClaim(operation, nowNanos) != null
             || (!hasWaiters() && !hasLiveClaim(nowNanos)));
   }
 
@@ -176,7 +180,7 @@ final class KeyQueue {
   void addWaiter(Waiter waiter) {
     WaitLists lists = getWaitLists();
     lists.organizationIds().add(waiter.operation.organizationId());
-if (waiter.isExclusive) {
+    if (waiter.isExclusive) {
       lists
           .exclusive()
           .computeIfAbsent(waiter.operation.organizationId(), _ -> new LinkedHashSet<>())
@@ -229,10 +233,8 @@ if (waiter.isExclusive) {
         && exclusiveClaim.deltaReleaseNanos - nowNanos > 0;
   }
 
-  
   private boolean hasLiveClaim(long nowNanos) {
-    return (exclusiveClaim != null && exclusiveClaim.isLive(nowNanos))
-        || hasLiveDelta(nowNanos);
+    return (exclusiveClaim != null && exclusiveClaim.isLive(nowNanos)) || hasLiveDelta(nowNanos);
   }
 
   /** The newest delta stands for all of them, since the others have had longer to commit. */

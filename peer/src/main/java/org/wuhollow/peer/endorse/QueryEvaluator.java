@@ -1,6 +1,5 @@
 package org.wuhollow.peer.endorse;
 
-import org.wuhollow.peer.reference.ReferenceChecker;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
@@ -9,6 +8,7 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.peer.reference.ReferenceChecker;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.QueryResponse;
@@ -20,10 +20,11 @@ public final class QueryEvaluator {
 
   private final Authenticator authenticator;
   private final FunctionRunner runner;
- private final ReferenceChecker references;
+  private final ReferenceChecker references;
 
-  public QueryEvaluator(Authenticator authenticator, FunctionRunner runner, ReferenceChecker references) {
- this.references = references;
+  public QueryEvaluator(
+      Authenticator authenticator, FunctionRunner runner, ReferenceChecker references) {
+    this.references = references;
     this.authenticator = authenticator;
     this.runner = runner;
   }
@@ -46,7 +47,7 @@ public final class QueryEvaluator {
         response.addOutcomesBuilder().setValue(value);
       } catch (RequestFailure e) {
         responseBytes += e.getFailure().getSerializedSize();
- response.addOutcomesBuilder().setFailure(e.getFailure());
+        response.addOutcomesBuilder().setFailure(e.getFailure());
       }
     }
     return response.build();
@@ -57,7 +58,9 @@ public final class QueryEvaluator {
     NetworkConfiguration configuration = snapshot.getConfiguration();
     Proposal query = FunctionRunner.decodeProposal(signed.getQuery(), configuration);
     Authenticator.checkConnection(query, connectionOrganizationId, configuration);
-    Credential creator = authenticator.authenticateSignature(snapshot, query, SignatureDomain.QUERY, signed.getQuery(), signed.getSignature());
+    Credential creator =
+        authenticator.authenticateSignature(
+            snapshot, query, SignatureDomain.QUERY, signed.getQuery(), signed.getSignature());
     if (query.isReferenceCall()) {
       RequestFailure.throwIfPresent(references.checkReference(query, snapshot.getHeight()));
       return ByteString.EMPTY;

@@ -1,7 +1,5 @@
 package org.wuhollow.peer.endorse;
 
-import org.wuhollow.core.transaction.TimeBounds;
-import org.wuhollow.core.transaction.ResultKind;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
@@ -18,7 +16,9 @@ import org.wuhollow.core.transaction.Event;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.RangeHasher;
 import org.wuhollow.core.transaction.RangeRead;
+import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TimeBounds;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Failure;
@@ -73,7 +73,10 @@ final class ResultConverter {
         keys,
         ranges,
         events,
-        unsafeWrap(simulation.returnValue()), ResultKind.EXECUTION, new TimeBounds(simulation.timeBounds().notBeforeMs(), simulation.timeBounds().notAfterMs()));
+        unsafeWrap(simulation.returnValue()),
+        ResultKind.EXECUTION,
+        new TimeBounds(
+            simulation.timeBounds().notBeforeMs(), simulation.timeBounds().notAfterMs()));
   }
 
   private static OrganizationSet deriveGuards(GuardRules rules, ByteString stateKey) {

@@ -1,12 +1,10 @@
 package org.wuhollow.peer.endorse;
 
-import java.util.concurrent.TimeUnit;
-import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.peer.ledger.CommittedBlock;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.RootWindows;
@@ -14,7 +12,9 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.MerkleTree;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.RootSignature;
 import org.wuhollow.transport.BatchingWindow;
 
@@ -61,7 +61,9 @@ public final class RootSigner {
         rates.recordRoot(signerId, nowMs);
       }
     }
-    window.setInterval(Duration.ofMillis(RootWindows.computeWindowMs(configuration, rates.estimateSignerCount(nowMs))));
+    window.setInterval(
+        Duration.ofMillis(
+            RootWindows.computeWindowMs(configuration, rates.estimateSignerCount(nowMs))));
   }
 
   public int getPendingCount() {

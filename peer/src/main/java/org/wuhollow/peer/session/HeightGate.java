@@ -57,7 +57,7 @@ final class HeightGate {
   }
 
   private synchronized boolean addWaiting(PendingRequest request) {
-    if (isReached(request) ) {
+    if (isReached(request)) {
       return false;
     }
     waiting.add(request);

@@ -35,7 +35,6 @@ final class InstalledContractWorkers implements AutoCloseable {
   InstalledContractWorkers(
       ContractStore store,
       ContractRuntime bundledContracts,
-      
       BiFunction<FairQueue, ContractRuntime, Thread> workerStarter) {
     this.store = store;
     this.bundledContracts = bundledContracts;

@@ -1,12 +1,12 @@
 package org.wuhollow.peer.session;
 
-import org.wuhollow.core.crypto.Hash;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.endorse.Endorser;
 import org.wuhollow.peer.endorse.QueryEvaluator;
 import org.wuhollow.peer.endorse.RequestFailure;
@@ -147,16 +147,17 @@ final class RequestHandler {
     Endorser.Decisions decisions =
         endorser.executeProposals(
             snapshot,
-            request.session(), request.message().getEndorse(),
+            request.session(),
+            request.message().getEndorse(),
             System.nanoTime() + EXECUTION_TIMEOUT_NANOS);
     metrics.recordOutcomes(decisions.outcomes());
     EndorseResponse.Builder endorsement =
         EndorseResponse.newBuilder().addAllOutcomes(decisions.outcomes());
     Hash subsetDigest = decisions.subsetDigest();
- if (subsetDigest == null) {
+    if (subsetDigest == null) {
       sendResponse(request, response.setEndorse(endorsement), configuration);
     } else {
-      
+
       signer.signDigest(
           subsetDigest,
           signature ->
@@ -172,7 +173,9 @@ final class RequestHandler {
       SessionResponse.Builder response,
       NetworkConfiguration configuration) {
     request.session().getRequestMemory().release(request.estimateHeapBytes());
- request.session().sendResponse(
+    request
+        .session()
+        .sendResponse(
             response
                 .setRequestId(request.message().getRequestId())
                 .setConfigurationNumber(configuration.getNumber())

@@ -1,8 +1,8 @@
 package org.wuhollow.peer.session;
 
-import java.util.concurrent.atomic.AtomicReference;
 import io.grpc.Status;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -24,7 +24,7 @@ final class Session implements Requester {
   private final Budget.Lease requestMemory;
   private final @Nullable LoadMeter loadMeter;
   private final AtomicReference<Runnable> onClose = new AtomicReference<>(() -> {});
- private volatile long lastSentHeight;
+  private volatile long lastSentHeight;
   private volatile long lastSentConfigurationNumber;
 
   /** {@code loadMeter} is null for a client of another organization. */

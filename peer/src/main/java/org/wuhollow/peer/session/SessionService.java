@@ -1,14 +1,8 @@
 package org.wuhollow.peer.session;
 
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
-import org.wuhollow.peer.reference.ReferenceChecker;
-import org.wuhollow.peer.index.BlockSource;
-import org.wuhollow.transport.TransportLimits;
-import org.wuhollow.transport.Budget;
-import io.grpc.stub.ServerCallStreamObserver;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +11,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.node.NodeContext;
@@ -30,21 +26,26 @@ import org.wuhollow.peer.endorse.FunctionRunner;
 import org.wuhollow.peer.endorse.KeyClaims;
 import org.wuhollow.peer.endorse.QueryEvaluator;
 import org.wuhollow.peer.endorse.RootSigner;
+import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.peer.reference.ReferenceChecker;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.SessionServiceGrpc;
 import org.wuhollow.protocol.StatusResponse;
+import org.wuhollow.transport.Budget;
 import org.wuhollow.transport.CallerIdentity;
 import org.wuhollow.transport.StreamWriter;
+import org.wuhollow.transport.TransportLimits;
 
 /** Serves client sessions. Create it before the ledger commits new blocks. */
 public final class SessionService extends SessionServiceGrpc.SessionServiceImplBase
     implements AutoCloseable {
   private static final int MAX_ITEMS_PER_REQUEST = 10_000;
-  private static final long REQUEST_BUDGET_BYTES = Math.max(Runtime.getRuntime().maxMemory() / 16, 2L * TransportLimits.MAX_REQUEST_BYTES);
+  private static final long REQUEST_BUDGET_BYTES =
+      Math.max(Runtime.getRuntime().maxMemory() / 16, 2L * TransportLimits.MAX_REQUEST_BYTES);
   private static final long CACHE_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   /** The share of the cores that the requests of one other organization may take. */
@@ -60,21 +61,21 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private static final int READ_WORKER_COUNT = WORKER_COUNT / 2;
 
   /** What requests need besides the state. */
-  public record Sources(ContractRuntime contracts, BlockSource blocks, ReferenceChecker references) {}
-
+  public record Sources(
+      ContractRuntime contracts, BlockSource blocks, ReferenceChecker references) {}
 
   private final LedgerView ledger;
   private final int organizationId;
   private final ConflictSketch conflicts = new ConflictSketch(System::nanoTime);
   private final KeyClaims claims;
   private final LoadMeter loadMeter;
- private final RootSigner signer;
- private final ValidationPriority validationPriority;
+  private final RootSigner signer;
+  private final ValidationPriority validationPriority;
   private final StatusWatcher watcher;
   private final RequestHandler handler;
   private final FairQueue queue;
- private final FairQueue readQueue;
- private final Budget requestBudget = new Budget(REQUEST_BUDGET_BYTES);
+  private final FairQueue readQueue;
+  private final Budget requestBudget = new Budget(REQUEST_BUDGET_BYTES);
   private final InstalledContractWorkers installedWorkers;
   private final HeightGate gate;
   private final Set<Session> ownSessions = ConcurrentHashMap.newKeySet();
@@ -83,11 +84,18 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("session-signer").daemon().factory());
 
-  private SessionService(NodeContext context, int organizationId, LedgerView ledger, Sources sources) {
+  private SessionService(
+      NodeContext context, int organizationId, LedgerView ledger, Sources sources) {
     this.ledger = ledger;
     this.organizationId = organizationId;
-    var authenticator = new Authenticator(context.getClock(), sources.blocks(), new Budget(CACHE_BUDGET_BYTES));
-    signer = new RootSigner(ledger.getConfiguration().getNetworkId(), context.getNodeId(), context.getSigningKey(), timer);
+    var authenticator =
+        new Authenticator(context.getClock(), sources.blocks(), new Budget(CACHE_BUDGET_BYTES));
+    signer =
+        new RootSigner(
+            ledger.getConfiguration().getNetworkId(),
+            context.getNodeId(),
+            context.getSigningKey(),
+            timer);
     SessionMetrics metrics = new SessionMetrics(context.getMeterRegistry());
     claims = new KeyClaims(organizationId, conflicts, System::nanoTime, this::scheduleTask);
     loadMeter = new LoadMeter(organizationId);
@@ -110,16 +118,24 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
             new ContractStore(context.getDirectory()),
             sources.contracts(),
             (contractQueue, contract) ->
-                new Worker(contractQueue, handlerFactory.apply(contract), validationPriority::computePauseNanos)
+                new Worker(
+                        contractQueue,
+                        handlerFactory.apply(contract),
+                        validationPriority::computePauseNanos)
                     .startThread("contract-worker", context::reportFatalError));
-    queue = new FairQueue(WORKER_COUNT / 2, id -> CORE_COUNT * (id == organizationId ? 1 : FOREIGN_CPU_SHARE), System::nanoTime);
+    queue =
+        new FairQueue(
+            WORKER_COUNT / 2,
+            id -> CORE_COUNT * (id == organizationId ? 1 : FOREIGN_CPU_SHARE),
+            System::nanoTime);
     readQueue = FairQueue.createUnlimited(READ_WORKER_COUNT);
     gate = new HeightGate(ledger.getHeight(), timer, this::enqueueRequest, this::refuseAsBehind);
     registerGauges(metrics);
   }
 
   /** Starts the workers of a peer that belongs to {@code organizationId}. */
-  public static SessionService start(NodeContext context, int organizationId, LedgerView ledger, Sources sources) {
+  public static SessionService start(
+      NodeContext context, int organizationId, LedgerView ledger, Sources sources) {
     SessionService service = new SessionService(context, organizationId, ledger, sources);
     ledger.addCommitListener(service::handleCommit);
     service.startWorkers(context);
@@ -141,8 +157,8 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
       ownSessions.add(session);
     }
     // gRPC ends the call by itself after a malformed request.
- ((ServerCallStreamObserver<SessionResponse>) responses).setOnCloseHandler(session::discard);
- session.setOnClose(() -> scheduleTask(() -> removeSession(session), 0));
+    ((ServerCallStreamObserver<SessionResponse>) responses).setOnCloseHandler(session::discard);
+    session.setOnClose(() -> scheduleTask(() -> removeSession(session), 0));
     return new StreamObserver<>() {
       @Override
       public void onNext(SessionRequest message) {
@@ -179,7 +195,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   public void close() {
     // An interrupt would close the file channel that a worker reads from.
     queue.close();
- readQueue.close();
+    readQueue.close();
     installedWorkers.close();
     workers.forEach(Uninterruptibles::joinUninterruptibly);
     timer.shutdownNow();
@@ -202,7 +218,9 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
       workers.add(endorsing.startThread("session-worker-" + i, context::reportFatalError));
     }
     // Reads yield to endorsements as both yield to validation.
-    var priority = new ValidationPriority(() -> Math.max(ledger.getBacklogAgeNanos(), queue.getMinWaitNanos()));
+    var priority =
+        new ValidationPriority(
+            () -> Math.max(ledger.getBacklogAgeNanos(), queue.getMinWaitNanos()));
     var reading = new Worker(readQueue, handler, priority::computePauseNanos);
     for (int i = 0; i < READ_WORKER_COUNT; i++) {
       workers.add(reading.startThread("read-worker-" + i, context::reportFatalError));
@@ -244,7 +262,8 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
               + request.countItems()
               + " items; the limit is "
               + MAX_ITEMS_PER_REQUEST);
-    } else if ((request.message().hasStatus() || request.message().hasQuery()) && request.session().getOrganizationId() != organizationId) {
+    } else if ((request.message().hasStatus() || request.message().hasQuery())
+        && request.session().getOrganizationId() != organizationId) {
       handler.sendFailure(
           request,
           Failure.Code.UNAUTHORIZED,
@@ -255,8 +274,10 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   }
 
   private void enqueueRequest(PendingRequest request) {
-    FairQueue target = Objects.requireNonNullElse(
-            installedWorkers.findQueue(request.message(), ledger.getConfiguration()), request.isRead() ? readQueue : queue);
+    FairQueue target =
+        Objects.requireNonNullElse(
+            installedWorkers.findQueue(request.message(), ledger.getConfiguration()),
+            request.isRead() ? readQueue : queue);
     if (!target.offer(request)) {
       handler.sendFailure(
           request, Failure.Code.OVERLOADED, "the organization's share of the peer's queue is full");
@@ -277,17 +298,17 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     // Claims go first: a request that waits for this height must not meet them.
     claims.releaseClaims(block);
     conflicts.recordBlock(block);
- signer.recordBlock(block, organizationId);
+    signer.recordBlock(block, organizationId);
     loadMeter.recordBlock(block, ownSessions.size(), System.nanoTime());
     Map<Session, StatusResponse.Builder> notifications = watcher.collectNotifications(block);
     gate.advanceHeight(block.height());
     notifications.forEach(
-        (session, statuses) -> session.sendNotification(SessionResponse.newBuilder().setStatus(statuses)));
+        (session, statuses) ->
+            session.sendNotification(SessionResponse.newBuilder().setStatus(statuses)));
     for (Session session : ownSessions) {
       if (ledger.isReady() && session.isOutdated(block.height(), block.configuration())) {
         session.sendNotification(SessionResponse.newBuilder());
       }
     }
   }
-
 }

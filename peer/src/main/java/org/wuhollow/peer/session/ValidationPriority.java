@@ -25,5 +25,4 @@ final class ValidationPriority {
     long factor = Math.min(MAX_PAUSE_FACTOR, ageNanos / BACKLOG_NANOS_PER_FACTOR);
     return ageNanos > MAX_BACKLOG_AGE_NANOS ? Math.min(MAX_PAUSE_NANOS, factor * workNanos) : 0;
   }
-
 }

@@ -1,14 +1,14 @@
 package org.wuhollow.peer.endorse;
 
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.crypto.Hash;
@@ -35,11 +35,12 @@ class KeyClaimsTest {
       new KeyEntry(KEY, 1, new Change.Write(ByteString.EMPTY, null));
 
   private final Queue<Runnable> timers = new ArrayDeque<>();
- private final List<Hash> turns = new ArrayList<>();
- private long nowNanos;
+  private final List<Hash> turns = new ArrayList<>();
+  private long nowNanos;
   private long snapshotHeight = 1;
   private final ConflictSketch conflicts = new ConflictSketch(() -> nowNanos);
-  private final KeyClaims claims = new KeyClaims(1, conflicts, () -> nowNanos, (task, _) -> timers.add(task));
+  private final KeyClaims claims =
+      new KeyClaims(1, conflicts, () -> nowNanos, (task, _) -> timers.add(task));
 
   @Test
   void refusesSecondUpdateUntilFirstHasVerdict() {
@@ -47,9 +48,9 @@ class KeyClaimsTest {
     assertThat(tryClaim(2, "second", UPDATE)).isFalse();
     commitTransaction(1);
     assertTurns(2);
-assertThat(tryClaim(3, "second", UPDATE)).isTrue();
-commitTransaction(3);
-assertThat(claims.getKeyCount()).isZero();
+    assertThat(tryClaim(3, "second", UPDATE)).isTrue();
+    commitTransaction(3);
+    assertThat(claims.getKeyCount()).isZero();
   }
 
   @Test
@@ -174,9 +175,9 @@ assertThat(claims.getKeyCount()).isZero();
     snapshotHeight = 0;
     assertThat(tryClaim(2, "count", UPDATE)).isFalse();
     snapshotHeight = 1;
-advanceTime(10);
-assertTurns(2);
-assertThat(tryClaim(3, "count", UPDATE)).isTrue();
+    advanceTime(10);
+    assertTurns(2);
+    assertThat(tryClaim(3, "count", UPDATE)).isTrue();
   }
 
   @Test
@@ -213,23 +214,28 @@ assertThat(tryClaim(3, "count", UPDATE)).isTrue();
   }
 
   private void assertTurns(int... expectedIds) {
-    assertThat(turns).containsExactlyInAnyOrderElementsOf(Arrays.stream(expectedIds).mapToObj(KeyClaimsTest::createId).toList());
+    assertThat(turns)
+        .containsExactlyInAnyOrderElementsOf(
+            Arrays.stream(expectedIds).mapToObj(KeyClaimsTest::createId).toList());
     turns.clear();
   }
 
   private void advanceTime(long milliseconds) {
     nowNanos += Duration.ofMillis(milliseconds).toNanos();
- if (!timers.isEmpty()) {
- timers.remove().run();
- }
+    if (!timers.isEmpty()) {
+      timers.remove().run();
+    }
   }
 
   private boolean tryClaim(int id, String operation, KeyEntry entry) {
     try {
       Proposal proposal = createProposal(operation);
- var requester = new RecordingRequester(proposal.organizationId(), turns);
- claims.claimKeys(new KeyClaims.Attempt(createId(id), proposal, requester, snapshotHeight), List.of(entry), RULES);
-return true;
+      var requester = new RecordingRequester(proposal.organizationId(), turns);
+      claims.claimKeys(
+          new KeyClaims.Attempt(createId(id), proposal, requester, snapshotHeight),
+          List.of(entry),
+          RULES);
+      return true;
     } catch (RequestFailure e) {
       assertThat(e.getFailure().getCode()).isEqualTo(Failure.Code.KEY_BUSY);
       return false;
@@ -252,7 +258,8 @@ return true;
   }
 
   private static Proposal createProposal(String identity) {
-    return new Proposal(identity.startsWith("rival") ? 2 : 1, identity, 1, 0, List.of(), ByteString.EMPTY, 0, 1);
+    return new Proposal(
+        identity.startsWith("rival") ? 2 : 1, identity, 1, 0, List.of(), ByteString.EMPTY, 0, 1);
   }
 
   private static final class RecordingRequester implements Requester {

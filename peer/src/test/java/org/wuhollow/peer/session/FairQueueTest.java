@@ -1,12 +1,12 @@
 package org.wuhollow.peer.session;
 
-import org.wuhollow.transport.Budget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.StatusRequest;
+import org.wuhollow.transport.Budget;
 
 class FairQueueTest {
   private static final long MILLISECOND = 1_000_000;

@@ -1,14 +1,5 @@
 package org.wuhollow.peer.session;
 
-import org.wuhollow.peer.index.BlockSource;
-import org.wuhollow.protocol.StoredBlock;
-import org.wuhollow.core.block.Batches;
-import org.wuhollow.core.transaction.Versions;
-import org.wuhollow.core.transaction.ResultKind;
-import org.wuhollow.core.transaction.SessionSignature;
-import org.wuhollow.core.transaction.Delegation;
-import org.wuhollow.core.transaction.Bundle;
-import org.wuhollow.core.transaction.Authorization;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -26,18 +17,25 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.transaction.Authorization;
+import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Delegation;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.EndorsementVerifier;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.SessionSignature;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.generator.NetworkGenerator;
@@ -45,6 +43,7 @@ import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.contract.ContractDefinitions;
 import org.wuhollow.peer.contract.IdentityContract;
+import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.ledger.CommittedTransaction;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.protocol.ClientRecord;
@@ -59,6 +58,7 @@ import org.wuhollow.protocol.SessionServiceGrpc;
 import org.wuhollow.protocol.SignedProposal;
 import org.wuhollow.protocol.SignedQuery;
 import org.wuhollow.protocol.StatusRequest;
+import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.transport.OrganizationDirectory;
@@ -73,7 +73,8 @@ class SessionServiceTest {
   private static final SigningKey SESSION_KEY = SigningKey.generate();
   private static final ByteString TAKEN_REFERENCE = ByteString.copyFromUtf8("taken");
   private static final ByteString FREE_REFERENCE = ByteString.copyFromUtf8("free");
-  private static final Failure HOLDER = Failure.newBuilder().setCode(Failure.Code.REFERENCE_COMMITTED).setMessage("holder").build();
+  private static final Failure HOLDER =
+      Failure.newBuilder().setCode(Failure.Code.REFERENCE_COMMITTED).setMessage("holder").build();
 
   @TempDir Path directory;
   private final BlockingQueue<SessionResponse> responses = new LinkedBlockingQueue<>();
@@ -84,8 +85,8 @@ class SessionServiceTest {
   private Transport transport;
   private StreamObserver<SessionRequest> requests;
   private SigningKey adminKey;
- private volatile StoredBlock storedBlock = StoredBlock.getDefaultInstance();
- private final long expiryMs = System.currentTimeMillis() + 1_800_000;
+  private volatile StoredBlock storedBlock = StoredBlock.getDefaultInstance();
+  private final long expiryMs = System.currentTimeMillis() + 1_800_000;
 
   @BeforeEach
   void startPeer() throws Exception {
@@ -100,7 +101,15 @@ class SessionServiceTest {
     NodeDefinition peer = configuration.getPeers(1).getFirst();
     ledger = new FakeLedger(configuration);
     context = NodeContext.open(cluster.getNode(peer.getName()));
-    service = SessionService.start(context, 1, ledger, new SessionService.Sources(new BundledContracts(List.of()), new BlockSource(() -> 1, _ -> storedBlock), (proposal, _) -> proposal.reference().equals(TAKEN_REFERENCE) ? HOLDER : null));
+    service =
+        SessionService.start(
+            context,
+            1,
+            ledger,
+            new SessionService.Sources(
+                new BundledContracts(List.of()),
+                new BlockSource(() -> 1, _ -> storedBlock),
+                (proposal, _) -> proposal.reference().equals(TAKEN_REFERENCE) ? HOLDER : null));
     context.startServer(List.of(service));
     OrganizationDirectory organization =
         cluster.loadOrganization(configuration.getOrganizationName(1));
@@ -123,7 +132,7 @@ class SessionServiceTest {
                   public void onCompleted() {}
                 });
     putIdentity("clerk", false, 1);
- putIdentity("former", true, 1);
+    putIdentity("former", true, 1);
   }
 
   @AfterEach
@@ -176,10 +185,21 @@ class SessionServiceTest {
 
     Hash id = computeId(request.getProposals(0).getProposal());
     SessionSignature session = SessionSignature.decode(1, request.getSession());
-    Hash digest = Endorsement.computeSubsetDigest(
-        session.computeSessionDigest(session.computeIdsDigest(List.of(id))),
-        List.of(BundleEntry.computeLeafHash(id, delegation, response.getOutcomes(0).getResult())));
-    assertThat(context.getSigningKey().getVerifyingKey().verify(SignatureDomain.ENDORSEMENT_ROOT, configuration.getNetworkId(), digest, response.getRootSignature().getSignature())).isTrue();
+    Hash digest =
+        Endorsement.computeSubsetDigest(
+            session.computeSessionDigest(session.computeIdsDigest(List.of(id))),
+            List.of(
+                BundleEntry.computeLeafHash(id, delegation, response.getOutcomes(0).getResult())));
+    assertThat(
+            context
+                .getSigningKey()
+                .getVerifyingKey()
+                .verify(
+                    SignatureDomain.ENDORSEMENT_ROOT,
+                    configuration.getNetworkId(),
+                    digest,
+                    response.getRootSignature().getSignature()))
+        .isTrue();
   }
 
   @Test
@@ -187,10 +207,15 @@ class SessionServiceTest {
     Authorization valid = signDelegation("clerk", CLERK_KEY, 1, expiryMs);
     assertThat(getRefusal("clerk", valid, SESSION_KEY)).isEmpty();
     assertThat(getRefusal("clerk", valid, SigningKey.generate())).contains("did not delegate");
-    assertThat(getRefusal("clerk", signDelegation("clerk", adminKey, 1, expiryMs), SESSION_KEY)).contains("did not delegate");
-    assertThat(getRefusal("admin", signDelegation("admin", adminKey, 0, expiryMs), SESSION_KEY)).contains("cannot delegate");
+    assertThat(getRefusal("clerk", signDelegation("clerk", adminKey, 1, expiryMs), SESSION_KEY))
+        .contains("did not delegate");
+    assertThat(getRefusal("admin", signDelegation("admin", adminKey, 0, expiryMs), SESSION_KEY))
+        .contains("cannot delegate");
     for (long offsetMs : List.of(-1_860_000L, 1_920_000L)) {
-      assertThat(getRefusal("clerk", signDelegation("clerk", CLERK_KEY, 1, expiryMs + offsetMs), SESSION_KEY)).contains("valid only in the hour");
+      assertThat(
+              getRefusal(
+                  "clerk", signDelegation("clerk", CLERK_KEY, 1, expiryMs + offsetMs), SESSION_KEY))
+          .contains("valid only in the hour");
     }
     putIdentity("twin", false, 1);
     assertThat(getRefusal("twin", valid, SESSION_KEY)).contains("did not delegate");
@@ -202,38 +227,59 @@ class SessionServiceTest {
 
   @Test
   void refusesAProposalThatTheSessionDidNotSign() throws Exception {
-    EndorseRequest.Builder request = createDelegatedRequest("clerk", signDelegation("clerk", CLERK_KEY, 1, expiryMs), SESSION_KEY).toBuilder();
+    EndorseRequest.Builder request =
+        createDelegatedRequest(
+            "clerk", signDelegation("clerk", CLERK_KEY, 1, expiryMs), SESSION_KEY)
+            .toBuilder();
     request.getProposalsBuilder(0).setProposal(createProposal(1, "clerk", REVOKE, 0, "clerk"));
-    assertThat(sendEndorseRequest(request.build()).getFailure().getCode()).isEqualTo(Failure.Code.UNAUTHORIZED);
-    assertThat(sendEndorseRequest(request.clearSession().build()).getFailure().getCode()).isEqualTo(Failure.Code.INVALID_REQUEST);
+    assertThat(sendEndorseRequest(request.build()).getFailure().getCode())
+        .isEqualTo(Failure.Code.UNAUTHORIZED);
+    assertThat(sendEndorseRequest(request.clearSession().build()).getFailure().getCode())
+        .isEqualTo(Failure.Code.INVALID_REQUEST);
   }
 
   @Test
   void resolvesARecordedDelegationOnlyFromADecidedEntry() throws Exception {
-    var entry = new BundleEntry.Transaction(ByteString.copyFrom(new byte[Proposal.SALT_BYTES]), createReferenceCall("clerk", FREE_REFERENCE), signDelegation("clerk", CLERK_KEY, 1, expiryMs), ByteString.EMPTY);
-    var bundle = new Bundle(List.of(entry), List.of(), SessionSignature.sign(SESSION_KEY, configuration.getNetworkId(), List.of()));
+    var entry =
+        new BundleEntry.Transaction(
+            ByteString.copyFrom(new byte[Proposal.SALT_BYTES]),
+            createReferenceCall("clerk", FREE_REFERENCE),
+            signDelegation("clerk", CLERK_KEY, 1, expiryMs),
+            ByteString.EMPTY);
+    var bundle =
+        new Bundle(
+            List.of(entry),
+            List.of(),
+            SessionSignature.sign(SESSION_KEY, configuration.getNetworkId(), List.of()));
     StoredBlock.Builder block = StoredBlock.newBuilder();
     block.getBlockBuilder().addPayloads(Batches.encode(List.of(bundle.encode())));
     var recorded = new Authorization.RecordedDelegation(Versions.of(1, 0));
     ledger.commitBlock();
 
-    storedBlock = block.setFlags(ByteString.copyFrom(new byte[] {ValidityFlag.DUPLICATE_VALUE})).build();
+    storedBlock =
+        block.setFlags(ByteString.copyFrom(new byte[] {ValidityFlag.DUPLICATE_VALUE})).build();
     assertThat(getRefusal("clerk", recorded, SESSION_KEY)).contains("no decided entry");
-    storedBlock = block.setFlags(ByteString.copyFrom(new byte[] {ValidityFlag.VALID_VALUE})).build();
+    storedBlock =
+        block.setFlags(ByteString.copyFrom(new byte[] {ValidityFlag.VALID_VALUE})).build();
     assertThat(getRefusal("clerk", recorded, SESSION_KEY)).isEmpty();
     for (long position : List.of(0L, Versions.of(1, 1), Versions.of(2, 0))) {
-      assertThat(getRefusal("clerk", new Authorization.RecordedDelegation(position), SESSION_KEY)).contains("no decided entry");
+      assertThat(getRefusal("clerk", new Authorization.RecordedDelegation(position), SESSION_KEY))
+          .contains("no decided entry");
     }
   }
 
   @Test
   void endorsesTheRecordOfARejectionOnlyOnRequest() throws Exception {
-    var proposal = new Proposal(1, "clerk", 0, REVOKE, List.of(), FREE_REFERENCE, System.currentTimeMillis(), 10, 0);
+    var proposal =
+        new Proposal(
+            1, "clerk", 0, REVOKE, List.of(), FREE_REFERENCE, System.currentTimeMillis(), 10, 0);
     SignedProposal signed = signProposal(proposal.encode(), CLERK_KEY);
     assertRefused(signed, Failure.Code.REJECTED, "admin");
 
-    EndorseResponse response = endorseProposals(signed.toBuilder().setRecordsRejection(true).build());
-    TransactionResult result = TransactionResult.decode(proposal, response.getOutcomes(0).getResult());
+    EndorseResponse response =
+        endorseProposals(signed.toBuilder().setRecordsRejection(true).build());
+    TransactionResult result =
+        TransactionResult.decode(proposal, response.getOutcomes(0).getResult());
     assertThat(result.kind()).isEqualTo(ResultKind.REJECTION);
     assertThat(result.returnValue().toStringUtf8()).contains("admin");
     assertThat(response.hasRootSignature()).isTrue();
@@ -241,16 +287,27 @@ class SessionServiceTest {
 
   @Test
   void cancelsOnlyAFreeReferenceOfAnEnrolledIdentity() throws Exception {
-    assertRefused(signProposal(createReferenceCall("clerk", TAKEN_REFERENCE), CLERK_KEY), Failure.Code.REFERENCE_COMMITTED, "holder");
-    assertRefused(signProposal(createReferenceCall("former", TAKEN_REFERENCE), CLERK_KEY), Failure.Code.UNAUTHORIZED, "revoked");
+    assertRefused(
+        signProposal(createReferenceCall("clerk", TAKEN_REFERENCE), CLERK_KEY),
+        Failure.Code.REFERENCE_COMMITTED,
+        "holder");
+    assertRefused(
+        signProposal(createReferenceCall("former", TAKEN_REFERENCE), CLERK_KEY),
+        Failure.Code.UNAUTHORIZED,
+        "revoked");
     ByteString call = createReferenceCall("clerk", FREE_REFERENCE);
     ByteString result = endorseProposals(signProposal(call, CLERK_KEY)).getOutcomes(0).getResult();
-    assertThat(TransactionResult.decode(Proposal.decode(call), result).kind()).isEqualTo(ResultKind.REFERENCE_CANCELLATION);
+    assertThat(TransactionResult.decode(Proposal.decode(call), result).kind())
+        .isEqualTo(ResultKind.REFERENCE_CANCELLATION);
   }
 
   @Test
   void simulationReturnsAResultWithoutASignature() throws Exception {
-    EndorseResponse response = endorseProposals(signProposal(createProposal(1, "admin", REVOKE, 0, "clerk"), adminKey).toBuilder().setIsSimulation(true).build());
+    EndorseResponse response =
+        endorseProposals(
+            signProposal(createProposal(1, "admin", REVOKE, 0, "clerk"), adminKey).toBuilder()
+                .setIsSimulation(true)
+                .build());
     assertThat(response.getOutcomes(0).getResult()).isNotEmpty();
     assertThat(response.hasRootSignature()).isFalse();
   }
@@ -260,10 +317,12 @@ class SessionServiceTest {
     long skewMs = Duration.ofHours(1).toMillis();
     assertRefused(
         signProposal(createProposal(1, "admin", REVOKE, -skewMs, "clerk"), adminKey),
-        Failure.Code.CLOCK_SKEW, "timestamp");
+        Failure.Code.CLOCK_SKEW,
+        "timestamp");
     assertRefused(
         signProposal(createProposal(1, "admin", REVOKE, skewMs, "clerk"), adminKey),
-        Failure.Code.CLOCK_SKEW, "timestamp");
+        Failure.Code.CLOCK_SKEW,
+        "timestamp");
   }
 
   @Test
@@ -394,24 +453,42 @@ class SessionServiceTest {
             tuple(expired.toByteString(), TransactionStatus.State.EXPIRED, 0));
   }
 
-  private Authorization signDelegation(String identity, SigningKey key, long identityVersion, long delegationExpiryMs) {
-    var delegation = new Delegation(1, identity, identityVersion, SESSION_KEY.getVerifyingKey().getBytes(), delegationExpiryMs);
-    return new Authorization.InlineDelegation(delegationExpiryMs, key.sign(SignatureDomain.DELEGATION, configuration.getNetworkId(), delegation.encode()));
+  private Authorization signDelegation(
+      String identity, SigningKey key, long identityVersion, long delegationExpiryMs) {
+    var delegation =
+        new Delegation(
+            1,
+            identity,
+            identityVersion,
+            SESSION_KEY.getVerifyingKey().getBytes(),
+            delegationExpiryMs);
+    return new Authorization.InlineDelegation(
+        delegationExpiryMs,
+        key.sign(SignatureDomain.DELEGATION, configuration.getNetworkId(), delegation.encode()));
   }
 
   /** The session also signs an ID that the request omits. */
-  private EndorseRequest createDelegatedRequest(String identity, Authorization delegation, SigningKey sessionKey) {
+  private EndorseRequest createDelegatedRequest(
+      String identity, Authorization delegation, SigningKey sessionKey) {
     ByteString proposal = createReferenceCall(identity, FREE_REFERENCE);
     List<Hash> ids = List.of(new Hash(1, 2, 3, 4), computeId(proposal));
     return EndorseRequest.newBuilder()
-        .addProposals(signProposal(proposal, sessionKey).toBuilder().clearSignature().setDelegation(delegation.encode()))
-        .setSession(SessionSignature.sign(sessionKey, configuration.getNetworkId(), ids).retainIds(ids, ids.getLast()::equals).encode())
+        .addProposals(
+            signProposal(proposal, sessionKey).toBuilder()
+                .clearSignature()
+                .setDelegation(delegation.encode()))
+        .setSession(
+            SessionSignature.sign(sessionKey, configuration.getNetworkId(), ids)
+                .retainIds(ids, ids.getLast()::equals)
+                .encode())
         .build();
   }
 
   /** Returns the empty string if the proposal is endorsed. */
-  private String getRefusal(String identity, Authorization delegation, SigningKey sessionKey) throws Exception {
-    EndorseResponse response = sendEndorseRequest(createDelegatedRequest(identity, delegation, sessionKey)).getEndorse();
+  private String getRefusal(String identity, Authorization delegation, SigningKey sessionKey)
+      throws Exception {
+    EndorseResponse response =
+        sendEndorseRequest(createDelegatedRequest(identity, delegation, sessionKey)).getEndorse();
     assertThat(response.hasRootSignature()).isNotEqualTo(response.getOutcomes(0).hasFailure());
     return response.getOutcomes(0).getFailure().getMessage();
   }
@@ -421,7 +498,8 @@ class SessionServiceTest {
   }
 
   private static ByteString createReferenceCall(String identity, ByteString reference) {
-    return Proposal.createReferenceCall(1, identity, reference, System.currentTimeMillis(), 10, 0).encode();
+    return Proposal.createReferenceCall(1, identity, reference, System.currentTimeMillis(), 10, 0)
+        .encode();
   }
 
   private void assertRefused(
@@ -477,7 +555,8 @@ class SessionServiceTest {
   private void putIdentity(String name, boolean isRevoked, long version) {
     ledger.state.put(
         StateKeys.createIdentityKey(1, name),
-        new StateEntry(version,
+        new StateEntry(
+            version,
             OrganizationSet.EMPTY,
             ClientRecord.newBuilder()
                 .setPublicKey(CLERK_KEY.getVerifyingKey().getBytes())
