@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.contract.IntegerValues;
+import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Receipt;
@@ -71,6 +72,7 @@ class GrainInvariantsTest extends AuditTestBase {
     network.commit(
         SELLER,
         "ship_lot shipper=barge shipment=B1 destination=elevator destination_site=ames" + RECEIPT);
+    network.commit(BARGE, "accept_shipment shipment=B1");
     network.commit(
         SELLER, "present_documents bank=bank credit=C1 account=main shipper=barge shipment=B1");
   }
@@ -89,12 +91,13 @@ class GrainInvariantsTest extends AuditTestBase {
     network.commit(BANK, "release_pledge" + RECEIPT);
     network.commit(BUYER, "transfer_receipt to=seller" + RECEIPT);
     commitPresentation();
-    network.commit(BANK, "decide_credit credit=C1 decision=honor");
+    network.commit(BANK, "decide_credit credit=C1 decision=honor presentation=2");
     network.commit(BANK, "close_credit credit=C1");
     network.commit(
         BUYER,
         "request_credit bank=bank credit=C2 beneficiary=seller amount=1 commodity=rye quantity=1 expires=9000 account=main");
     network.commit(BUYER, "withdraw_credit_request bank=bank credit=C2 beneficiary=seller");
+    network.commit(BUYER, "accept_outturn shipper=barge shipment=B1 quantity=990");
     network.commit(
         ELEVATOR, "deliver_shipment shipper=barge shipment=B1 ticket=T2 serial=2 gross=990");
     network.commit(
@@ -130,6 +133,7 @@ class GrainInvariantsTest extends AuditTestBase {
     network.commit(
         BUYER,
         "ship_lot shipper=barge shipment=B1 destination=elevator destination_site=ames warehouse=elevator serial=3");
+    network.commit(BARGE, "accept_shipment shipment=B1");
     Map<String, List<Integer>> guardsByKey = new TreeMap<>();
     guardsByKey.put("site/1/ames", List.of(ELEVATOR));
     guardsByKey.put("balance/1/ames/corn", List.of(ELEVATOR));
@@ -197,7 +201,8 @@ class GrainInvariantsTest extends AuditTestBase {
   @Test
   void findsAnHonoredCreditWithoutPayment() throws IOException {
     commitPresentation();
-    TestNetwork.Draft draft = network.simulate(BANK, "decide_credit credit=C1 decision=honor");
+    TestNetwork.Draft draft =
+        network.simulate(BANK, "decide_credit credit=C1 decision=honor presentation=2");
     draft.keys.removeIf(access -> access.key()[0] == 'a');
     assertViolation(draft, "does not pay the beneficiary");
   }
@@ -242,5 +247,107 @@ class GrainInvariantsTest extends AuditTestBase {
     TestNetwork.Draft draft = network.simulate(SELLER, "transfer_receipt to=buyer" + RECEIPT);
     draft.writeValue(RECEIPT_KEY, new byte[] {1, 99}, null);
     assertViolation(draft, RECEIPT_KEY + ": the data is truncated");
+  }
+
+  @Test
+  void passesTheOperationsThatNeedTwoMembersConsent() throws IOException {
+    commitLoans();
+    network.commit(
+        ELEVATOR,
+        "issue_receipt site=ames owner=seller commodity=corn grade=2 gross=9 ticket=t-02 serial=2 memo=insured");
+    network.commit(SELLER, "request_collateral_change bank=bank loan=L2 receipts=elevator/2");
+    network.commit(BANK, "approve_collateral_change borrower=seller loan=L2 amendment=1");
+    network.commit(BANK, "release_pledge" + RECEIPT);
+    network.commit(SELLER, "repay_loan bank=bank loan=L2 amount=40");
+    for (String name : List.of("1", "2")) {
+      network.commit(
+          BANK, "request_reversal owner=seller account=main amount=1 reason=typo reversal=" + name);
+      network.commit(
+          ELEVATOR,
+          "request_correction serial=1 new_serial=3 commodity=rye quantity=7 reason=typo correction="
+              + name);
+    }
+    network.commit(BANK, "cancel_reversal bank=bank owner=seller reversal=1");
+    network.commit(SELLER, "approve_reversal bank=bank reversal=2");
+    network.commit(SELLER, "cancel_correction warehouse=elevator holder=seller correction=1");
+    network.commit(SELLER, "approve_correction warehouse=elevator correction=2");
+    for (String name : List.of("B1", "B2")) {
+      network.commit(
+          SELLER,
+          "ship_lot shipper=barge destination=elevator destination_site=ames warehouse=elevator serial=3 shipment="
+              + name);
+    }
+    network.commit(BARGE, "cancel_shipment shipper=barge shipment=B1");
+    network.commit(BARGE, "accept_shipment shipment=B2");
+    storePeer("only");
+    assertThat(runAudit().failures()).isEmpty();
+  }
+
+  @Test
+  void findsAnOutturnThatTheHolderDidNotAccept() throws IOException {
+    commitPresentation();
+    network.timestampMs = 9000;
+    network.commit(SELLER, "reclaim_documents bank=bank credit=C1");
+    network.commit(SELLER, "accept_outturn shipper=barge shipment=B1 quantity=1");
+    TestNetwork.Draft draft =
+        network.simulate(
+            ELEVATOR, "deliver_shipment shipper=barge shipment=B1 ticket=T2 serial=2 gross=1");
+    network.commit(SELLER, "accept_outturn shipper=barge shipment=B1 quantity=2");
+    removeReads(draft);
+    assertViolation(draft, "neither within the tolerance nor accepted");
+  }
+
+  @Test
+  void findsAPaymentBetweenBanksAboveTheLimit() throws IOException {
+    String setLimit = "set_correspondent bank=barge account=nostro bank_account=main limit=";
+    network.commit(BARGE, "open_account owner=seller account=main");
+    network.commit(BARGE, "open_account owner=bank account=nostro");
+    network.commit(BARGE, "deposit_cash owner=bank account=nostro amount=100");
+    network.commit(BANK, setLimit + 50);
+    network.commit(SELLER, OFFER.replace("bank=bank", "bank=barge"));
+    network.commit(BUYER, SETTLE + " bank=bank");
+    network.commit(BUYER, "transfer_receipt to=seller" + RECEIPT);
+    network.commit(SELLER, OFFER.replace("bank=bank", "bank=barge"));
+    TestNetwork.Draft draft = network.simulate(BUYER, SETTLE + " bank=bank");
+    network.commit(BANK, setLimit + 49);
+    removeReads(draft);
+    assertViolation(draft, "exceeds the limit of the buyer's bank");
+  }
+
+  @Test
+  void findsAReversalThatTheOwnerDidNotApprove() throws IOException {
+    network.commit(
+        BANK, "request_reversal owner=buyer account=main amount=1 reason=typo reversal=R1");
+    TestNetwork.Draft draft = network.simulate(BUYER, "approve_reversal bank=bank reversal=R1");
+    draft.creatorId = BANK;
+    draft.clientKeyId = BANK;
+    assertViolation(draft, "not entitled to change the request");
+  }
+
+  @Test
+  void findsACorrectionThatDiffersFromItsRequest() throws IOException {
+    network.commit(
+        ELEVATOR, "request_correction serial=1 new_serial=2 grade=3 reason=typo correction=K1");
+    TestNetwork.Draft draft =
+        network.simulate(SELLER, "approve_correction warehouse=elevator correction=K1");
+    draft.writeValue(
+        GrainKeys.buildReceiptKey(ELEVATOR, 2), getReceipt().encode(), List.of(SELLER));
+    assertViolation(draft, "do not change as the warehouse requested");
+  }
+
+  @Test
+  void findsAPartialRepaymentWithoutCash() throws IOException {
+    commitLoans();
+    TestNetwork.Draft draft = network.simulate(SELLER, "repay_loan bank=bank loan=L2 amount=40");
+    draft.keys.removeIf(access -> access.key()[0] == 'a');
+    assertViolation(draft, "the borrower does not pay");
+  }
+
+  private static void removeReads(TestNetwork.Draft draft) {
+    draft.keys.removeIf(access -> access.change() == null);
+    draft.keys.replaceAll(
+        access ->
+            new SimulationResult.KeyAccess(
+                access.key(), SimulationResult.NOT_READ, access.change()));
   }
 }

@@ -63,7 +63,7 @@ final class TestNetwork {
 
   private static final List<String> NAMES = List.of("elevator", "seller", "buyer", "bank", "barge");
   private static final List<String> ROLES =
-      List.of("warehouse", "trader", "trader", "bank", "shipper");
+      List.of("warehouse", "trader", "trader", "bank", "shipper,bank");
   private static final ContractDescriptor GRAIN = new GrainContract().getDescriptor();
   private static final int ORDERER_ID = 6;
 
@@ -135,7 +135,7 @@ final class TestNetwork {
             .map(
                 id ->
                     new org.wuhollow.contract.Organization(
-                        id, NAMES.get(id - 1), Set.of(ROLES.get(id - 1))))
+                        id, NAMES.get(id - 1), Set.of(ROLES.get(id - 1).split(",", -1))))
             .toList();
     Invocation invocation =
         new Invocation(
@@ -410,7 +410,15 @@ final class TestNetwork {
 
     @Override
     public List<Row> scan(byte[] startKey, byte[] endKey, int rowLimit) {
-      throw new UnsupportedOperationException("no grain transaction scans");
+      List<Row> rows = new ArrayList<>();
+      state.scan(
+          CONTRACT_ID,
+          startKey,
+          endKey,
+          (key, value) ->
+              rows.add(new Row(key, value.version(), value.guards(), value.value()))
+                  && rows.size() < rowLimit);
+      return rows;
     }
   }
 }

@@ -5,16 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The named text arguments of an invocation. Accessors reject a bad value with its name. */
 public final class Arguments {
   private static final int MAX_NUMBER_LENGTH = 40;
-  private static final Pattern DECIMAL = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
+  private static final int MAX_BYTES_PER_CHAR = 3;
 
   private final List<String> parameterNames;
   private final List<? extends @Nullable String> values;
@@ -34,25 +34,39 @@ public final class Arguments {
   }
 
   public boolean isPresent(String name) {
-    return findText(name).isPresent();
+    return findValue(name) != null;
+  }
+
+  public List<String> getParameterNames() {
+    return Collections.unmodifiableList(parameterNames);
   }
 
   public Optional<String> findText(String name) {
+    return Optional.ofNullable(findValue(name));
+  }
+
+  private @Nullable String findValue(String name) {
     int index = parameterNames.indexOf(name);
     if (index < 0) {
       throw new IllegalArgumentException(name + " is not among the parameters " + parameterNames);
     }
-    return Optional.ofNullable(index < values.size() ? values.get(index) : null);
+    return index < values.size() ? values.get(index) : null;
   }
 
   public String getText(String name) {
-    return findText(name)
-        .orElseThrow(() -> new ContractRejection("argument " + name + " is required"));
+    String text = findValue(name);
+    if (text == null) {
+      throw new ContractRejection("argument " + name + " is required");
+    }
+    return text;
   }
 
   /** Returns a required argument of at most {@code maxBytes} bytes of UTF-8. */
   public String getText(String name, int maxBytes) {
     String text = getText(name);
+    if (text.length() <= maxBytes / MAX_BYTES_PER_CHAR) {
+      return text;
+    }
     int length = text.getBytes(UTF_8).length;
     if (length > maxBytes) {
       throw new ContractRejection(
@@ -71,12 +85,12 @@ public final class Arguments {
    */
   public long getDecimal(String name, int scale, long minimum, long maximum) {
     String text = getText(name, MAX_NUMBER_LENGTH);
-    if (!DECIMAL.matcher(text).matches()) {
+    if (!isDecimal(text)) {
       throw rejectNumber(name, scale, minimum, maximum);
     }
     long value;
     try {
-      value = new BigDecimal(text).movePointRight(scale).longValueExact();
+      value = parseScaled(text, scale);
     } catch (ArithmeticException e) {
       throw rejectNumber(name, scale, minimum, maximum);
     }
@@ -89,7 +103,7 @@ public final class Arguments {
   /** Returns a time given as milliseconds since 1970, or in ISO 8601 with an offset. */
   public long getTimeMs(String name) {
     String text = getText(name, MAX_NUMBER_LENGTH);
-    if (DECIMAL.matcher(text).matches()) {
+    if (isDecimal(text)) {
       return getLong(name, 0, Long.MAX_VALUE);
     }
     try {
@@ -102,6 +116,44 @@ public final class Arguments {
               + text
               + "', but must be a time such as 2030-11-30T17:00:00Z, or milliseconds since 1970");
     }
+  }
+
+  /** Returns whether {@code text} matches {@code -?[0-9]+(\.[0-9]+)?}. */
+  private static boolean isDecimal(String text) {
+    int digitCount = 0;
+    boolean hasPoint = false;
+    for (int index = text.startsWith("-") ? 1 : 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character >= '0' && character <= '9') {
+        digitCount++;
+      } else if (character == '.' && !hasPoint && digitCount > 0) {
+        hasPoint = true;
+        digitCount = 0;
+      } else {
+        return false;
+      }
+    }
+    return digitCount > 0;
+  }
+
+  /** Throws {@link ArithmeticException} if the result overflows or would be rounded. */
+  private static long parseScaled(String decimal, int scale) {
+    int sign = decimal.startsWith("-") ? -1 : 1;
+    int pointIndex = decimal.indexOf('.') < 0 ? decimal.length() : decimal.indexOf('.');
+    int endIndex = pointIndex + (scale < 0 ? scale : scale + 1);
+    long value = 0;
+    for (int index = sign < 0 ? 1 : 0; index < Math.max(endIndex, decimal.length()); index++) {
+      if (index == pointIndex) {
+        continue;
+      }
+      int digit = index < decimal.length() ? decimal.charAt(index) - '0' : 0;
+      if (index < endIndex) {
+        value = Math.addExact(Math.multiplyExact(value, 10), (long) sign * digit);
+      } else if (digit != 0) {
+        throw new ArithmeticException(decimal + " has more than " + scale + " decimals");
+      }
+    }
+    return value;
   }
 
   private ContractRejection rejectNumber(String name, int scale, long minimum, long maximum) {

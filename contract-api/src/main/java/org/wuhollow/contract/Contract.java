@@ -1,6 +1,7 @@
 package org.wuhollow.contract;
 
 import java.util.List;
+import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.report.Report;
 
@@ -21,4 +22,17 @@ public interface Contract {
   default Indexer getIndexer() {
     return Indexer.NONE;
   }
+
+  default RecordFormatter getRecordFormatter() {
+    return RecordFormatter.NONE;
+  }
+
+  /**
+   * Decides whether a peer attests a valid transaction. Its endorsers can have signed any result,
+   * so check that it changed the records that its arguments name: their guards then ran the
+   * function. {@code context} has the transaction's caller and arguments, and an empty state.
+   *
+   * @throws ContractRejection if no version of the function has these effects
+   */
+  default void checkEffects(ContractContext context, CommittedEffects effects) {}
 }

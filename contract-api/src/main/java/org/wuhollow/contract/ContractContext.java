@@ -20,6 +20,9 @@ public interface ContractContext {
 
   Optional<Organization> findOrganization(int id);
 
+  /** Returns the members in ascending order of ID. */
+  List<Organization> listOrganizations();
+
   /** Returns the time that the caller states. Endorsers accept a skew of five minutes. */
   long getTimestampMs();
 
@@ -32,6 +35,13 @@ public interface ContractContext {
    * endKey}. An empty {@code endKey} is the end of the contract's keys.
    */
   List<StateEntry> scan(String startKey, String endKey, int rowLimit);
+
+  /**
+   * Returns look-ups that are neither stored nor validated, and so conflict with nothing. Use them
+   * only for facts that no transaction can make false, such as the existence of a key that is never
+   * deleted, or whose change before the commit is harmless.
+   */
+  SnapshotKeys getSnapshotKeys();
 
   /** Writes a value and keeps the key's stored guards. */
   void put(String key, byte[] value);

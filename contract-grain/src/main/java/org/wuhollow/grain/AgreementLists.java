@@ -3,8 +3,6 @@ package org.wuhollow.grain;
 import java.util.function.BiConsumer;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.grain.model.GrainKeys;
-import org.wuhollow.grain.model.Shipment;
-import org.wuhollow.grain.model.Title;
 
 /** Lists of loans, letters of credit and bills of lading, in key order. */
 final class AgreementLists {
@@ -22,11 +20,8 @@ final class AgreementLists {
         "loan-terms/" + bankId + "/" + getPartySegment(request, "borrower"),
         "loans",
         json,
-        (entry, item) -> {
-          String[] segments = entry.key().split("/", -1);
-          FinanceQueries.writeLoan(
-              request, bankId, Integer.parseInt(segments[2]), segments[3], item);
-        });
+        (entry, item) ->
+            FinanceQueries.writeLoan(request, KeySegments.parse(entry.key()).toLoanId(), item));
   }
 
   static void listCredits(Request request, JsonObject json) {
@@ -36,16 +31,8 @@ final class AgreementLists {
         "credit-terms/" + bankId + "/" + getPartySegment(request, "applicant"),
         "credits",
         json,
-        (entry, item) -> {
-          String[] segments = entry.key().split("/", -1);
-          FinanceQueries.writeCredit(
-              request,
-              bankId,
-              Integer.parseInt(segments[2]),
-              Integer.parseInt(segments[3]),
-              segments[4],
-              item);
-        });
+        (entry, item) ->
+            FinanceQueries.writeCredit(request, KeySegments.parse(entry.key()).toCreditId(), item));
   }
 
   static void listShipments(Request request, JsonObject json) {
@@ -56,12 +43,7 @@ final class AgreementLists {
         prefix,
         "shipments",
         json,
-        (entry, item) ->
-            RecordQueries.writeShipment(
-                request.state(),
-                new Title.OfShipment(shipperId, entry.key().substring(prefix.length())),
-                Shipment.decode(entry.value()),
-                item));
+        (entry, item) -> RecordQueries.writeTitleEntry(request.state(), entry, item));
   }
 
   private static String getPartySegment(Request request, String name) {

@@ -2,11 +2,13 @@ package org.wuhollow.grain;
 
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import org.wuhollow.contract.Arguments;
 import org.wuhollow.contract.ContractContext;
@@ -16,7 +18,6 @@ import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Money;
-import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.WeightUnit;
 import org.wuhollow.grain.model.Weights;
@@ -27,10 +28,12 @@ final class GrainArguments {
   static final int MAX_TEXT_BYTES = 256;
   static final int MAX_MEMO_BYTES = 16_384;
 
-  private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9._-]{1,32}");
-  private static final Pattern CURRENCY = Pattern.compile("[A-Za-z]{3}");
-  private static final Pattern ORGANIZATION_ID = Pattern.compile("[0-9]{1,9}");
+  private static final int MAX_IDENTIFIER_LENGTH = 32;
+  private static final int MAX_ID_DIGITS = 9;
+  private static final int MAX_GRADE_BYTES = 32;
+  private static final int ONE_PERCENT = 100;
   private static final Pattern SHA256_HEX = Pattern.compile("[0-9a-fA-F]{64}");
+  private static final Pattern THOUSANDS_GROUP = Pattern.compile("[0-9]{3}([^0-9].{0,40})?");
   private static final String BUSHEL_SUFFIX = "bu";
 
   private final ContractContext context;
@@ -51,7 +54,19 @@ final class GrainArguments {
 
   /** Returns text that can be a key segment. */
   String getIdentifier(String name) {
-    return getMatch(name, IDENTIFIER, "1 to 32 letters, digits, '.', '_' or '-'");
+    String text = arguments.getText(name, MAX_TEXT_BYTES);
+    if (!consistsOf(text, 1, MAX_IDENTIFIER_LENGTH, GrainArguments::isIdentifierCharacter)) {
+      throw rejectValue(name, "1 to 32 letters, digits, '.', '_' or '-'");
+    }
+    return text;
+  }
+
+  String getGrade() {
+    return getText("grade", MAX_GRADE_BYTES);
+  }
+
+  String getGradeOrDefault(String defaultGrade) {
+    return isPresent("grade") ? getGrade() : defaultGrade;
   }
 
   String getText(String name, int maxBytes) {
@@ -62,17 +77,20 @@ final class GrainArguments {
     return text;
   }
 
-  /** Returns {@code receipt} with the memo argument, if there is one. An empty one clears it. */
-  Receipt applyMemo(Receipt receipt) {
-    return isPresent("memo")
-        ? receipt.withMemo(arguments.getText("memo", MAX_MEMO_BYTES))
-        : receipt;
+  String getMemo() {
+    return isPresent("memo") ? arguments.getText("memo", MAX_MEMO_BYTES) : "";
   }
 
-  void checkOptionalHash(String name) {
-    if (isPresent(name)) {
-      getMatch(name, SHA256_HEX, "64 hexadecimal digits");
+  /** Returns the empty string if the argument is omitted. */
+  String getOptionalHash(String name) {
+    if (!isPresent(name)) {
+      return "";
     }
+    String text = arguments.getText(name, MAX_TEXT_BYTES);
+    if (!SHA256_HEX.matcher(text).matches()) {
+      throw rejectValue(name, "64 hexadecimal digits");
+    }
+    return text;
   }
 
   /** Returns the ID of an organization that is given by name or by ID. */
@@ -157,19 +175,56 @@ final class GrainArguments {
 
   /** Returns a percentage from 0 to 100 in basis points. */
   int getPercentage(String name, int defaultBasisPoints) {
-    return isPresent(name)
-        ? (int) arguments.getDecimal(name, Weights.PERCENT_SCALE, 0, Weights.HUNDRED_PERCENT)
-        : defaultBasisPoints;
+    return getPercentage(name, defaultBasisPoints, Weights.HUNDRED_PERCENT);
+  }
+
+  int getPercentage(String name, int defaultBasisPoints, int maxBasisPoints) {
+    if (!isPresent(name)) {
+      return defaultBasisPoints;
+    }
+    String text = arguments.getText(name);
+    GrainArguments number =
+        text.endsWith("%") ? withValue(name, text.substring(0, text.length() - 1).strip()) : this;
+    return (int) number.arguments.getDecimal(name, Weights.PERCENT_SCALE, 0, maxBasisPoints);
+  }
+
+  /**
+   * Returns a moisture or a shrink factor. One below 1 is probably a fraction, so it needs a '%'.
+   */
+  int getDryingPercentage(String name, int defaultBasisPoints) {
+    int basisPoints = getPercentage(name, defaultBasisPoints);
+    if (basisPoints > 0 && basisPoints < ONE_PERCENT && !arguments.getText(name).endsWith("%")) {
+      String text = arguments.getText(name);
+      throw new ContractRejection(
+          "argument "
+              + name
+              + " '"
+              + text
+              + "' is ambiguous; write "
+              + basisPoints
+              + "% or "
+              + text
+              + "%");
+    }
+    return basisPoints;
   }
 
   String getCurrency() {
-    return isPresent("currency")
-        ? getMatch("currency", CURRENCY, "three letters, such as USD").toUpperCase(Locale.ROOT)
-        : Money.DEFAULT_CURRENCY;
+    if (!isPresent("currency")) {
+      return Money.DEFAULT_CURRENCY;
+    }
+    String text = arguments.getText("currency", MAX_TEXT_BYTES);
+    if (!consistsOf(text, 3, 3, GrainArguments::isLetter)) {
+      throw rejectValue("currency", "three letters, such as USD");
+    }
+    return text.toUpperCase(Locale.ROOT);
   }
 
   Money getMoney(String name, long minimum) {
-    String currency = getCurrency();
+    return getMoney(name, getCurrency(), minimum);
+  }
+
+  Money getMoney(String name, String currency, long minimum) {
     return new Money(
         currency, arguments.getDecimal(name, Money.getScale(currency), minimum, Long.MAX_VALUE));
   }
@@ -197,7 +252,38 @@ final class GrainArguments {
       throw new ContractRejection(
           "argument " + name + " has more than " + MAX_LIST_ITEMS + " items");
     }
-    return Arrays.stream(items).map(item -> parser.apply(withValue(name, item.strip()))).toList();
+    List<T> values = new ArrayList<>(items.length);
+    for (String item : items) {
+      values.add(parser.apply(withValue(name, item.strip())));
+    }
+    return values;
+  }
+
+  /** Refuses "25,500", which is one weight to most people and would be two here. */
+  List<Long> getWeightList(String name, Goods goods) {
+    String[] items = arguments.getText(name).split(",", MAX_LIST_ITEMS + 1);
+    for (int index = 1; index < items.length; index++) {
+      String previous = items[index - 1].strip();
+      if (consistsOf(previous, 1, 3, GrainArguments::isDigit)
+          && THOUSANDS_GROUP.matcher(items[index]).matches()) {
+        throw new ContractRejection(
+            "argument "
+                + name
+                + " '"
+                + previous
+                + ","
+                + items[index]
+                + "' is ambiguous; write '"
+                + previous
+                + items[index]
+                + "' for one weight, or '"
+                + previous
+                + ", "
+                + items[index]
+                + "' for two");
+      }
+    }
+    return getList(name, ",", item -> item.getWeight(name, goods));
   }
 
   <T> List<T> getDistinctList(String name, Function<GrainArguments, T> parser) {
@@ -214,18 +300,36 @@ final class GrainArguments {
 
   private Organization getOrganization(String name) {
     String text = arguments.getText(name, MAX_TEXT_BYTES);
-    return (ORGANIZATION_ID.matcher(text).matches()
+    return (consistsOf(text, 1, MAX_ID_DIGITS, GrainArguments::isDigit)
             ? context.findOrganization(Integer.parseInt(text))
             : context.findOrganization(text))
         .orElseThrow(() -> rejectValue(name, "the name or ID of an organization of the network"));
   }
 
-  private String getMatch(String name, Pattern pattern, String expectation) {
-    String text = arguments.getText(name, MAX_TEXT_BYTES);
-    if (!pattern.matcher(text).matches()) {
-      throw rejectValue(name, expectation);
+  private static boolean consistsOf(
+      String text, int minLength, int maxLength, IntPredicate isAllowed) {
+    for (int index = 0; index < text.length(); index++) {
+      if (!isAllowed.test(text.charAt(index))) {
+        return false;
+      }
     }
-    return text;
+    return text.length() >= minLength && text.length() <= maxLength;
+  }
+
+  private static boolean isDigit(int character) {
+    return character >= '0' && character <= '9';
+  }
+
+  private static boolean isLetter(int character) {
+    return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z');
+  }
+
+  private static boolean isIdentifierCharacter(int character) {
+    return isLetter(character)
+        || isDigit(character)
+        || character == '.'
+        || character == '_'
+        || character == '-';
   }
 
   private ContractRejection rejectValue(String name, String expectation) {

@@ -5,9 +5,12 @@ import static org.wuhollow.grain.Request.defineTransaction;
 
 import java.util.List;
 import org.wuhollow.contract.Contract;
+import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.GuardRule;
+import org.wuhollow.contract.RecordFormatter;
+import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.report.Report;
 
@@ -26,7 +29,13 @@ public final class GrainContract implements Contract {
           GuardRule.of("loan-terms", 1, 2),
           GuardRule.of("loan", 1),
           GuardRule.of("credit-terms", 1, 2, 3),
-          GuardRule.of("credit", 1));
+          GuardRule.of("credit", 1),
+          GuardRule.of("memo", 1),
+          GuardRule.of("adjustment", 1),
+          GuardRule.of("presentation", 1, 2),
+          GuardRule.of("correspondent", 1),
+          GuardRule.of("correction", 1, 2),
+          GuardRule.of("reversal", 1, 2));
 
   // Ledgers store functions and arguments by index: only append.
   private static final List<ContractFunction> FUNCTIONS =
@@ -115,7 +124,12 @@ public final class GrainContract implements Contract {
               "account",
               "quantity",
               "memo",
-              "currency"),
+              "currency",
+              "bank",
+              "commodity",
+              "grade",
+              "unit",
+              "site"),
           defineTransaction(
               "split_receipt",
               SplitOperations::splitReceipt,
@@ -148,7 +162,8 @@ public final class GrainContract implements Contract {
               "shipper",
               "shipment",
               "destination",
-              "destination_site"),
+              "destination_site",
+              "tolerance"),
           defineTransaction(
               "deliver_shipment",
               ShippingOperations::deliverShipment,
@@ -179,7 +194,8 @@ public final class GrainContract implements Contract {
               "withdraw_loan_request", LoanOperations::withdrawRequest, "bank", "loan"),
           defineTransaction(
               "open_loan", LoanOperations::openLoan, "borrower", "loan", "bank_account"),
-          defineTransaction("repay_loan", LoanOperations::repayLoan, "bank", "loan", "account"),
+          defineTransaction(
+              "repay_loan", LoanOperations::repayLoan, "bank", "loan", "account", "amount"),
           defineTransaction("enforce_loan", LoanOperations::enforceLoan, "loan"),
           defineTransaction(
               "request_credit",
@@ -205,21 +221,23 @@ public final class GrainContract implements Contract {
               "open_credit", CreditOperations::openCredit, "applicant", "beneficiary", "credit"),
           defineTransaction(
               "present_documents",
-              CreditOperations::presentDocuments,
+              PresentationOperations::presentDocuments,
               "bank",
               "credit",
               "account",
               "warehouse",
               "serial",
               "shipper",
-              "shipment"),
+              "shipment",
+              "applicant"),
           defineTransaction(
               "decide_credit",
-              CreditOperations::decideCredit,
+              PresentationOperations::decideCredit,
               "credit",
               "decision",
               "discrepancies",
-              "bank_account"),
+              "bank_account",
+              "presentation"),
           defineTransaction("close_credit", CreditOperations::closeCredit, "credit"),
           defineQuery("get_receipt", RecordQueries::getReceipt, "warehouse", "serial"),
           defineQuery(
@@ -250,10 +268,79 @@ public final class GrainContract implements Contract {
           defineQuery("list_shipments", AgreementLists::listShipments, "shipper", "from", "limit"),
           defineQuery("list_loans", AgreementLists::listLoans, "bank", "borrower", "from", "limit"),
           defineQuery(
-              "list_credits", AgreementLists::listCredits, "bank", "applicant", "from", "limit"));
+              "list_credits", AgreementLists::listCredits, "bank", "applicant", "from", "limit"),
+          defineTransaction("accept_shipment", ShippingOperations::acceptShipment, "shipment"),
+          defineTransaction(
+              "cancel_shipment", ShippingOperations::cancelShipment, "shipper", "shipment"),
+          defineTransaction(
+              "accept_outturn",
+              ShippingOperations::acceptOutturn,
+              "shipper",
+              "shipment",
+              "quantity",
+              "grade"),
+          defineTransaction(
+              "reclaim_documents", PresentationOperations::reclaimDocuments, "bank", "credit"),
+          defineTransaction(
+              "set_correspondent",
+              Payments::setCorrespondent,
+              "bank",
+              "account",
+              "bank_account",
+              "limit",
+              "currency"),
+          defineTransaction(
+              "request_correction",
+              CorrectionOperations::requestCorrection,
+              "correction",
+              "serial",
+              "reason",
+              "new_serial",
+              "quantity",
+              "commodity",
+              "grade",
+              "site",
+              "new_holder"),
+          defineTransaction(
+              "approve_correction",
+              CorrectionOperations::approveCorrection,
+              "warehouse",
+              "correction"),
+          defineTransaction(
+              "cancel_correction",
+              CorrectionOperations::cancelCorrection,
+              "warehouse",
+              "holder",
+              "correction"),
+          defineTransaction(
+              "request_reversal",
+              CorrectionOperations::requestReversal,
+              "reversal",
+              "owner",
+              "account",
+              "amount",
+              "reason",
+              "currency",
+              "deposit"),
+          defineTransaction(
+              "approve_reversal", CorrectionOperations::approveReversal, "bank", "reversal"),
+          defineTransaction(
+              "cancel_reversal", CorrectionOperations::cancelReversal, "bank", "owner", "reversal"),
+          defineTransaction(
+              "request_collateral_change",
+              LoanOperations::requestCollateralChange,
+              "bank",
+              "loan",
+              "receipts"),
+          defineTransaction(
+              "approve_collateral_change",
+              LoanOperations::approveCollateralChange,
+              "borrower",
+              "loan",
+              "amendment"));
 
   private static final ContractDescriptor DESCRIPTOR =
-      new ContractDescriptor(NAME, 1, "AnyOf(3)", GUARD_RULES, FUNCTIONS);
+      new ContractDescriptor(NAME, 2, "AnyOf(3)", GUARD_RULES, FUNCTIONS);
 
   @Override
   public ContractDescriptor getDescriptor() {
@@ -268,5 +355,15 @@ public final class GrainContract implements Contract {
   @Override
   public Indexer getIndexer() {
     return new GrainIndexer();
+  }
+
+  @Override
+  public RecordFormatter getRecordFormatter() {
+    return new GrainRecordFormatter();
+  }
+
+  @Override
+  public void checkEffects(ContractContext context, CommittedEffects effects) {
+    Request.run(request -> new EffectsCheck(request, effects).checkEffects(), context);
   }
 }

@@ -9,16 +9,18 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Shipment;
 import org.wuhollow.grain.model.Weights;
 
 /**
- * Indexes the titles that are not final, and sums the movements of stock.
+ * Indexes the titles that are in force, and sums the movements of stock.
  *
  * <pre>
  * holding/WAREHOUSE/SITE/COMMODITY/HOLDER/BANK   a receipt; BANK is 0 unless one controls it
+ * holding/~WAREHOUSE/SITE/COMMODITY/HOLDER/BANK   a bill of lading, by its origin
  * offer/BUYER/                                   a receipt with an offer
  * collateral/BANK/HOLDER/                        a receipt or bill of lading that a bank controls
  * balance/WAREHOUSE/SITE/COMMODITY/MOVEMENT      a total
@@ -27,6 +29,7 @@ import org.wuhollow.grain.model.Weights;
 final class GrainIndexer implements Indexer {
   static final String RECEIPT_PREFIX = "receipt/";
   static final String HOLDING_PREFIX = "holding/";
+  static final String SHIPMENT_HOLDING_PREFIX = HOLDING_PREFIX + "~";
 
   private static final JsonFactory JSON = new JsonFactory();
 
@@ -36,33 +39,34 @@ final class GrainIndexer implements Indexer {
     DELIVERED,
     REDEEMED,
     SHIPPED,
-    ADJUSTED
+    ADJUSTED,
+    CORRECTED
   }
 
-  /** The parts of a holding term. */
-  record HoldingTerm(int warehouseId, String site, String commodity, int holderId, int bankId) {
+  /** The parts of a holding term. Bills of lading sort after all receipts. */
+  record HoldingTerm(
+      boolean isShipment,
+      int warehouseId,
+      String site,
+      String commodity,
+      int holderId,
+      int bankId) {
     static HoldingTerm parse(String term) {
+      boolean isShipment = term.startsWith(SHIPMENT_HOLDING_PREFIX);
       String[] parts = term.split("/", -1);
       return new HoldingTerm(
-          Integer.parseInt(parts[1]),
+          isShipment,
+          Integer.parseInt(parts[1].substring(isShipment ? 1 : 0)),
           parts[2],
           parts[3],
           Integer.parseInt(parts[4]),
           Integer.parseInt(parts[5]));
     }
+  }
 
-    String format() {
-      return HOLDING_PREFIX
-          + warehouseId
-          + "/"
-          + site
-          + "/"
-          + commodity
-          + "/"
-          + holderId
-          + "/"
-          + bankId;
-    }
+  @Override
+  public int getVersion() {
+    return 2;
   }
 
   @Override
@@ -72,28 +76,39 @@ final class GrainIndexer implements Indexer {
 
   @Override
   public void addTerms(String key, byte[] value, Consumer<String> terms) {
-    Holding holding;
     if (key.startsWith(RECEIPT_PREFIX)) {
       Receipt receipt = Receipt.decode(value);
-      holding = receipt.holding();
-      // The guards of a receipt can write any site together, and '/' would break the term for all.
-      if (holding.status().isFinal() || receipt.goods().site().contains("/")) {
-        return;
-      }
-      terms.accept(
-          new HoldingTerm(
-                  parseIssuerId(key),
-                  receipt.goods().site(),
-                  receipt.goods().commodity().getName(),
-                  holding.holderId(),
-                  holding.bankId())
-              .format());
-      if (receipt.offer() != null) {
+      addHoldingTerms(
+          HOLDING_PREFIX + parseIssuerId(key), receipt.goods(), receipt.holding(), terms);
+      if (receipt.offer() != null && receipt.holding().status().isInForce()) {
         terms.accept(buildOfferTerm(receipt.offer().buyerId()));
       }
     } else {
-      holding = Shipment.decode(value).holding();
+      Shipment shipment = Shipment.decode(value);
+      addHoldingTerms(
+          SHIPMENT_HOLDING_PREFIX + shipment.origin().warehouseId(),
+          shipment.goods(),
+          shipment.holding(),
+          terms);
     }
+  }
+
+  private static void addHoldingTerms(
+      String warehousePrefix, Goods goods, Holding holding, Consumer<String> terms) {
+    // The guards of a title can write any site together, and '/' would break the term for all.
+    if (!holding.status().isInForce() || goods.site().contains("/")) {
+      return;
+    }
+    terms.accept(
+        warehousePrefix
+            + "/"
+            + goods.site()
+            + "/"
+            + goods.commodity().getName()
+            + "/"
+            + holding.holderId()
+            + "/"
+            + holding.bankId());
     if (holding.bankId() != 0) {
       terms.accept(buildCollateralPrefix(holding.bankId()) + holding.holderId() + "/");
     }
@@ -111,7 +126,8 @@ final class GrainIndexer implements Indexer {
           case "issue_receipt" -> Movement.ISSUED;
           case "deliver_shipment" -> Movement.DELIVERED;
           case "redeem_receipt" -> Movement.REDEEMED;
-          case "ship_lot" -> Movement.SHIPPED;
+          case "ship_lot", "accept_shipment" -> Movement.SHIPPED;
+          case "approve_correction" -> Movement.CORRECTED;
           default -> Movement.ADJUSTED;
         };
     byte[] value = effect.value();
@@ -137,8 +153,7 @@ final class GrainIndexer implements Indexer {
     return balanceKey + "/" + movement.name();
   }
 
-  /** Returns the warehouse of a receipt's key, or the shipper of a shipment's. */
-  static int parseIssuerId(String key) {
+  private static int parseIssuerId(String key) {
     int start = key.indexOf('/') + 1;
     return Integer.parseInt(key, start, key.indexOf('/', start), 10);
   }

@@ -1,15 +1,19 @@
 package org.wuhollow.grain;
 
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.ContractContext;
+import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Report;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.contract.report.Revision;
-import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.Lot;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Shipment;
 import org.wuhollow.grain.model.Title;
@@ -20,19 +24,16 @@ final class GrainReports {
     void writeRows(Request request, ReportSource source, JsonObject json);
   }
 
+  private static final String[] HOLDING_PARAMETERS = {
+    "holder", "warehouse", "site", "commodity", "pledged", "bank", "kind"
+  };
+
   static final List<Report> REPORTS =
       List.of(
-          defineReport(
-              "holdings",
-              GrainReports::listHoldings,
-              "holder",
-              "warehouse",
-              "site",
-              "commodity",
-              "pledged",
-              "bank"),
-          defineReport("offers", GrainReports::listOffers, "buyer"),
-          defineReport("collateral", GrainReports::listCollateral, "bank", "holder"),
+          defineReport("holdings", HoldingReports::listHoldings, HOLDING_PARAMETERS),
+          defineReport("holding_totals", HoldingReports::listTotals, HOLDING_PARAMETERS),
+          defineReport("offers", HoldingReports::listOffers, "buyer"),
+          defineReport("collateral", HoldingReports::listCollateral, "bank", "holder"),
           defineReport("receipt", GrainReports::getReceipt, "warehouse", "serial"),
           defineReport("receipt_history", GrainReports::listHistory, "warehouse", "serial"),
           defineReport("provenance", ProvenanceReport::listRecords, "warehouse", "serial"),
@@ -42,12 +43,19 @@ final class GrainReports {
               "warehouse",
               "date",
               "site",
-              "time_zone"));
+              "time_zone"),
+          defineReport("search", GrainReports::searchReceipts, "text"),
+          defineReport("successors", GrainReports::listSuccessors, "warehouse", "serial"),
+          defineReport(
+              "accounts", PartyReports::listAccounts, "party", "bank", "owner", "currency"),
+          defineReport("loans", PartyReports::listLoans, "party", "bank", "status"),
+          defineReport("credits", PartyReports::listCredits, "party", "bank", "status"),
+          defineReport("shipments", PartyReports::listShipments, "party", "shipper", "status"),
+          defineReport("corrections", PartyReports::listCorrections, "party", "status"),
+          defineReport("reversals", PartyReports::listReversals, "party", "status"),
+          defineReport("correspondents", PartyReports::listCorrespondents, "party"));
 
-  private enum Flag {
-    TRUE,
-    FALSE
-  }
+  private static final Pattern SERIAL = Pattern.compile("[0-9]{1,12}");
 
   private GrainReports() {}
 
@@ -68,63 +76,44 @@ final class GrainReports {
                 context));
   }
 
-  private static void listHoldings(Request request, ReportSource source, JsonObject json) {
-    GrainArguments arguments = request.arguments();
-    String prefix = GrainIndexer.HOLDING_PREFIX;
-    Predicate<GrainIndexer.HoldingTerm> filter = _ -> true;
-    if (arguments.isPresent("warehouse")) {
-      prefix += arguments.getOrganizationId("warehouse") + "/";
+  private static void searchReceipts(Request request, ReportSource source, JsonObject json) {
+    ContractContext context = request.context();
+    String text = request.arguments().getIdentifier("text");
+    Set<String> keys = new LinkedHashSet<>();
+    for (Organization warehouse : context.listOrganizations()) {
+      if (SERIAL.matcher(text).matches()) {
+        keys.add(GrainKeys.buildReceiptKey(warehouse.id(), Long.parseLong(text)));
+      }
+      Lots.searchLot(request, warehouse.id(), text)
+          .flatMap(entry -> request.state().findRecord(entry.key(), Lot::decode))
+          .filter(lot -> lot.serial() <= GrainKeys.MAX_SERIAL)
+          .ifPresent(lot -> keys.add(GrainKeys.buildReceiptKey(warehouse.id(), lot.serial())));
     }
-    if (arguments.isPresent("site")) {
-      String site = arguments.getIdentifier("site");
-      prefix += arguments.isPresent("warehouse") ? site + "/" : "";
-      filter = filter.and(term -> term.site().equals(site));
-    }
-    if (arguments.isPresent("commodity")) {
-      String commodity = arguments.getConstant("commodity", Commodity.class).getName();
-      filter = filter.and(term -> term.commodity().equals(commodity));
-    }
-    if (arguments.isPresent("holder")) {
-      int holderId = arguments.getOrganizationId("holder");
-      filter = filter.and(term -> term.holderId() == holderId);
-    }
-    if (arguments.isPresent("pledged")) {
-      boolean isPledged = arguments.getConstant("pledged", Flag.class) == Flag.TRUE;
-      filter = filter.and(term -> (term.bankId() != 0) == isPledged);
-    }
-    if (arguments.isPresent("bank")) {
-      int bankId = arguments.getOrganizationId("bank");
-      filter = filter.and(term -> term.bankId() == bankId);
-    }
-    Predicate<GrainIndexer.HoldingTerm> termFilter = filter;
-    writeTitles(
-        request,
-        source.findEntries(
-            prefix, term -> termFilter.test(GrainIndexer.HoldingTerm.parse(term)), _ -> true),
-        json);
+    writeTitles(request, keys.stream().map(context::get).flatMap(Optional::stream).toList(), json);
   }
 
-  private static void listOffers(Request request, ReportSource source, JsonObject json) {
-    Predicate<StateEntry> isOpen =
-        entry ->
-            !request.hasPassed(
-                Objects.requireNonNull(Receipt.decode(entry.value()).offer()).expiryMs());
-    writeTitles(
-        request,
-        source.findEntries(
-            GrainIndexer.buildOfferTerm(getOrganizationIdOrCaller(request, "buyer")),
-            _ -> true,
-            isOpen),
-        json);
-  }
-
-  private static void listCollateral(Request request, ReportSource source, JsonObject json) {
-    String prefix =
-        GrainIndexer.buildCollateralPrefix(getOrganizationIdOrCaller(request, "bank"))
-            + (request.arguments().isPresent("holder")
-                ? request.arguments().getOrganizationId("holder") + "/"
-                : "");
-    writeTitles(request, source.findEntries(prefix, _ -> true, _ -> true), json);
+  /** The transaction that ended a receipt also wrote its successors, so they need no index. */
+  private static void listSuccessors(Request request, ReportSource source, JsonObject json) {
+    Title.OfReceipt title = request.arguments().getReceiptTitle();
+    List<String> keys =
+        request.state().getReceipt(title).holding().status().isInForce()
+            ? List.of()
+            : source.listKeysChangedWith(title.buildKey());
+    List<StateEntry> successors =
+        keys.stream()
+            .filter(
+                key ->
+                    key.startsWith(GrainKeys.buildReceiptPrefix(title.warehouseId()))
+                        || key.startsWith("shipment/"))
+            .map(request.context()::get)
+            .flatMap(Optional::stream)
+            .filter(
+                entry ->
+                    entry.key().startsWith(GrainIndexer.RECEIPT_PREFIX)
+                        ? Receipt.decode(entry.value()).parentSerials().contains(title.serial())
+                        : Shipment.decode(entry.value()).origin().equals(title))
+            .toList();
+    writeTitles(request, source.selectPage(successors), json);
   }
 
   private static void getReceipt(Request request, ReportSource source, JsonObject json) {
@@ -167,22 +156,6 @@ final class GrainReports {
     json.putObjects(
         "rows",
         entries,
-        (entry, row) -> {
-          String key = entry.key();
-          int issuerId = GrainIndexer.parseIssuerId(key);
-          if (key.startsWith(GrainIndexer.RECEIPT_PREFIX)) {
-            RecordQueries.writeReceipt(
-                request.state(),
-                new Title.OfReceipt(issuerId, GrainKeys.parseSerial(key)),
-                Receipt.decode(entry.value()),
-                row);
-          } else {
-            RecordQueries.writeShipment(
-                request.state(),
-                new Title.OfShipment(issuerId, key.substring(key.lastIndexOf('/') + 1)),
-                Shipment.decode(entry.value()),
-                row);
-          }
-        });
+        (entry, row) -> RecordQueries.writeTitleEntry(request.state(), entry, row));
   }
 }

@@ -1,13 +1,19 @@
 package org.wuhollow.grain;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.DeltaRejection;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.OrganizationNames;
+import org.wuhollow.contract.StateEntry;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
@@ -20,7 +26,7 @@ import org.wuhollow.grain.model.TitleStatus;
 import org.wuhollow.grain.model.Weights;
 
 /** Typed access to the contract's records, with rejections that name them as users do. */
-final class GrainState {
+final class GrainState implements OrganizationNames {
   private final ContractContext context;
 
   GrainState(ContractContext context) {
@@ -28,7 +34,8 @@ final class GrainState {
   }
 
   /** Returns the organization's name, or its ID if it has left the network. */
-  String getName(int organizationId) {
+  @Override
+  public String getName(int organizationId) {
     return context
         .findOrganization(organizationId)
         .map(Organization::name)
@@ -49,10 +56,27 @@ final class GrainState {
   }
 
   byte[] getValue(String key, Supplier<String> description) {
+    return getEntry(key, description).value();
+  }
+
+  private StateEntry getEntry(String key, Supplier<String> description) {
     return context
         .get(key)
-        .orElseThrow(() -> new ContractRejection(description.get() + " does not exist"))
-        .value();
+        .orElseThrow(() -> new ContractRejection(description.get() + " does not exist"));
+  }
+
+  /** Treats a malformed value, which the key's guards can write, as an absent one. */
+  <T> Optional<T> findRecord(String key, Function<byte[], T> decoder) {
+    Optional<StateEntry> entry = context.get(key);
+    try {
+      return entry.map(StateEntry::value).map(decoder);
+    } catch (IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+
+  long getIntegerOrZero(String key) {
+    return findRecord(key, IntegerValues::decode).orElse(0L);
   }
 
   void requireAbsent(String key, Supplier<String> description) {
@@ -75,11 +99,52 @@ final class GrainState {
   }
 
   Receipt getReceipt(Title.OfReceipt title) {
-    return Receipt.decode(getValue(title.buildKey(), () -> describeTitle(title)));
+    return decodeReceipt(getEntry(title.buildKey(), () -> describeTitle(title)));
   }
 
   Shipment getShipment(Title.OfShipment title) {
-    return Shipment.decode(getValue(title.buildKey(), () -> describeTitle(title)));
+    return decodeShipment(getEntry(title.buildKey(), () -> describeTitle(title)));
+  }
+
+  static Receipt decodeReceipt(StateEntry entry) {
+    Receipt receipt = Receipt.decode(entry.value());
+    return receipt.holding().isGuardedBy(entry.guards())
+        ? receipt
+        : receipt.withStatus(TitleStatus.UNGUARDED);
+  }
+
+  static Shipment decodeShipment(StateEntry entry) {
+    Shipment shipment = Shipment.decode(entry.value());
+    return shipment.holding().isGuardedBy(entry.guards())
+        ? shipment
+        : shipment.withStatus(TitleStatus.UNGUARDED);
+  }
+
+  /** Returns the warehouse's memo. */
+  String getMemo(Title.OfReceipt title, Receipt receipt) {
+    return receipt.memos().hasMemoKey()
+        ? findRecord(GrainKeys.buildMemoKey(title), value -> new String(value, UTF_8)).orElse("")
+        : receipt.memos().inlineMemo();
+  }
+
+  /** Any three members can create a title under the ID of one of them, whatever its roles. */
+  void requireIssuerRole(Title title) {
+    String role = title instanceof Title.OfReceipt ? Roles.WAREHOUSE : Roles.SHIPPER;
+    if (context
+        .findOrganization(title.getIssuerId())
+        .filter(issuer -> issuer.roles().contains(role))
+        .isEmpty()) {
+      throw new ContractRejection(
+          "the issuer of " + describeTitle(title) + " does not have the role " + role);
+    }
+  }
+
+  /** Rejects a receipt whose quantity is not the one that a request recorded. */
+  void requireQuantity(Title.OfReceipt title, Receipt receipt, long requestedQuantity) {
+    if (receipt.quantity() != requestedQuantity) {
+      throw new ContractRejection(
+          describeTitle(title) + " has been partly redeemed since the request");
+    }
   }
 
   /** Returns a receipt that the caller may dispose of. */
@@ -118,13 +183,28 @@ final class GrainState {
     }
   }
 
-  void createReceipt(Title.OfReceipt title, Receipt receipt) {
+  void createReceipt(Title.OfReceipt title, Receipt receipt, String note) {
     requireAbsent(title.buildKey(), () -> describeTitle(title));
-    putReceipt(title, receipt);
+    putReceipt(title, receipt, note);
   }
 
   void putReceipt(Title.OfReceipt title, Receipt receipt) {
-    putTitle(title, receipt.encode(), receipt.holding());
+    putReceipt(title, receipt, "");
+  }
+
+  /** Writes no text but {@code note}; earlier notes remain in the receipt's history. */
+  void putReceipt(Title.OfReceipt title, Receipt receipt, String note) {
+    Receipt.Memos memos = receipt.memos();
+    boolean hasInlineMemo = !memos.inlineMemo().isEmpty();
+    if (hasInlineMemo) {
+      String key = GrainKeys.buildMemoKey(title);
+      // Reports at earlier heights follow the version that a write read.
+      var _ = context.get(key);
+      context.put(key, memos.inlineMemo().getBytes(UTF_8));
+    }
+    Receipt stored =
+        receipt.withMemos(new Receipt.Memos(memos.hasMemoKey() || hasInlineMemo, "", note));
+    putTitle(title, stored.encode(), stored.holding());
   }
 
   void putShipment(Title.OfShipment title, Shipment shipment) {
@@ -164,9 +244,9 @@ final class GrainState {
         throw new ContractRejection(description + " does not exist");
       }
       throw new ContractRejection(
-          (amount.minorUnits() < 0 ? "insufficient funds: " : "overflow: ")
+          (amount.minorUnits() < 0 ? "insufficient funds in " : "overflow in ")
               + description
-              + " holds "
+              + ": it holds "
               + new Money(amount.currency(), balance)
               + ", which cannot change by "
               + amount);
@@ -177,8 +257,30 @@ final class GrainState {
     addCash(bankId, ownerId, account, new Money(amount.currency(), -amount.minorUnits()));
   }
 
+  /** Records no read: accounts are never deleted, and a read would conflict with every payment. */
+  void requireAccount(int bankId, int ownerId, String currency, String account) {
+    if (!context
+        .getSnapshotKeys()
+        .containsKey(GrainKeys.buildAccountKey(bankId, ownerId, currency, account))) {
+      throw new ContractRejection(
+          describeAccount(bankId, ownerId, currency, account) + " does not exist");
+    }
+  }
+
   String describeAccount(int bankId, int ownerId, String currency, String account) {
-    return currency + " account " + account + " of " + getName(ownerId) + " at " + getName(bankId);
+    return describeAccount(this, bankId, ownerId, currency, account);
+  }
+
+  static String describeAccount(
+      OrganizationNames names, int bankId, int ownerId, String currency, String account) {
+    return "account "
+        + account
+        + " ("
+        + currency
+        + ") of "
+        + names.getName(ownerId)
+        + " at "
+        + names.getName(bankId);
   }
 
   static String formatConstant(Enum<?> constant) {

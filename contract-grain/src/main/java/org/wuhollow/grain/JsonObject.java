@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -57,6 +58,10 @@ final class JsonObject {
     putText(name, Weights.formatWeight(weight));
   }
 
+  void putWeight(String name, BigInteger weight) {
+    putText(name, new BigDecimal(weight, Weights.SCALE).toPlainString());
+  }
+
   void putConstant(String name, Enum<?> constant) {
     putText(name, GrainState.formatConstant(constant));
   }
@@ -65,8 +70,11 @@ final class JsonObject {
     putText(name, Instant.ofEpochMilli(timeMs).toString());
   }
 
-  void putBoolean(String name, boolean value) {
-    writeUnchecked(() -> generator.writeBooleanField(name, value));
+  /** Writes the field only if it is true. */
+  void putFlag(String name, boolean isSet) {
+    if (isSet) {
+      writeUnchecked(() -> generator.writeBooleanField(name, true));
+    }
   }
 
   void putObject(String name, Consumer<JsonObject> content) {

@@ -1,218 +1,250 @@
 package org.wuhollow.grain;
 
-import java.time.Instant;
-import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Supplier;
+import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.DeltaRejection;
+import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Loan;
 import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Money;
-import org.wuhollow.grain.model.Receipt;
-import org.wuhollow.grain.model.Title;
-import org.wuhollow.grain.model.TitleStatus;
+import org.wuhollow.grain.model.TermsStatus;
 
 /**
  * Lends cash against receipts. The borrower signs the terms in a request, because its peers'
- * endorsement of open_loan is not its consent.
+ * endorsement of open_loan is not its consent. Every step that the borrower endorses is recorded in
+ * the terms, so that the bank can neither repeat nor block one by rewriting its status record.
  */
 final class LoanOperations {
+  private static final int OVERFLOW_ACCOUNT_ID_BYTES = 8;
+
   private LoanOperations() {}
 
   static void requestLoan(Request request) {
     GrainArguments arguments = request.arguments();
+    GrainState state = request.state();
     int borrowerId = request.requireOwnerRole();
-    int bankId = arguments.getOrganizationId("bank", Roles.BANK);
-    String name = arguments.getIdentifier("loan");
-    List<LoanTerms.Collateral> collateral = new ArrayList<>();
-    for (Title.OfReceipt title :
-        arguments.getDistinctList("receipts", item -> item.getReceiptTitle("receipts"))) {
-      collateral.add(
-          new LoanTerms.Collateral(
-              title, getPledgeableReceipt(request.state(), title, borrowerId, bankId).quantity()));
-    }
+    var id =
+        new LoanId(
+            arguments.getOrganizationId("bank", Roles.BANK),
+            borrowerId,
+            arguments.getIdentifier("loan"));
+    List<LoanTerms.Collateral> collateral =
+        new LoanCollateral(state, id).parseReceipts(arguments, List.of());
     Money principal = arguments.getMoney("principal", 1);
     long interest =
         arguments.isPresent("interest") ? arguments.getMoney("interest", 0).minorUnits() : 0;
     if (interest > Long.MAX_VALUE - principal.minorUnits()) {
       throw new ContractRejection("overflow: principal plus interest does not fit in 64 bits");
     }
-    LoanTerms terms =
+    var terms =
         new LoanTerms(
-            false,
+            TermsStatus.REQUESTED,
             principal,
             interest,
             arguments.getFutureTimeMs("maturity"),
             arguments.getIdentifier("account"),
-            collateral);
-    Supplier<String> description = () -> request.state().describeRecord("loan", bankId, name);
-    request.state().requireAbsent(GrainKeys.buildLoanKey(bankId, name), description);
-    request
-        .state()
-        .createRecord(
-            GrainKeys.buildLoanTermsKey(bankId, borrowerId, name), terms.encode(), description);
+            collateral,
+            LoanTerms.Servicing.NONE,
+            LoanTerms.Amendment.NONE);
+    state.requireAccount(id.bankId(), borrowerId, principal.currency(), terms.account());
+    state.requireAbsent(id.buildStatusKey(), () -> id.describeLoan(state));
+    state.createRecord(id.buildTermsKey(), terms.encode(), () -> id.describeLoan(state));
   }
 
   static void withdrawRequest(Request request) {
-    int borrowerId = request.requireOwnerRole();
-    int bankId = request.arguments().getOrganizationId("bank");
-    String name = request.arguments().getIdentifier("loan");
-    LoanTerms terms = getPendingTerms(request, bankId, borrowerId, name);
-    if (findLoan(request, bankId, name)
-        .filter(loan -> loan.borrowerId() == borrowerId)
-        .isPresent()) {
-      throw new ContractRejection(
-          request.state().describeRecord("loan", bankId, name) + " has been opened");
+    GrainState state = request.state();
+    LoanId id = parseOwnLoanId(request);
+    LoanTerms terms = id.getTerms(state);
+    String status = id.formatStatus(state, terms);
+    if (terms.status() == TermsStatus.UNTRACKED && status.equals("repaid")) {
+      // Version 1 left the terms of a repaid loan as they were requested.
+      putTerms(request, id, terms.withRepayment(terms.computeOutstanding().minorUnits()));
+    } else if (status.equals("requested")) {
+      putTerms(request, id, terms.withStatus(TermsStatus.WITHDRAWN));
+    } else {
+      throw rejectUsedRequest(state, id, terms);
     }
-    request
-        .context()
-        .put(GrainKeys.buildLoanTermsKey(bankId, borrowerId, name), terms.toWithdrawn().encode());
   }
 
   static void openLoan(Request request) {
     GrainState state = request.state();
-    int bankId = request.requireRole(Roles.BANK);
-    int borrowerId = request.arguments().getOrganizationId("borrower");
-    String name = request.arguments().getIdentifier("loan");
-    Supplier<String> description = () -> state.describeRecord("loan", bankId, name);
-    LoanTerms terms = getPendingTerms(request, bankId, borrowerId, name);
-    if (request.hasPassed(terms.maturityMs())) {
-      throw new ContractRejection("the requested maturity of " + description.get() + " has passed");
+    LoanId id = parseBorrowerLoanId(request);
+    LoanTerms terms = id.getTerms(state);
+    var loan =
+        new Loan(
+            Loan.Status.OPEN, id.borrowerId(), request.arguments().getIdentifier("bank_account"));
+    state.createRecord(id.buildStatusKey(), loan.encode(), () -> id.describeLoan(state));
+    if (terms.status() != TermsStatus.REQUESTED && terms.status() != TermsStatus.UNTRACKED) {
+      throw rejectUsedRequest(state, id, terms);
     }
-    Loan loan =
-        new Loan(Loan.Status.OPEN, borrowerId, request.arguments().getIdentifier("bank_account"));
-    state.createRecord(GrainKeys.buildLoanKey(bankId, name), loan.encode(), description);
-    for (LoanTerms.Collateral collateral : terms.collateral()) {
-      Receipt receipt = getPledgeableReceipt(state, collateral.title(), borrowerId, bankId);
-      if (receipt.quantity() != collateral.quantity()) {
-        throw new ContractRejection(
-            state.describeTitle(collateral.title())
-                + " has been partly redeemed since the request");
-      }
-      state.putReceipt(
-          collateral.title(),
-          receipt.withHolding(new Holding(borrowerId, TitleStatus.PLEDGED, bankId, name)));
-    }
-    state.subtractCash(bankId, bankId, loan.bankAccount(), terms.principal());
-    state.addCash(bankId, borrowerId, terms.account(), terms.principal());
+    request.requireBefore(
+        terms.maturityMs(),
+        () -> "the requested maturity of " + id.describeLoan(state) + " has passed: ");
+    putTerms(
+        request,
+        id,
+        new LoanCollateral(state, id)
+            .replaceReceipts(terms, List.of(), terms.collateral())
+            .toOpen(loan.bankAccount()));
+    state.subtractCash(id.bankId(), id.bankId(), loan.bankAccount(), terms.principal());
+    state.addCash(id.bankId(), id.borrowerId(), terms.account(), terms.principal());
   }
 
   static void repayLoan(Request request) {
     GrainArguments arguments = request.arguments();
     GrainState state = request.state();
-    int borrowerId = request.requireOwnerRole();
-    int bankId = arguments.getOrganizationId("bank");
-    String name = arguments.getIdentifier("loan");
-    Loan loan = getOpenLoan(request, bankId, name);
-    if (loan.borrowerId() != borrowerId) {
+    LoanId id = parseOwnLoanId(request);
+    LoanTerms terms = getOpenTerms(state, id);
+    Money outstanding = terms.computeOutstanding();
+    Money amount =
+        arguments.isPresent("amount")
+            ? arguments.getMoney("amount", outstanding.currency(), 1)
+            : outstanding;
+    if (amount.minorUnits() > outstanding.minorUnits()) {
       throw new ContractRejection(
-          "the borrower of "
-              + state.describeRecord("loan", bankId, name)
-              + " is "
-              + state.getName(loan.borrowerId()));
+          "amount "
+              + amount
+              + " exceeds the outstanding "
+              + outstanding
+              + " of "
+              + id.describeLoan(state));
     }
-    LoanTerms terms = getTerms(request, bankId, borrowerId, name);
     String account =
         arguments.isPresent("account") ? arguments.getIdentifier("account") : terms.account();
-    state.subtractCash(bankId, borrowerId, account, terms.computeRepayment());
-    state.addCash(bankId, bankId, loan.bankAccount(), terms.computeRepayment());
-    moveCollateral(
-        state, terms, new Holding(borrowerId, TitleStatus.PLEDGED, bankId, name), borrowerId);
-    request
-        .context()
-        .put(GrainKeys.buildLoanKey(bankId, name), loan.withStatus(Loan.Status.REPAID).encode());
+    state.subtractCash(id.bankId(), id.borrowerId(), account, amount);
+    creditBank(request, id.bankId(), terms.servicing().bankAccount(), amount);
+    putTerms(request, id, terms.withRepayment(amount.minorUnits()));
+    if (amount.equals(outstanding)) {
+      var collateral = new LoanCollateral(state, id);
+      terms.collateral().forEach(item -> collateral.releaseReceipt(terms, item));
+      id.findLoan(state)
+          .ifPresent(
+              loan ->
+                  request
+                      .context()
+                      .put(id.buildStatusKey(), loan.withStatus(Loan.Status.REPAID).encode()));
+    }
   }
 
   /** Changes no key that the borrower guards: the terms are only read. */
   static void enforceLoan(Request request) {
+    GrainState state = request.state();
     int bankId = request.requireRole(Roles.BANK);
     String name = request.arguments().getIdentifier("loan");
-    Loan loan = getOpenLoan(request, bankId, name);
-    LoanTerms terms = getTerms(request, bankId, loan.borrowerId(), name);
-    if (!request.hasPassed(terms.maturityMs())) {
-      throw new ContractRejection(
-          request.state().describeRecord("loan", bankId, name)
-              + " cannot be enforced before its maturity, "
-              + Instant.ofEpochMilli(terms.maturityMs()));
-    }
-    moveCollateral(
-        request.state(),
-        terms,
-        new Holding(loan.borrowerId(), TitleStatus.PLEDGED, bankId, name),
-        bankId);
-    request
-        .context()
-        .put(GrainKeys.buildLoanKey(bankId, name), loan.withStatus(Loan.Status.ENFORCED).encode());
+    Loan loan =
+        LoanId.findOpened(state, bankId, name)
+            .orElseThrow(
+                () ->
+                    new ContractRejection(
+                        state.describeRecord("loan", bankId, name) + " has not been opened"));
+    var id = new LoanId(bankId, loan.borrowerId(), name);
+    LoanTerms terms = getOpenTerms(state, id);
+    request.requirePassed(
+        terms.maturityMs(),
+        () -> id.describeLoan(state) + " cannot be enforced before its maturity, ");
+    var collateral = new LoanCollateral(state, id);
+    terms.collateral().forEach(item -> collateral.moveReceipt(item, Holding.ofHolder(bankId)));
+    request.context().put(id.buildStatusKey(), loan.withStatus(Loan.Status.ENFORCED).encode());
   }
 
-  static Optional<Loan> findLoan(Request request, int bankId, String name) {
-    return request
-        .context()
-        .get(GrainKeys.buildLoanKey(bankId, name))
-        .map(entry -> Loan.decode(entry.value()));
-  }
-
-  static LoanTerms getTerms(Request request, int bankId, int borrowerId, String name) {
+  static void requestCollateralChange(Request request) {
     GrainState state = request.state();
-    return LoanTerms.decode(
-        state.getValue(
-            GrainKeys.buildLoanTermsKey(bankId, borrowerId, name),
-            () ->
-                "a request of "
-                    + state.getName(borrowerId)
-                    + " for "
-                    + state.describeRecord("loan", bankId, name)));
+    LoanId id = parseOwnLoanId(request);
+    LoanTerms terms = getOpenTerms(state, id);
+    List<LoanTerms.Collateral> proposed = List.of();
+    if (request.arguments().isPresent("receipts") || terms.amendment().collateral().isEmpty()) {
+      proposed =
+          new LoanCollateral(state, id).parseReceipts(request.arguments(), terms.collateral());
+    }
+    putTerms(request, id, terms.withAmendment(proposed));
   }
 
-  private static LoanTerms getPendingTerms(
-      Request request, int bankId, int borrowerId, String name) {
-    LoanTerms terms = getTerms(request, bankId, borrowerId, name);
-    if (terms.isWithdrawn()) {
+  static void approveCollateralChange(Request request) {
+    GrainState state = request.state();
+    LoanId id = parseBorrowerLoanId(request);
+    LoanTerms terms = getOpenTerms(state, id);
+    long number = request.arguments().getLong("amendment", 1, Integer.MAX_VALUE);
+    LoanTerms.Amendment amendment = terms.amendment();
+    if (amendment.number() != number || amendment.collateral().isEmpty()) {
       throw new ContractRejection(
-          "the request for "
-              + request.state().describeRecord("loan", bankId, name)
-              + " is withdrawn");
+          "amendment " + number + " of " + id.describeLoan(state) + " is not pending");
     }
+    putTerms(
+        request,
+        id,
+        new LoanCollateral(state, id)
+            .replaceReceipts(terms, terms.collateral(), amendment.collateral()));
+  }
+
+  private static LoanId parseOwnLoanId(Request request) {
+    int borrowerId = request.requireOwnerRole();
+    return new LoanId(
+        request.arguments().getOrganizationId("bank"),
+        borrowerId,
+        request.arguments().getIdentifier("loan"));
+  }
+
+  private static LoanId parseBorrowerLoanId(Request request) {
+    return new LoanId(
+        request.requireRole(Roles.BANK),
+        request.arguments().getOrganizationId("borrower"),
+        request.arguments().getIdentifier("loan"));
+  }
+
+  /** Enforcement leaves the terms open, so a loan is open only while its receipts secure it. */
+  private static LoanTerms getOpenTerms(GrainState state, LoanId id) {
+    LoanTerms stored = id.getTerms(state);
+    String status = id.formatStatus(state, stored);
+    LoanTerms terms =
+        stored.status() == TermsStatus.UNTRACKED && status.equals("open")
+            ? stored.toOpen(id.findLoan(state).orElseThrow().bankAccount())
+            : stored;
+    var collateral = new LoanCollateral(state, id);
+    if (terms.status() != TermsStatus.OPEN
+        || (status.equals("enforced")
+            && !terms.collateral().stream().allMatch(collateral::isPledged))) {
+      throw new ContractRejection(id.describeLoan(state) + " is " + status + ", but must be open");
+    }
+    terms.collateral().forEach(collateral::getPledgedReceipt);
     return terms;
   }
 
-  private static Loan getOpenLoan(Request request, int bankId, String name) {
-    String description = request.state().describeRecord("loan", bankId, name);
-    Loan loan =
-        findLoan(request, bankId, name)
-            .orElseThrow(() -> new ContractRejection(description + " has not been opened"));
-    if (loan.status() != Loan.Status.OPEN) {
-      throw new ContractRejection(description + " is " + GrainState.formatConstant(loan.status()));
+  /**
+   * Opens another account if this one is full or gone, so that the bank cannot block a repayment.
+   */
+  private static void creditBank(Request request, int bankId, String account, Money amount) {
+    ContractContext context = request.context();
+    try {
+      context.add(
+          GrainKeys.buildAccountKey(bankId, bankId, amount.currency(), account),
+          amount.minorUnits(),
+          0,
+          Long.MAX_VALUE);
+    } catch (DeltaRejection _) {
+      String newAccount =
+          "repayment-"
+              + HexFormat.of().formatHex(context.getTransactionId(), 0, OVERFLOW_ACCOUNT_ID_BYTES);
+      request
+          .state()
+          .createRecord(
+              GrainKeys.buildAccountKey(bankId, bankId, amount.currency(), newAccount),
+              IntegerValues.encode(amount.minorUnits()),
+              () -> request.state().describeAccount(bankId, bankId, amount.currency(), newAccount));
     }
-    return loan;
   }
 
-  /** Returns a receipt of the borrower that is live, or pledged to the bank without a loan. */
-  private static Receipt getPledgeableReceipt(
-      GrainState state, Title.OfReceipt title, int borrowerId, int bankId) {
-    Receipt receipt = state.getReceipt(title);
-    if (!receipt.holding().equals(Holding.ofPledge(borrowerId, bankId))) {
-      state.requireLiveHolder(title, receipt.holding(), borrowerId);
-    }
-    return receipt;
+  private static ContractRejection rejectUsedRequest(GrainState state, LoanId id, LoanTerms terms) {
+    return new ContractRejection(
+        terms.status() == TermsStatus.WITHDRAWN
+            ? "the request for " + id.describeLoan(state) + " is withdrawn"
+            : id.describeLoan(state) + " has been opened");
   }
 
-  private static void moveCollateral(
-      GrainState state, LoanTerms terms, Holding pledge, int newHolderId) {
-    for (LoanTerms.Collateral collateral : terms.collateral()) {
-      Receipt receipt = state.getReceipt(collateral.title());
-      // The bank alone guards the loan's status, so that status must not be trusted to move a
-      // title.
-      if (!receipt.holding().equals(pledge)) {
-        throw new ContractRejection(
-            state.describeTitle(collateral.title())
-                + " is not pledged for loan "
-                + pledge.agreement());
-      }
-      state.putReceipt(collateral.title(), receipt.withHolding(Holding.ofHolder(newHolderId)));
-    }
+  private static void putTerms(Request request, LoanId id, LoanTerms terms) {
+    request.context().put(id.buildTermsKey(), terms.encode());
   }
 }

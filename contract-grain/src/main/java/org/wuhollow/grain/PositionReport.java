@@ -1,6 +1,5 @@
 package org.wuhollow.grain;
 
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -15,7 +14,6 @@ import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.grain.model.GrainKeys;
-import org.wuhollow.grain.model.Weights;
 
 /** A warehouse's stock movements of one day, derived backwards from the current balances. */
 final class PositionReport {
@@ -42,6 +40,7 @@ final class PositionReport {
     }
     Map<String, BigInteger> dayTotals = source.sumTotals(prefix, day.startMs(), day.endMs());
     Map<String, BigInteger> laterTotals = source.sumTotals(prefix, day.endMs(), Long.MAX_VALUE);
+    var shortfalls = new Shortfalls(source);
     json.putTime("start", day.startMs());
     json.putTime("end", day.endMs());
     json.putObjects(
@@ -56,14 +55,20 @@ final class PositionReport {
           BigInteger closing =
               BigInteger.valueOf(IntegerValues.decode(balance.value()))
                   .subtract(sumMovements(laterTotals, balance.key()));
-          putWeight(row, "opening", closing.subtract(sumMovements(dayTotals, balance.key())));
+          row.putWeight("opening", closing.subtract(sumMovements(dayTotals, balance.key())));
           for (GrainIndexer.Movement movement : GrainIndexer.Movement.values()) {
-            putWeight(
-                row,
-                GrainState.formatConstant(movement),
-                getTotal(dayTotals, balance.key(), movement));
+            row.putWeight(
+                GrainState.formatConstant(movement), getTotal(dayTotals, balance.key(), movement));
           }
-          putWeight(row, "closing", closing);
+          row.putWeight("closing", closing);
+          BigInteger excess =
+              shortfalls
+                  .computeExcess(
+                      new Shortfalls.Stock(
+                          warehouseId, parts[2], KeySegments.parse(balance.key()).getCommodity()))
+                  .add(getTotal(laterTotals, balance.key(), GrainIndexer.Movement.ADJUSTED));
+          row.putWeight("receipted", closing.add(excess));
+          row.putWeight("shortfall", excess.max(BigInteger.ZERO));
         });
   }
 
@@ -107,9 +112,5 @@ final class PositionReport {
   private static BigInteger getTotal(
       Map<String, BigInteger> totals, String balanceKey, GrainIndexer.Movement movement) {
     return totals.getOrDefault(GrainIndexer.buildTotalName(balanceKey, movement), BigInteger.ZERO);
-  }
-
-  private static void putWeight(JsonObject json, String name, BigInteger weight) {
-    json.putText(name, new BigDecimal(weight, Weights.SCALE).toPlainString());
   }
 }

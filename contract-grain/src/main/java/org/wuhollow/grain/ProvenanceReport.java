@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.ReportSource;
-import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Lot;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Shipment;
@@ -72,21 +72,19 @@ final class ProvenanceReport {
             json -> RecordQueries.writeReceipt(state, title, receipt, json));
       }
       case LotNode(int warehouseId, String ticket) -> {
-        Lot lot =
-            Lot.decode(
-                state.getValue(
-                    GrainKeys.buildLotKey(warehouseId, ticket), () -> formatId(state, node)));
+        StateEntry entry = Lots.findIssuedLot(request.context(), warehouseId, ticket).orElseThrow();
+        Lot lot = Lot.decode(entry.value());
         yield new Row(
             node,
             lot.shipment() == null ? List.of() : List.of(new ShipmentNode(lot.shipment())),
-            json -> RecordQueries.writeLot(state, warehouseId, ticket, lot, json));
+            json -> new RecordJson(state, json).writeLot(entry.key(), lot));
       }
       case ShipmentNode(Title.OfShipment title) -> {
         Shipment shipment = state.getShipment(title);
         yield new Row(
             node,
             List.of(new ReceiptNode(shipment.origin())),
-            json -> RecordQueries.writeShipment(state, title, shipment, json));
+            json -> new RecordJson(state, json).writeShipment(title, shipment));
       }
     };
   }
@@ -98,10 +96,7 @@ final class ProvenanceReport {
         .forEach(serial -> sources.add(new ReceiptNode(new Title.OfReceipt(warehouseId, serial))));
     // A receipt of the initial state can name a ticket that has no lot.
     if (!receipt.ticket().isEmpty()
-        && request
-            .context()
-            .get(GrainKeys.buildLotKey(warehouseId, receipt.ticket()))
-            .isPresent()) {
+        && Lots.findIssuedLot(request.context(), warehouseId, receipt.ticket()).isPresent()) {
       sources.add(new LotNode(warehouseId, receipt.ticket()));
     }
     return sources;

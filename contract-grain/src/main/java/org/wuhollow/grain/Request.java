@@ -1,10 +1,14 @@
 package org.wuhollow.grain;
 
+import java.time.Instant;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.grain.model.Receipt;
+import org.wuhollow.grain.model.Title;
 
 /** One invocation, with its arguments and state in the contract's terms. */
 record Request(ContractContext context, GrainArguments arguments, GrainState state) {
@@ -43,6 +47,27 @@ record Request(ContractContext context, GrainArguments arguments, GrainState sta
 
   boolean hasPassed(long timeMs) {
     return context.getTimestampMs() >= timeMs;
+  }
+
+  /** Rejects from {@code deadlineMs} on, by the caller's timestamp and again by block time. */
+  void requireBefore(long deadlineMs, Supplier<String> messagePrefix) {
+    if (hasPassed(deadlineMs)) {
+      throw new ContractRejection(messagePrefix.get() + Instant.ofEpochMilli(deadlineMs));
+    }
+    context.requireBlockTime(0, deadlineMs - 1);
+  }
+
+  /** Rejects before {@code timeMs}, by the caller's timestamp and again by block time. */
+  void requirePassed(long timeMs, Supplier<String> messagePrefix) {
+    if (!hasPassed(timeMs)) {
+      throw new ContractRejection(messagePrefix.get() + Instant.ofEpochMilli(timeMs));
+    }
+    context.requireBlockTime(timeMs, Long.MAX_VALUE);
+  }
+
+  /** Stores a change of a receipt, with the function's memo argument as its note. */
+  void putReceiptWithNote(Title.OfReceipt title, Receipt receipt) {
+    state.putReceipt(title, receipt, arguments.getMemo());
   }
 
   void returnJson(Consumer<JsonObject> content) {

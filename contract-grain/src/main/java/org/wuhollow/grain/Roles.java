@@ -1,6 +1,5 @@
 package org.wuhollow.grain;
 
-import java.util.Set;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractRejection;
 
@@ -28,14 +27,34 @@ public final class Roles {
 
   /**
    * Returns the caller's organization ID if the caller may dispose of its titles and cash. That
-   * takes the trader role or, in an organization without it, any of the organization's roles.
+   * takes the admin or an identity with the trader role, whatever roles the organization has.
    */
   static int requireOwnerRole(Caller caller) {
-    Set<String> organizationRoles = caller.organization().roles();
-    if (!organizationRoles.contains(TRADER)
-        && organizationRoles.stream().anyMatch(caller::hasRole)) {
-      return caller.organization().id();
+    if (!hasOwnerRole(caller)) {
+      throw new ContractRejection(
+          "identity "
+              + caller.identity()
+              + " of "
+              + caller.organization().name()
+              + " does not have the role "
+              + TRADER);
     }
-    return requireRole(caller, TRADER);
+    return caller.organization().id();
+  }
+
+  /** Admits the issuer of a request in {@code issuerRole}, and the owner that it concerns. */
+  static void requireIssuerOrOwner(Caller caller, int issuerId, String issuerRole, int ownerId) {
+    int callerId = caller.organization().id();
+    if (callerId == ownerId && (callerId != issuerId || hasOwnerRole(caller))) {
+      requireOwnerRole(caller);
+    } else if (callerId == issuerId) {
+      requireRole(caller, issuerRole);
+    } else {
+      throw new ContractRejection(caller.organization().name() + " is not a party to the request");
+    }
+  }
+
+  private static boolean hasOwnerRole(Caller caller) {
+    return caller.isAdmin() || caller.roles().contains(TRADER);
   }
 }

@@ -9,7 +9,11 @@ import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.TitleStatus;
 import org.wuhollow.grain.model.Weights;
 
-/** Turns a receipt into a bill of lading, and that into a receipt at the destination. */
+/**
+ * Turns a receipt into a bill of lading, and that into a receipt at the destination. The holder
+ * requests the shipment and the shipper accepts it; the holder also accepts an outturn that is
+ * outside the tolerance.
+ */
 final class ShippingOperations {
   private ShippingOperations() {}
 
@@ -24,6 +28,11 @@ final class ShippingOperations {
             arguments.getIdentifier("shipment"));
     int destinationId = arguments.getOrganizationId("destination", Roles.WAREHOUSE);
     String destinationSite = arguments.getIdentifier("destination_site");
+    int tolerance =
+        arguments.getPercentage(
+            "tolerance",
+            Shipment.DEFAULT_TOLERANCE_BASIS_POINTS,
+            Shipment.MAX_TOLERANCE_BASIS_POINTS);
     // A shipment to an unregistered site could never be delivered.
     state.getSite(destinationId, destinationSite);
     state.requireAbsent(title.buildKey(), () -> state.describeTitle(title));
@@ -32,13 +41,56 @@ final class ShippingOperations {
         new Shipment(
             receipt.goods(),
             receipt.quantity(),
-            receipt.holding(),
+            receipt.holding().withStatus(TitleStatus.REQUESTED),
             origin,
             destinationId,
             destinationSite,
+            null,
+            tolerance,
             null));
+  }
+
+  static void acceptShipment(Request request) {
+    GrainState state = request.state();
+    var title =
+        new Title.OfShipment(
+            request.requireRole(Roles.SHIPPER), request.arguments().getIdentifier("shipment"));
+    Shipment shipment = state.getShipment(title);
+    state.requireStatus(title, shipment.holding(), TitleStatus.REQUESTED);
+    Title.OfReceipt origin = shipment.origin();
+    Receipt receipt = state.getReceipt(origin);
+    state.requireLiveHolder(origin, receipt.holding(), shipment.holding().holderId());
+    state.requireQuantity(origin, receipt, shipment.quantity());
+    state.putShipment(title, shipment.withStatus(TitleStatus.LIVE));
     state.putReceipt(origin, receipt.withStatus(TitleStatus.SHIPPED));
     state.addStock(origin.warehouseId(), receipt.goods(), -receipt.quantity());
+  }
+
+  static void cancelShipment(Request request) {
+    GrainState state = request.state();
+    Title.OfShipment title = request.arguments().getShipmentTitle();
+    Shipment shipment = state.getShipment(title);
+    Roles.requireIssuerOrOwner(
+        request.context().getCaller(),
+        title.shipperId(),
+        Roles.SHIPPER,
+        shipment.holding().holderId());
+    state.requireStatus(title, shipment.holding(), TitleStatus.REQUESTED);
+    state.putShipment(title, shipment.withStatus(TitleStatus.CANCELLED));
+  }
+
+  static void acceptOutturn(Request request) {
+    GrainArguments arguments = request.arguments();
+    GrainState state = request.state();
+    Title.OfShipment title = arguments.getShipmentTitle();
+    Shipment shipment = state.getShipment(title);
+    state.requireLiveHolder(title, shipment.holding(), request.requireOwnerRole());
+    Goods delivered = parseDeliveredGoods(request, shipment);
+    state.putShipment(
+        title,
+        shipment.withAcceptedOutturn(
+            new Shipment.AcceptedOutturn(
+                arguments.getWeight("quantity", delivered), delivered.unit(), delivered.grade())));
   }
 
   static void deliverShipment(Request request) {
@@ -56,24 +108,48 @@ final class ShippingOperations {
               + state.getName(warehouseId));
     }
     state.requireStatus(title, shipment.holding(), TitleStatus.LIVE);
-    Goods shipped = shipment.goods();
-    String grade =
-        arguments.isPresent("grade")
-            ? arguments.getText("grade", WarehouseOperations.MAX_GRADE_BYTES)
-            : shipped.grade();
-    Goods delivered =
-        new Goods(
-            shipment.destinationSite(),
-            shipped.commodity(),
-            grade,
-            state.getSite(warehouseId, shipment.destinationSite()).unit());
+    Goods delivered = parseDeliveredGoods(request, shipment);
     Lot lot =
         WarehouseOperations.parseLot(arguments, delivered, shipment.holding().holderId(), title);
+    long outturnWeight = Weights.convertUnit(lot.net(), delivered.unit(), shipment.goods().unit());
+    boolean isAsShipped =
+        delivered.grade().equals(shipment.goods().grade())
+            && Weights.isWithinTolerance(
+                outturnWeight, shipment.quantity(), shipment.toleranceBasisPoints());
+    var outturn = new Shipment.AcceptedOutturn(lot.net(), delivered.unit(), delivered.grade());
+    if (!isAsShipped && !outturn.equals(shipment.acceptedOutturn())) {
+      throw new ContractRejection(
+          state.describeTitle(title)
+              + " is for "
+              + describeLoad(shipment.quantity(), shipment.goods())
+              + " with a tolerance of "
+              + Weights.formatPercentage(shipment.toleranceBasisPoints())
+              + "%, so "
+              + state.getName(shipment.holding().holderId())
+              + " must first accept "
+              + describeLoad(lot.net(), delivered)
+              + " with accept_outturn");
+    }
     WarehouseOperations.receiveLot(request, warehouseId, lot);
-    long outturnWeight = Weights.convertUnit(lot.net(), delivered.unit(), shipped.unit());
     state.putShipment(
         title,
         shipment.withOutturn(
             new Shipment.Outturn(arguments.getIdentifier("ticket"), outturnWeight)));
+  }
+
+  private static Goods parseDeliveredGoods(Request request, Shipment shipment) {
+    return new Goods(
+        shipment.destinationSite(),
+        shipment.goods().commodity(),
+        request.arguments().getGradeOrDefault(shipment.goods().grade()),
+        request.state().getSite(shipment.destinationId(), shipment.destinationSite()).unit());
+  }
+
+  private static String describeLoad(long weight, Goods goods) {
+    return Weights.formatWeight(weight)
+        + " "
+        + GrainState.formatConstant(goods.unit())
+        + " of grade "
+        + goods.grade();
   }
 }

@@ -28,7 +28,7 @@ final class SplitOperations {
     List<Long> quantities = parseQuantities(request, title, parent);
     List<Long> serials =
         chooseSerials(request, "new_serials", title.warehouseId(), quantities.size());
-    request.state().putReceipt(title, parent.withStatus(TitleStatus.SPLIT));
+    request.putReceiptWithNote(title, parent.withStatus(TitleStatus.SPLIT));
     for (int i = 0; i < serials.size(); i++) {
       Receipt child =
           Receipt.ofParents(
@@ -38,8 +38,7 @@ final class SplitOperations {
               List.of(title.serial()));
       request
           .state()
-          .createReceipt(
-              new Title.OfReceipt(title.warehouseId(), serials.get(i)), arguments.applyMemo(child));
+          .createReceipt(new Title.OfReceipt(title.warehouseId(), serials.get(i)), child, "");
     }
   }
 
@@ -74,16 +73,13 @@ final class SplitOperations {
     Receipt merged = Receipt.ofParents(goods, total, request.requireOwnerRole(), parentSerials);
     request
         .state()
-        .createReceipt(new Title.OfReceipt(warehouseId, serial), arguments.applyMemo(merged));
+        .createReceipt(new Title.OfReceipt(warehouseId, serial), merged, arguments.getMemo());
   }
 
   /** Returns the listed quantities, followed by the remainder if there is one. */
   private static List<Long> parseQuantities(Request request, Title title, Receipt parent) {
     List<Long> quantities =
-        new ArrayList<>(
-            request
-                .arguments()
-                .getList("quantities", ",", item -> item.getWeight("quantities", parent.goods())));
+        new ArrayList<>(request.arguments().getWeightList("quantities", parent.goods()));
     long remainder = parent.quantity() - quantities.stream().reduce(0L, Math::addExact);
     if (remainder > 0) {
       quantities.add(remainder);

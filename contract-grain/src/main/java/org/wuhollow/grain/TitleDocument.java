@@ -1,6 +1,5 @@
 package org.wuhollow.grain;
 
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -51,16 +50,13 @@ record TitleDocument(Goods goods, long quantity, Holding holding, Consumer<Holdi
           "commodity is " + goods.commodity().getName() + ", not " + terms.commodity().getName());
     }
     long weight = Weights.convertUnit(quantity, goods.unit(), terms.unit());
-    BigDecimal tolerance = BigDecimal.valueOf(terms.toleranceBasisPoints(), Weights.PERCENT_SCALE);
-    BigDecimal allowedDifference =
-        BigDecimal.valueOf(terms.quantity()).multiply(tolerance).movePointLeft(2);
-    if (BigDecimal.valueOf(weight - terms.quantity()).abs().compareTo(allowedDifference) > 0) {
+    if (!Weights.isWithinTolerance(weight, terms.quantity(), terms.toleranceBasisPoints())) {
       discrepancies.add(
           "quantity is %s %s, not within %s%% of %s"
               .formatted(
                   Weights.formatWeight(weight),
                   GrainState.formatConstant(terms.unit()),
-                  tolerance.toPlainString(),
+                  Weights.formatPercentage(terms.toleranceBasisPoints()),
                   Weights.formatWeight(terms.quantity())));
     }
     return discrepancies;

@@ -1,8 +1,8 @@
 package org.wuhollow.grain;
 
 import java.time.Duration;
-import java.time.Instant;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Money;
@@ -22,9 +22,9 @@ final class TradeOperations {
     Title.OfReceipt title = request.arguments().getReceiptTitle();
     Receipt receipt = request.state().getOwnLiveReceipt(title);
     // The ledger keeps terms_hash as an argument, so the record need not.
-    request.arguments().checkOptionalHash("terms_hash");
-    putWithMemo(
-        request, title, receipt.withHolding(Holding.ofHolder(request.getCounterpartyId("to"))));
+    var _ = request.arguments().getOptionalHash("terms_hash");
+    request.putReceiptWithNote(
+        title, receipt.withHolding(Holding.ofHolder(request.getCounterpartyId("to"))));
   }
 
   static void offerTrade(Request request) {
@@ -42,7 +42,14 @@ final class TradeOperations {
             arguments.getOrganizationId("bank", Roles.BANK),
             arguments.getIdentifier("account"),
             expiryMs);
-    putWithMemo(request, title, receipt.withOffer(offer));
+    request
+        .state()
+        .requireAccount(
+            offer.bankId(),
+            receipt.holding().holderId(),
+            offer.price().currency(),
+            offer.account());
+    request.putReceiptWithNote(title, receipt.withOffer(offer));
   }
 
   static void cancelOffer(Request request) {
@@ -66,20 +73,18 @@ final class TradeOperations {
           state.describeTitle(title) + " has no open offer to " + state.getName(buyerId));
     }
     checkAcceptance(request, title, receipt, offer);
-    state.subtractCash(
-        offer.bankId(), buyerId, request.arguments().getIdentifier("account"), offer.price());
-    state.addCash(offer.bankId(), receipt.holding().holderId(), offer.account(), offer.price());
-    putWithMemo(request, title, receipt.withHolding(Holding.ofHolder(buyerId)));
+    checkAcceptedGoods(request, title, receipt.goods());
+    state.requireIssuerRole(title);
+    Payments.payForOffer(request, buyerId, receipt.holding().holderId(), offer);
+    request.putReceiptWithNote(title, receipt.withHolding(Holding.ofHolder(buyerId)));
   }
 
   static void pledgeReceipt(Request request) {
     Title.OfReceipt title = request.arguments().getReceiptTitle();
     Receipt receipt = request.state().getOwnLiveReceipt(title);
     int bankId = request.arguments().getOrganizationId("bank", Roles.BANK);
-    putWithMemo(
-        request,
-        title,
-        receipt.withHolding(Holding.ofPledge(receipt.holding().holderId(), bankId)));
+    request.putReceiptWithNote(
+        title, receipt.withHolding(Holding.ofPledge(receipt.holding().holderId(), bankId)));
   }
 
   static void releasePledge(Request request) {
@@ -104,7 +109,7 @@ final class TradeOperations {
               + holding.agreement()
               + "; repay_loan or enforce_loan ends the pledge");
     }
-    putWithMemo(request, title, receipt.withStatus(TitleStatus.LIVE));
+    request.putReceiptWithNote(title, receipt.withStatus(TitleStatus.LIVE));
   }
 
   private static Money parsePrice(GrainArguments arguments, Receipt receipt) {
@@ -128,16 +133,43 @@ final class TradeOperations {
     return new Money(arguments.getCurrency(), total);
   }
 
+  /** The buyer does not guard the receipt yet, so only its own arguments say what it buys. */
+  private static void checkAcceptedGoods(Request request, Title title, Goods goods) {
+    GrainArguments arguments = request.arguments();
+    Goods accepted =
+        new Goods(
+            arguments.isPresent("site") ? arguments.getIdentifier("site") : goods.site(),
+            arguments.isPresent("commodity")
+                ? arguments.getConstant("commodity", Commodity.class)
+                : goods.commodity(),
+            arguments.getGradeOrDefault(goods.grade()),
+            arguments.isPresent("unit") ? arguments.getUnit() : goods.unit());
+    if (!accepted.equals(goods)) {
+      throw new ContractRejection(
+          request.state().describeTitle(title)
+              + " is for "
+              + describeGoods(goods)
+              + ", not for "
+              + describeGoods(accepted));
+    }
+  }
+
+  private static String describeGoods(Goods goods) {
+    return goods.commodity().getName()
+        + " of grade "
+        + goods.grade()
+        + " in "
+        + GrainState.formatConstant(goods.unit())
+        + " at "
+        + goods.site();
+  }
+
   /** Checks that the buyer accepts this offer, and not one that the seller has since replaced. */
   private static void checkAcceptance(Request request, Title title, Receipt receipt, Offer offer) {
     GrainArguments arguments = request.arguments();
-    if (request.hasPassed(offer.expiryMs())) {
-      throw new ContractRejection(
-          "the offer of "
-              + request.state().describeTitle(title)
-              + " expired at "
-              + Instant.ofEpochMilli(offer.expiryMs()));
-    }
+    request.requireBefore(
+        offer.expiryMs(),
+        () -> "the offer of " + request.state().describeTitle(title) + " expired at ");
     Money accepted = arguments.getMoney("price", 1);
     if (!accepted.equals(offer.price())) {
       throw new ContractRejection(
@@ -160,9 +192,5 @@ final class TradeOperations {
                   receipt.isPartlyRedeemed() ? "partly redeemed and now " : "",
                   Weights.formatWeight(receipt.quantity())));
     }
-  }
-
-  private static void putWithMemo(Request request, Title.OfReceipt title, Receipt receipt) {
-    request.state().putReceipt(title, request.arguments().applyMemo(receipt));
   }
 }

@@ -10,13 +10,13 @@ import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Lot;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Site;
+import org.wuhollow.grain.model.Tickets;
 import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.TitleStatus;
 import org.wuhollow.grain.model.Weights;
 
 /** Registers sites, and records the grain that enters and leaves them. */
 final class WarehouseOperations {
-  static final int MAX_GRADE_BYTES = 32;
 
   private static final int DEFAULT_SHRINK_BASIS_POINTS = 140;
 
@@ -30,7 +30,8 @@ final class WarehouseOperations {
         new Site(
             arguments.getText("location", GrainArguments.MAX_TEXT_BYTES),
             arguments.getText("license", GrainArguments.MAX_TEXT_BYTES),
-            arguments.getUnit());
+            arguments.getUnit(),
+            Lots.hasCanonicalTickets(request, warehouseId));
     request
         .state()
         .createRecord(
@@ -47,7 +48,7 @@ final class WarehouseOperations {
         new Goods(
             site,
             arguments.getConstant("commodity", Commodity.class),
-            arguments.getText("grade", MAX_GRADE_BYTES),
+            arguments.getGrade(),
             request.state().getSite(warehouseId, site).unit());
     receiveLot(
         request,
@@ -75,7 +76,7 @@ final class WarehouseOperations {
         quantity == receipt.quantity()
             ? receipt.withStatus(TitleStatus.REDEEMED)
             : receipt.withRemainder(receipt.quantity() - quantity);
-    request.state().putReceipt(title, arguments.applyMemo(redeemed));
+    request.putReceiptWithNote(title, redeemed);
     request.state().addStock(title.warehouseId(), receipt.goods(), -quantity);
   }
 
@@ -89,9 +90,15 @@ final class WarehouseOperations {
         arguments.getWeight(
             "measured", commodity, request.state().getSite(warehouseId, site).unit(), 0);
     String key = GrainKeys.buildBalanceKey(warehouseId, site, commodity);
-    long recorded =
-        request.context().get(key).map(entry -> IntegerValues.decode(entry.value())).orElse(0L);
+    long recorded = request.state().getIntegerOrZero(key);
     request.context().put(key, IntegerValues.encode(measured));
+    String sumKey = GrainKeys.buildAdjustmentKey(warehouseId, site, commodity);
+    request
+        .context()
+        .put(
+            sumKey,
+            IntegerValues.encode(
+                Math.addExact(request.state().getIntegerOrZero(sumKey), measured - recorded)));
     Consumer<JsonObject> difference = json -> json.putWeight("difference", measured - recorded);
     request
         .context()
@@ -109,14 +116,14 @@ final class WarehouseOperations {
         arguments.isPresent("tare")
             ? arguments.getWeight("tare", goods.commodity(), goods.unit(), 0)
             : 0;
-    int moisture = arguments.getPercentage("moisture", 0);
+    int moisture = arguments.getDryingPercentage("moisture", 0);
     long net =
         Weights.computeNet(
             Math.max(0, gross - tare),
             moisture,
-            arguments.getPercentage(
+            arguments.getDryingPercentage(
                 "base_moisture", goods.commodity().getBaseMoistureBasisPoints()),
-            arguments.getPercentage("shrink", DEFAULT_SHRINK_BASIS_POINTS));
+            arguments.getDryingPercentage("shrink", DEFAULT_SHRINK_BASIS_POINTS));
     if (net <= 0) {
       throw new ContractRejection(
           "gross %s less tare %s and moisture shrink leaves no net weight"
@@ -125,20 +132,29 @@ final class WarehouseOperations {
     int cropYear =
         arguments.isPresent("crop_year") ? (int) arguments.getLong("crop_year", 1900, 9999) : 0;
     long serial = arguments.getLong("serial", 0, GrainKeys.FIRST_DERIVED_SERIAL - 1);
-    return new Lot(goods, net, gross, tare, moisture, cropYear, ownerId, serial, shipment);
+    String ticket = arguments.getIdentifier("ticket");
+    return new Lot(
+        goods,
+        net,
+        gross,
+        tare,
+        moisture,
+        cropYear,
+        ownerId,
+        serial,
+        shipment,
+        ticket.equals(Tickets.canonicalize(ticket)) ? "" : ticket);
   }
 
   /** Records {@code lot} under the argument ticket, issues its receipt and adds it to the stock. */
   static void receiveLot(Request request, int warehouseId, Lot lot) {
     GrainState state = request.state();
     String ticket = request.arguments().getIdentifier("ticket");
-    state.createRecord(
-        GrainKeys.buildLotKey(warehouseId, ticket),
-        lot.encode(),
-        () -> state.describeRecord("ticket", warehouseId, ticket));
-    Receipt receipt = Receipt.ofLot(lot.goods(), lot.net(), lot.ownerId(), ticket);
-    state.createReceipt(
-        new Title.OfReceipt(warehouseId, lot.serial()), request.arguments().applyMemo(receipt));
+    Lots.createLot(request, warehouseId, ticket, lot);
+    Receipt receipt =
+        Receipt.ofLot(lot.goods(), lot.net(), lot.ownerId(), ticket)
+            .withMemos(new Receipt.Memos(false, request.arguments().getMemo(), ""));
+    state.createReceipt(new Title.OfReceipt(warehouseId, lot.serial()), receipt, "");
     state.addStock(warehouseId, lot.goods(), lot.net());
   }
 }

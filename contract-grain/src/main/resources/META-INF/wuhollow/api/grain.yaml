@@ -22,7 +22,7 @@ parameters:
   gross: {description: "In the site's unit, or as 5000bu."}
   tare: {description: "In the site's unit."}
   quantity: {description: "In the site's unit, or as 5000bu."}
-  quantities: {description: Separated by commas. A remainder gets its own receipt.}
+  quantities: {description: Separated by a comma and a space. A remainder gets its own receipt.}
   measured: {description: "In the site's unit, or as 5000bu."}
   moisture: {description: "Percent, such as 18.5."}
   base_moisture: {description: "Percent. Default: that of the commodity."}
@@ -46,6 +46,15 @@ parameters:
   terms_hash: {description: Salted hash of private terms in 64 hexadecimal digits.}
   memo: {description: Every member can read it.}
   limit: {description: "Rows per page. Default: 100."}
+  party: {x-member: any, description: "Default: the caller."}
+  new_holder: {x-member: any, description: "Default: the current holder."}
+  kind: {enum: [receipt, shipment]}
+  text: {description: A serial or a ticket.}
+  presentation: {description: "Number of the examined presentation. Default: 1."}
+  amendment: {description: Number of the examined amendment.}
+  correction: {description: Name of the correction.}
+  reversal: {description: Name of the reversal.}
+  deposit: {description: Transaction ID of the mistaken deposit.}
   from: {description: The previous page's next_from.}
 functions:
   register_site:
@@ -78,7 +87,9 @@ functions:
     role: owner
     required: [warehouse, serial, price, account]
     parameters:
-      account: {description: "The buyer's account at the offer's bank."}
+      account: {description: "The buyer's account."}
+      bank: {description: "The buyer's bank. Default: the offer's."}
+      unit: {description: "The receipt's unit as the buyer read it."}
   transfer_receipt:
     summary: Transfer a receipt
     role: owner
@@ -107,6 +118,8 @@ functions:
     summary: Ship a lot
     role: owner
     required: [warehouse, serial, shipper, shipment, destination, destination_site]
+    parameters:
+      tolerance: {description: "Percent by which the outturn may differ without the holder's acceptance. Default: 0.5."}
   withdraw_cash:
     summary: Withdraw cash
     role: owner
@@ -123,6 +136,8 @@ functions:
     summary: Repay a loan
     role: owner
     required: [bank, loan]
+    parameters:
+      amount: {description: "Default: all that is outstanding."}
   request_credit:
     summary: Request a letter of credit
     role: owner
@@ -167,6 +182,65 @@ functions:
     summary: Close a letter of credit
     role: bank
     required: [credit]
+  accept_shipment:
+    summary: Accept a shipment
+    role: shipper
+    required: [shipment]
+  cancel_shipment:
+    summary: Cancel a shipment request
+    required: [shipper, shipment]
+  accept_outturn:
+    summary: Accept an outturn
+    role: owner
+    required: [shipper, shipment, quantity]
+    parameters:
+      quantity: {description: "Net weight in the destination's unit."}
+  reclaim_documents:
+    summary: Reclaim presented documents
+    role: owner
+    required: [bank, credit]
+  set_correspondent:
+    summary: Pay sellers at another bank
+    role: bank
+    required: [bank, account, bank_account, limit]
+    parameters:
+      bank: {description: The other bank.}
+      account: {description: "This bank's account at the other bank."}
+      limit: {description: "Largest payment, or 0 to stop paying."}
+  request_correction:
+    summary: Request a correction of a receipt
+    role: warehouse
+    required: [correction, serial, reason]
+    parameters:
+      new_serial: {description: "Serial of the replacement. Without it, the receipt is only voided."}
+  approve_correction:
+    summary: Approve a correction
+    role: owner
+    required: [warehouse, correction]
+  cancel_correction:
+    summary: Cancel a correction
+    required: [warehouse, holder, correction]
+  request_reversal:
+    summary: Request the reversal of a deposit
+    role: bank
+    required: [reversal, owner, account, amount, reason]
+  approve_reversal:
+    summary: Approve a reversal
+    role: owner
+    required: [bank, reversal]
+  cancel_reversal:
+    summary: Cancel a reversal
+    required: [bank, owner, reversal]
+  request_collateral_change:
+    summary: Request other collateral
+    role: owner
+    required: [bank, loan]
+    parameters:
+      receipts: {description: "All receipts that are to secure the loan, each as warehouse/serial. Omit it to withdraw the request."}
+  approve_collateral_change:
+    summary: Approve other collateral
+    role: bank
+    required: [borrower, loan, amendment]
   get_receipt:
     summary: A receipt
     required: [warehouse, serial]
@@ -226,7 +300,7 @@ functions:
 reports:
   holdings:
     summary: Titles in force
-    optional: [holder, warehouse, site, commodity, pledged, bank]
+    optional: [holder, warehouse, site, commodity, pledged, bank, kind]
     row: {$ref: "#/components/schemas/Title"}
   offers:
     summary: Open offers to a buyer
@@ -252,6 +326,56 @@ reports:
     summary: A warehouse's stock movements of a day
     optional: [warehouse, date, site, time_zone]
     row: {$ref: "#/components/schemas/DailyPosition"}
+  holding_totals:
+    summary: Count and bushels of the titles in force, per commodity
+    optional: [holder, warehouse, site, commodity, pledged, bank, kind]
+    row: {$ref: "#/components/schemas/HoldingTotal"}
+  search:
+    summary: Receipts with a serial or a ticket
+    required: [text]
+    row: {$ref: "#/components/schemas/Receipt"}
+  successors:
+    summary: The titles that replaced a receipt
+    required: [warehouse, serial]
+    row: {$ref: "#/components/schemas/Title"}
+  accounts:
+    summary: A member's accounts, and a bank's customers'
+    optional: [party, bank, owner, currency]
+    row: {$ref: "#/components/schemas/Account"}
+  loans:
+    summary: A member's loans and requests
+    optional: [party, bank, status]
+    parameters:
+      status: {enum: [requested, withdrawn, open, overdue, repaid, enforced]}
+    row: {$ref: "#/components/schemas/Loan"}
+  credits:
+    summary: A member's letters of credit and requests
+    optional: [party, bank, status]
+    parameters:
+      status: {enum: [requested, withdrawn, open, presented, expired, honored, closed]}
+    row: {$ref: "#/components/schemas/Credit"}
+  shipments:
+    summary: A member's bills of lading and requests
+    optional: [party, shipper, status]
+    parameters:
+      status: {enum: [requested, cancelled, live, presented, delivered]}
+    row: {$ref: "#/components/schemas/Shipment"}
+  corrections:
+    summary: A member's corrections of receipts
+    optional: [party, status]
+    parameters:
+      status: {enum: [requested, approved, cancelled]}
+    row: {$ref: "#/components/schemas/Correction"}
+  reversals:
+    summary: A member's reversals of deposits
+    optional: [party, status]
+    parameters:
+      status: {enum: [requested, approved, cancelled]}
+    row: {$ref: "#/components/schemas/Reversal"}
+  correspondents:
+    summary: The banks at which a bank pays sellers, or that pay at it
+    optional: [party]
+    row: {$ref: "#/components/schemas/Correspondent"}
 schemas:
   Goods:
     type: object
@@ -269,10 +393,11 @@ schemas:
     required: [holder, status]
     properties:
       holder: {type: string}
-      status: {type: string, enum: [live, pledged, presented, redeemed, split, merged, shipped, delivered]}
+      status: {type: string, enum: [live, pledged, presented, redeemed, split, merged, shipped, delivered, voided, requested, cancelled, unguarded]}
       bank: {type: string}
       loan: {type: string}
       credit: {type: string}
+      claimed_holder: {type: string}
   Offer:
     type: object
     required: [buyer, price, currency, bank, account, expires]
@@ -296,6 +421,8 @@ schemas:
       ticket: {type: string}
       parents: {type: array, items: {type: string}}
       memo: {type: string}
+      note: {type: string}
+      site_shortfall: {type: string}
   Shipment:
     type: object
     allOf:
@@ -311,6 +438,8 @@ schemas:
       ticket: {type: string}
       outturn: {type: string}
       loss: {type: string}
+      tolerance: {type: string}
+      accepted_outturn: {$ref: "#/components/schemas/AcceptedOutturn"}
   Lot:
     type: object
     allOf:
@@ -345,6 +474,8 @@ schemas:
       account: {type: string}
       currency: {type: string}
       balance: {type: string}
+      bank: {type: string}
+      owner: {type: string}
   Collateral:
     type: object
     required: [warehouse, serial, quantity]
@@ -366,6 +497,10 @@ schemas:
       maturity: {type: string}
       account: {type: string}
       receipts: {type: array, items: {$ref: "#/components/schemas/Collateral"}}
+      repaid: {type: string}
+      outstanding: {type: string}
+      overdue: {type: boolean}
+      amendment: {$ref: "#/components/schemas/Amendment"}
   Presentation:
     type: object
     required: [account]
@@ -375,6 +510,7 @@ schemas:
       serial: {type: string}
       shipper: {type: string}
       shipment: {type: string}
+      number: {type: string}
   Credit:
     type: object
     required: [bank, credit, applicant, beneficiary, status, amount, currency, commodity, quantity, unit, tolerance, expires, account, discrepancies]
@@ -394,6 +530,7 @@ schemas:
       account: {type: string}
       discrepancies: {type: array, items: {type: string}}
       presentation: {$ref: "#/components/schemas/Presentation"}
+      expired: {type: boolean}
   ReceiptPage:
     type: object
     required: [receipts]
@@ -486,3 +623,73 @@ schemas:
       shipped: {type: string}
       adjusted: {type: string}
       closing: {type: string}
+      corrected: {type: string}
+      receipted: {type: string}
+      shortfall: {type: string}
+  AcceptedOutturn:
+    type: object
+    required: [quantity, unit, grade]
+    properties:
+      quantity: {type: string}
+      unit: {type: string}
+      grade: {type: string}
+  Amendment:
+    type: object
+    required: [number]
+    properties:
+      number: {type: string}
+      receipts: {type: array, items: {$ref: "#/components/schemas/Collateral"}}
+  HoldingTotal:
+    type: object
+    required: [commodity, count, bushels, shortfall_count]
+    properties:
+      commodity: {type: string}
+      count: {type: string}
+      bushels: {type: string}
+      shortfall_count: {type: string}
+  Replacement:
+    type: object
+    required: [serial, holder, site, commodity, grade, quantity, unit, bushels]
+    properties:
+      serial: {type: string}
+      holder: {type: string}
+      site: {type: string}
+      commodity: {type: string}
+      grade: {type: string}
+      quantity: {type: string}
+      unit: {type: string}
+      bushels: {type: string}
+  Correction:
+    type: object
+    required: [warehouse, serial, holder, correction, status, reason]
+    properties:
+      warehouse: {type: string}
+      serial: {type: string}
+      holder: {type: string}
+      correction: {type: string}
+      status: {type: string}
+      reason: {type: string}
+      replacement: {$ref: "#/components/schemas/Replacement"}
+  Reversal:
+    type: object
+    required: [bank, owner, reversal, account, amount, currency, status, reason]
+    properties:
+      bank: {type: string}
+      owner: {type: string}
+      reversal: {type: string}
+      account: {type: string}
+      amount: {type: string}
+      currency: {type: string}
+      status: {type: string}
+      reason: {type: string}
+      deposit: {type: string}
+  Correspondent:
+    type: object
+    required: [bank, correspondent, account, bank_account, limit, currency]
+    properties:
+      bank: {type: string}
+      correspondent: {type: string}
+      account: {type: string}
+      bank_account: {type: string}
+      limit: {type: string}
+      currency: {type: string}

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.testing.ContractHarness;
 import org.wuhollow.grain.model.GrainKeys;
 
@@ -30,6 +31,8 @@ abstract class GrainTestBase {
   final Caller otherBank = harness.addOrganization("other-bank", Roles.BANK);
   final Caller port = harness.addOrganization("port", Roles.WAREHOUSE, Roles.TRADER);
   final Caller barge = harness.addOrganization("barge", Roles.SHIPPER);
+
+  final MemoryReportSource reportSource = new MemoryReportSource(harness);
 
   @BeforeEach
   void createOpeningState() {
@@ -57,10 +60,32 @@ abstract class GrainTestBase {
 
   /** Commits a command and returns the organizations that must endorse it. */
   Set<String> invoke(Caller caller, String command) {
+    return commit(caller, command).requiredEndorsers();
+  }
+
+  ContractHarness.Outcome commit(Caller caller, String command) {
     String[] words = command.split(" ", -1);
-    return harness
-        .invoke(caller, words[0], Arrays.copyOfRange(words, 1, words.length))
-        .requiredEndorsers();
+    ContractHarness.Outcome outcome =
+        harness.invoke(caller, words[0], Arrays.copyOfRange(words, 1, words.length));
+    reportSource.recordTransaction(words[0], outcome.result());
+    return outcome;
+  }
+
+  String runReport(Caller caller, String command) {
+    String[] words = command.split(" ", -1);
+    return harness.runReport(
+        caller, reportSource, words[0], Arrays.copyOfRange(words, 1, words.length));
+  }
+
+  /** Writes a record without the contract, as its guards can. */
+  void forgeRecord(String key, byte[] value, Integer... guards) {
+    harness.putEntry(new StateEntry(key, value, List.of(guards)));
+  }
+
+  static String[] formatFields(String... fields) {
+    return Arrays.stream(fields)
+        .map(field -> '"' + field.replace("=", "\":\"") + '"')
+        .toArray(String[]::new);
   }
 
   String query(String command) {
@@ -76,9 +101,7 @@ abstract class GrainTestBase {
 
   /** Asserts that a query's result has each {@code name=value} as a string field. */
   void assertFields(String command, String... fields) {
-    for (String field : fields) {
-      assertThat(query(command)).contains('"' + field.replace("=", "\":\"") + '"');
-    }
+    assertThat(query(command)).contains(formatFields(fields));
   }
 
   void assertCash(String owner, String balance) {

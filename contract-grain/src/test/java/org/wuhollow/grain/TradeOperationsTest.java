@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.spi.BlockTimeBounds;
+import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.Receipt;
 
 class TradeOperationsTest extends GrainTestBase {
   private static final String OFFER = "offer_trade buyer=buyer bank=bank account=main" + RECEIPT;
@@ -99,7 +103,7 @@ class TradeOperationsTest extends GrainTestBase {
                 seller,
                 "transfer_receipt to=port memo=C-17 terms_hash=" + "ab".repeat(32) + RECEIPT))
         .containsExactly("elevator", "port", "seller");
-    assertFields("get_receipt" + RECEIPT, "holder=port", "memo=C-17");
+    assertFields("get_receipt" + RECEIPT, "holder=port", "note=C-17");
     assertRejected(buyer, SETTLE + " price=100", "no open offer");
   }
 
@@ -167,5 +171,108 @@ class TradeOperationsTest extends GrainTestBase {
     assertRejected(
         bank, "deposit_cash owner=buyer account=tokyo currency=JPY amount=1.5", "an integer");
     assertFields("list_accounts bank=bank owner=buyer currency=JPY", "account=tokyo", "balance=0");
+  }
+
+  @Test
+  void sellerCannotChooseAmongTheBuyersAccounts() {
+    invoke(otherBank, "open_account owner=seller account=main");
+    invoke(otherBank, "open_account owner=buyer account=main");
+    invoke(otherBank, "deposit_cash owner=buyer account=main amount=100");
+    invoke(seller, OFFER + " price=100");
+    invoke(seller, "cancel_offer" + RECEIPT);
+    invoke(seller, OFFER + " price=100 bank=other-bank");
+    assertRejected(buyer, SETTLE + " price=100", "name the bank that pays");
+    assertRejected(
+        buyer,
+        SETTLE + " price=100 bank=other-bank commodity=wheat",
+        "is for corn of grade 2 in lb at ames, not for wheat");
+    invoke(buyer, SETTLE + " price=100 bank=other-bank commodity=corn grade=2 unit=lb site=ames");
+    assertCash("buyer", "30000.00");
+  }
+
+  @Test
+  void settlesBetweenBanksWithinTheLimitOfTheBuyersBank() {
+    String settle = SETTLE + " price=100 bank=bank";
+    String setLimit = "set_correspondent bank=other-bank account=nostro bank_account=main limit=";
+    invoke(otherBank, "open_account owner=seller account=main");
+    invoke(seller, OFFER + " price=100 bank=other-bank");
+    assertRejected(buyer, settle, "bank has not agreed");
+    assertRejected(
+        bank, setLimit + "100", "account nostro (USD) of bank at other-bank does not exist");
+    invoke(otherBank, "open_account owner=bank account=nostro");
+    invoke(bank, setLimit + "99.99");
+    assertRejected(buyer, settle, "bank has not agreed");
+    invoke(bank, setLimit + "100");
+    assertRejected(buyer, settle, "insufficient funds in account nostro");
+    invoke(otherBank, "deposit_cash owner=bank account=nostro amount=150");
+    assertThat(invoke(buyer, settle))
+        .containsExactly("bank", "buyer", "elevator", "other-bank", "seller");
+    assertCash("buyer", "29900.00");
+    assertCash("bank", "100100.00");
+    assertFields("get_account bank=other-bank owner=bank account=nostro", "balance=50.00");
+    assertFields("get_account bank=other-bank owner=seller account=main", "balance=100.00");
+  }
+
+  @Test
+  void offerNeedsAnAccountButReadsOnlyTheReceipt() {
+    assertRejected(
+        seller,
+        OFFER + " price=1 account=mian",
+        "account mian (USD) of seller at bank does not exist");
+    assertRejected(seller, OFFER + " price=1 currency=EUR", "does not exist");
+    assertThat(commit(seller, OFFER + " price=1").result().keys()).hasSize(1);
+  }
+
+  @Test
+  void boundsTheBlockTimeOnlyNearTheExpiry() {
+    invoke(seller, OFFER + " price=1");
+    assertThat(commit(buyer, SETTLE + " price=1").result().timeBounds())
+        .isEqualTo(BlockTimeBounds.UNBOUNDED);
+    invoke(buyer, OFFER + " price=1 buyer=seller expires=2030-01-01T00:07:00Z");
+    assertThat(commit(seller, SETTLE + " price=1").result().timeBounds())
+        .isEqualTo(
+            new BlockTimeBounds(0, Instant.parse("2030-01-01T00:06:59.999Z").toEpochMilli()));
+  }
+
+  @Test
+  void refusesQuantitiesThatLookLikeOneGroupedNumber() {
+    for (String quantities : List.of("25,500", "25,500.5", "1,000bu", "1000,25,500")) {
+      assertRejected(seller, "split_receipt quantities=" + quantities + RECEIPT, "is ambiguous");
+    }
+    harness.invoke(seller, "split_receipt", "warehouse=elevator", "serial=1", "quantities=25, 500");
+  }
+
+  @Test
+  void titleWithoutItsHoldersGuardOrAWarehouseIsNotAccepted() {
+    Receipt forged = Receipt.decode(harness.findEntry(RECEIPT_KEY).orElseThrow().value());
+    forgeRecord(GrainKeys.buildReceiptKey(1, 9), forged.encode(), 3);
+    assertFields(
+        "get_receipt warehouse=elevator serial=9",
+        "holder=",
+        "claimed_holder=seller",
+        "status=unguarded");
+    assertRejected(seller, OFFER + " price=1 serial=9", "is unguarded");
+    assertThat(runReport(seller, "holdings holder=seller"))
+        .doesNotContain(formatFields("serial=9"));
+    forgeRecord(GrainKeys.buildReceiptKey(7, 1), forged.encode(), 2);
+    invoke(seller, OFFER + " price=1 warehouse=barge");
+    assertRejected(buyer, SETTLE + " price=1 warehouse=barge", "does not have the role warehouse");
+  }
+
+  @Test
+  void onlyTheTraderRoleDisposesOfACompanysCash() {
+    invoke(bank, "open_account owner=elevator account=main");
+    invoke(bank, "deposit_cash owner=elevator account=main amount=2");
+    String withdraw = "withdraw_cash bank=bank account=main amount=1";
+    assertRejected(
+        new Caller(elevator.organization(), "weigher", Set.of(Roles.WAREHOUSE)),
+        withdraw,
+        "does not have the role trader");
+    assertRejected(
+        new Caller(bank.organization(), "teller", Set.of(Roles.BANK)),
+        withdraw,
+        "does not have the role trader");
+    invoke(new Caller(elevator.organization(), "treasurer", Set.of(Roles.TRADER)), withdraw);
+    invoke(elevator, withdraw);
   }
 }

@@ -142,4 +142,38 @@ class WarehouseOperationsTest extends GrainTestBase {
   void keepsAReceiptCompact() {
     assertThat(harness.findEntry(RECEIPT_KEY).orElseThrow().value()).hasSizeLessThan(32);
   }
+
+  @Test
+  void refusesAMoistureThatLooksLikeAFraction() {
+    String issue = ISSUE + "ticket=T2 serial=2 gross=1000 ";
+    assertRejected(elevator, issue + "moisture=0.18", "'0.18' is ambiguous; write 18% or 0.18%");
+    assertRejected(elevator, issue + "moisture=18 base_moisture=0.15", "ambiguous");
+    assertRejected(elevator, issue + "moisture=", "argument moisture");
+    invoke(elevator, issue + "moisture=18% shrink=0.5%");
+    assertFields("get_receipt warehouse=elevator serial=2", "quantity=985.000");
+  }
+
+  @Test
+  void storesTheWarehousesMemoOnceAndANoteWithItsChangeOnly() {
+    String text = "x".repeat(1000);
+    String receipt = " warehouse=elevator serial=2";
+    assertThat(countWrittenBytes(elevator, ISSUE + "ticket=T2 serial=2 gross=1000 memo=" + text))
+        .isBetween(1000, 1100);
+    assertThat(countWrittenBytes(seller, "transfer_receipt to=buyer memo=n" + text + receipt))
+        .isBetween(1000, 1100);
+    assertFields("get_receipt" + receipt, "memo=" + text, "note=n" + text);
+    assertThat(countWrittenBytes(buyer, "transfer_receipt to=seller" + receipt)).isLessThan(32);
+    assertThat(query("get_receipt" + receipt))
+        .contains(formatFields("memo=" + text))
+        .doesNotContain("note");
+    assertThat(countWrittenBytes(seller, "split_receipt quantities=1,2,3,4 memo=" + text + receipt))
+        .isBetween(1000, 1200);
+  }
+
+  private int countWrittenBytes(Caller caller, String command) {
+    return commit(caller, command).result().keys().stream()
+        .mapToInt(
+            access -> access.change() instanceof Change.Write write ? write.value().length : 0)
+        .sum();
+  }
 }

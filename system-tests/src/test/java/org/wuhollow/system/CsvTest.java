@@ -128,7 +128,7 @@ final class CsvTest {
             issue -> assertThat(issue).contains(",issue_receipt,warehouse1,admin,", ",live,"));
     assertThat(exportReport("daily_position", "site=colo").getLast())
         .contains(",warehouse1,colo,wheat,lb,")
-        .endsWith(",1200.500");
+        .endsWith(",1200.500,0.000,1200.500,0.000");
   }
 
   private static void killImportAfterFirstCommit(Path file) throws Exception {

@@ -160,6 +160,8 @@ class ReportEventProofTest {
     commit(
         TRADER,
         "ship_lot warehouse=warehouse1 serial=100000000002 shipper=bank1 shipment=S destination=warehouse1 destination_site=port");
+    commit(BANK, "accept_shipment shipment=S");
+    commit(TRADER, "accept_outturn shipper=bank1 shipment=S quantity=490");
     commit(WAREHOUSE, "deliver_shipment shipper=bank1 shipment=S ticket=D serial=203 gross=490");
     commit(TRADER, "redeem_receipt warehouse=warehouse1 serial=202 quantity=100");
     commit(WAREHOUSE, "adjust_stock site=origin commodity=corn measured=2393 reason=shrink");

@@ -22,9 +22,11 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import java.net.SocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.wuhollow.core.config.HostNames;
 import org.wuhollow.protocol.NodeDefinition;
 
 /**
@@ -61,7 +63,7 @@ final class NodeChannel extends ManagedChannel {
     this.onShutdown = onShutdown;
     this.tracerFactory = tracing.createClientTracerFactory();
     this.delegate =
-        NettyChannelBuilder.forAddress(node.getHost(), node.getPort())
+        createBuilder(node)
             .proxyDetector(address -> null)
             .disableServiceConfigLookUp()
             .sslContext(sslContext)
@@ -80,6 +82,16 @@ final class NodeChannel extends ManagedChannel {
             .maxInboundMessageSize(TransportLimits.MAX_RESPONSE_BYTES)
             .build();
     watchState(TransportLimits.MIN_RECONNECT_DELAY.toMillis());
+  }
+
+  /**
+   * A node whose host gRPC would refuse gets a channel on which every call fails as unavailable.
+   */
+  private static NettyChannelBuilder createBuilder(NodeDefinition node) {
+    return HostNames.isValid(node.getHost())
+        ? NettyChannelBuilder.forAddress(node.getHost(), node.getPort())
+        : NettyChannelBuilder.forAddress(new InvalidAddress(node.getHost()))
+            .overrideAuthority("invalid");
   }
 
   /**
@@ -248,6 +260,22 @@ final class NodeChannel extends ManagedChannel {
                 delegate.newCall(PROBE, options.withStreamTracerFactory(tracerFactory)),
                 Empty.getDefaultInstance());
       }
+    }
+  }
+
+  /** No socket supports this type, so a connection attempt fails without a name look-up. */
+  private static final class InvalidAddress extends SocketAddress {
+    private static final long serialVersionUID = 1;
+
+    private final String host;
+
+    InvalidAddress(String host) {
+      this.host = host;
+    }
+
+    @Override
+    public String toString() {
+      return "invalid host '" + host + "'";
     }
   }
 }

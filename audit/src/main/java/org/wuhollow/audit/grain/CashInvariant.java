@@ -23,10 +23,20 @@ final class CashInvariant {
   private CashInvariant() {}
 
   static void check(Effects effects) {
+    effects
+        .findChange("correspondent")
+        .ifPresent(
+            change ->
+                require(
+                    effects.isFunction("set_correspondent")
+                        && change.getOrganizationId(1) == effects.proposal.organizationId(),
+                    "the caller is not entitled to set the correspondent"));
     if (effects.isFunction("deposit_cash", "withdraw_cash")) {
       checkExternalPayment(effects);
     } else if (!effects.isFunction("settle_trade", "open_loan", "repay_loan", "decide_credit")) {
-      require(effects.cashDeltas.isEmpty(), "it moves cash");
+      // CorrectionInvariant checks a reversal against its request.
+      require(
+          effects.cashDeltas.isEmpty() || effects.isFunction("approve_reversal"), "it moves cash");
     } else {
       Map<String, Long> sums = new HashMap<>();
       effects.cashDeltas.forEach(

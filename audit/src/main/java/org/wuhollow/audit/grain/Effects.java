@@ -1,7 +1,9 @@
 package org.wuhollow.audit.grain;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.wuhollow.audit.format.BadDataException.require;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,6 +15,8 @@ import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Proposal;
 import org.wuhollow.audit.format.Result;
 import org.wuhollow.audit.state.StateValue;
+import org.wuhollow.audit.state.StateView;
+import org.wuhollow.audit.validate.AppliedChange;
 import org.wuhollow.protocol.FunctionDefinition;
 
 /** The changes of one valid grain transaction, decoded and summed. */
@@ -21,6 +25,18 @@ final class Effects {
   record Change(String key, List<String> segments, @Nullable StateValue before, StateValue after) {
     String getKeyType() {
       return segments.getFirst();
+    }
+
+    int getOrganizationId(int segmentIndex) {
+      return Integer.parseInt(segments.get(segmentIndex));
+    }
+
+    /** Returns whether only the byte after the format version changes, which holds a status. */
+    boolean changesOnlyStatus() {
+      return before != null
+          && ByteString.copyFrom(before.value())
+              .substring(2)
+              .equals(ByteString.copyFrom(after.value()).substring(2));
     }
   }
 
@@ -37,6 +53,7 @@ final class Effects {
   final Proposal proposal;
   final Result result;
   final FunctionDefinition function;
+  private final StateView stateAfter;
   final List<TitleChange> titleChanges = new ArrayList<>();
   final List<Change> otherChanges = new ArrayList<>();
 
@@ -45,7 +62,8 @@ final class Effects {
   final Map<String, Long> stockDeltas = new HashMap<>();
   final Map<String, Long> liveQuantityDeltas = new HashMap<>();
 
-  Effects(Proposal proposal, Result result, FunctionDefinition function) {
+  Effects(Proposal proposal, Result result, FunctionDefinition function, StateView stateAfter) {
+    this.stateAfter = stateAfter;
     this.proposal = proposal;
     this.result = result;
     this.function = function;
@@ -80,6 +98,23 @@ final class Effects {
     }
   }
 
+  /** Returns whether version 1 of the contract ran, to which fewer rules apply. */
+  boolean isVersionOne() {
+    return result.contractVersion() == 1;
+  }
+
+  /** Returns the change of a key of this type. A transaction changes at most one. */
+  Optional<Change> findChange(String keyType) {
+    Change found = null;
+    for (Change change : otherChanges) {
+      if (change.getKeyType().equals(keyType)) {
+        require(found == null, "it changes several records of one type");
+        found = change;
+      }
+    }
+    return Optional.ofNullable(found);
+  }
+
   boolean isFunction(String... names) {
     return Arrays.asList(names).contains(function.getName());
   }
@@ -93,10 +128,64 @@ final class Effects {
   /** Checks that the cash changes are exactly one payment between two owners at a bank. */
   void requirePayment(
       int bankId, int payerId, int payeeId, GrainRecords.Money amount, String message) {
+    requirePayment(bankId, payerId, bankId, payeeId, amount, message);
+  }
+
+  /**
+   * Between two banks, the payer's bank receives at itself and pays from its account at the other.
+   */
+  void requirePayment(
+      int payerBankId,
+      int payerId,
+      int payeeBankId,
+      int payeeId,
+      GrainRecords.Money amount,
+      String message) {
     Map<CashPosition, Long> expected = new HashMap<>();
-    addDelta(expected, new CashPosition(bankId, payerId, amount.currency()), -amount.minorUnits());
-    addDelta(expected, new CashPosition(bankId, payeeId, amount.currency()), amount.minorUnits());
+    addDelta(
+        expected, new CashPosition(payerBankId, payerId, amount.currency()), -amount.minorUnits());
+    if (payerBankId != payeeBankId) {
+      addDelta(
+          expected,
+          new CashPosition(payerBankId, payerBankId, amount.currency()),
+          amount.minorUnits());
+      addDelta(
+          expected,
+          new CashPosition(payeeBankId, payerBankId, amount.currency()),
+          -amount.minorUnits());
+    }
+    addDelta(
+        expected, new CashPosition(payeeBankId, payeeId, amount.currency()), amount.minorUnits());
     require(cashDeltas.equals(expected), message);
+  }
+
+  /** Returns a record as the transaction left it. Only {@link #needsState} makes it readable. */
+  StateValue getRecord(String key) {
+    StateValue value = findRecord(key);
+    if (value == null) {
+      throw new BadDataException(key + " does not exist");
+    }
+    return value;
+  }
+
+  @Nullable StateValue findRecord(String key) {
+    return stateAfter.get(proposal.contractId(), key.getBytes(UTF_8));
+  }
+
+  /**
+   * Returns whether the checks read unchanged records: of a loan, a credit, or a payment between
+   * banks.
+   */
+  static boolean needsState(List<AppliedChange> changes) {
+    int accountCount = 0;
+    for (AppliedChange change : changes) {
+      String key = new String(change.key(), UTF_8);
+      if (key.startsWith("loan") || key.startsWith("credit")) {
+        return true;
+      }
+      accountCount += key.startsWith("account/") ? 1 : 0;
+    }
+    return accountCount > 2;
   }
 
   private void addTitleChange(Change change) {

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ import org.wuhollow.protocol.ContractDefinition;
  */
 public final class GrainInvariants implements AuditObserver {
   private static final String CONTRACT_NAME = "grain";
+  private static final Set<String> IMMUTABLE_KEY_TYPES = Set.of("lot", "site", "memo");
   private static final int WEIGHT_SCALE = 3;
   private static final StateView NO_STATE = ReplayState.createEmpty();
 
@@ -79,22 +81,22 @@ public final class GrainInvariants implements AuditObserver {
       findings.addFailure(validated, "the grain contract has no function " + functionId);
       return;
     }
-    Effects effects =
+    boolean needsState = Effects.needsState(validated.changes());
+    var effects =
         new Effects(
             transaction.proposal(),
             Objects.requireNonNull(transaction.result()),
-            contract.getFunctions(functionId));
-    if (validated.changes().stream()
-        .anyMatch(change -> FinanceInvariant.needsState(change.key()))) {
-      reportViolation(validated, effects, state);
+            contract.getFunctions(functionId),
+            needsState ? state : NO_STATE);
+    if (needsState) {
+      reportViolation(validated, effects);
     } else {
-      checks.submitCheck(() -> reportViolation(validated, effects, NO_STATE));
+      checks.submitCheck(() -> reportViolation(validated, effects));
     }
   }
 
-  private void reportViolation(
-      ValidatedTransaction validated, Effects effects, StateView stateAfter) {
-    findViolation(() -> checkTransaction(validated, effects, stateAfter))
+  private void reportViolation(ValidatedTransaction validated, Effects effects) {
+    findViolation(() -> checkTransaction(validated, effects))
         .ifPresent(
             message ->
                 findings.addFailure(
@@ -121,8 +123,7 @@ public final class GrainInvariants implements AuditObserver {
             });
   }
 
-  private void checkTransaction(
-      ValidatedTransaction validated, Effects effects, StateView stateAfter) {
+  private void checkTransaction(ValidatedTransaction validated, Effects effects) {
     int contractId = effects.proposal.contractId();
     for (AppliedChange change : validated.changes()) {
       if (change.contractId() == contractId) {
@@ -137,13 +138,16 @@ public final class GrainInvariants implements AuditObserver {
     effects.liveQuantityDeltas.forEach(this::addShortfall);
     effects.stockDeltas.forEach((stockName, delta) -> addShortfall(stockName, -delta));
     for (Effects.Change change : effects.otherChanges) {
-      boolean isImmutable = change.getKeyType().equals("lot") || change.getKeyType().equals("site");
+      boolean isImmutable = IMMUTABLE_KEY_TYPES.contains(change.getKeyType());
       require(!isImmutable || change.before() == null, change.key() + " is recorded twice");
     }
     CashInvariant.check(effects);
     TitleInvariant.check(effects);
     StockInvariant.check(effects);
-    new FinanceInvariant(effects, key -> stateAfter.get(contractId, key.getBytes(UTF_8))).check();
+    ShippingInvariant.check(effects);
+    CorrectionInvariant.check(effects);
+    LoanInvariant.check(effects);
+    CreditInvariant.check(effects);
   }
 
   private void checkOpeningRecord(byte[] encodedKey, StateValue value) {

@@ -11,6 +11,7 @@ import org.wuhollow.audit.state.StateValue;
 
 /** Decodes the fields of grain values that the invariants and the history checks concern. */
 final class GrainRecords {
+  private static final int DEFAULT_TOLERANCE_BASIS_POINTS = 50;
   private static final List<String> COMMODITIES =
       List.of("corn", "soybeans", "wheat", "sorghum", "barley", "oats", "rye", "canola", "rice");
 
@@ -22,7 +23,10 @@ final class GrainRecords {
     SPLIT,
     MERGED,
     SHIPPED,
-    DELIVERED;
+    DELIVERED,
+    VOIDED,
+    REQUESTED,
+    CANCELLED;
 
     private static final List<TitleStatus> VALUES = List.of(values());
 
@@ -30,9 +34,23 @@ final class GrainRecords {
       return this == PLEDGED || this == PRESENTED;
     }
 
-    boolean isFinal() {
-      return this != LIVE && !isControlledByBank();
+    boolean isInForce() {
+      return this == LIVE || isControlledByBank();
     }
+  }
+
+  enum TermsStatus {
+    UNTRACKED,
+    WITHDRAWN,
+    REQUESTED,
+    OPEN,
+    PAID
+  }
+
+  enum ConsentStatus {
+    REQUESTED,
+    APPROVED,
+    CANCELLED
   }
 
   enum LoanStatus {
@@ -69,16 +87,37 @@ final class GrainRecords {
       String agreement,
       @Nullable Offer offer) {
     long getLiveQuantity() {
-      return status.isFinal() ? 0 : quantity;
+      return status.isInForce() ? quantity : 0;
     }
   }
 
-  record Receipt(
-      Title title,
-      boolean isPartlyRedeemed,
-      String ticket,
-      List<Long> parentSerials,
-      String memo) {}
+  record Receipt(Title title, int flags, String ticket, List<Long> parentSerials, String text) {
+    boolean isPartlyRedeemed() {
+      return (flags & 1) != 0;
+    }
+
+    boolean hasMemoKey() {
+      return (flags & 2) != 0;
+    }
+
+    boolean isTextANote() {
+      return (flags & 4) != 0;
+    }
+  }
+
+  /** The fields of a bill of lading after its holding. {@code outturn} is 0 before the delivery. */
+  record Carriage(
+      Collateral origin,
+      int destinationId,
+      String site,
+      long outturn,
+      int toleranceBasisPoints,
+      @Nullable AcceptedOutturn accepted) {}
+
+  record AcceptedOutturn(long net, int unit, String grade) {}
+
+  /** {@code replacement} is the live receipt that is issued under {@code newSerial}, if any. */
+  record Correction(long serial, long quantity, long newSerial, @Nullable Title replacement) {}
 
   record Lot(Goods goods, long net) {}
 
@@ -89,15 +128,20 @@ final class GrainRecords {
   }
 
   record LoanTerms(
-      boolean isWithdrawn,
+      TermsStatus status,
       Money principal,
       long interest,
       long maturityMs,
-      List<Collateral> collateral) {}
+      String account,
+      List<Collateral> collateral,
+      LoanProgress progress) {}
+
+  record LoanProgress(
+      long repaid, List<Collateral> priorPledges, int amendmentNumber, List<Collateral> proposed) {}
 
   record Loan(LoanStatus status, int borrowerId) {}
 
-  record CreditTerms(boolean isWithdrawn, Money amount, long expiryMs) {}
+  record CreditTerms(TermsStatus status, Money amount, long expiryMs) {}
 
   record Credit(CreditStatus status, int applicantId, int beneficiaryId) {}
 
@@ -119,7 +163,7 @@ final class GrainRecords {
     Decoder decoder = openValue(value);
     return new Receipt(
         readTitle(decoder, true),
-        decoder.readInt() == 1,
+        decoder.readInt(),
         decoder.readText(),
         decoder.readList(Decoder::readUvarint),
         decoder.readText());
@@ -153,17 +197,87 @@ final class GrainRecords {
 
   static LoanTerms decodeLoanTerms(StateValue value) {
     Decoder decoder = openValue(value);
-    boolean isWithdrawn = decoder.readInt() == 1;
-    Money principal = readMoney(decoder);
-    long interest = decoder.readUvarint();
-    long maturityMs = decoder.readUvarint();
-    decoder.skipBytes(); // account
     return new LoanTerms(
-        isWithdrawn,
-        principal,
-        interest,
-        maturityMs,
+        readConstant(decoder, List.of(TermsStatus.values())),
+        readMoney(decoder),
+        decoder.readUvarint(),
+        decoder.readUvarint(),
+        decoder.readText(),
+        decoder.readList(GrainRecords::readCollateral),
+        readLoanProgress(decoder));
+  }
+
+  private static LoanProgress readLoanProgress(Decoder decoder) {
+    if (!decoder.hasRemaining()) {
+      return new LoanProgress(0, List.of(), 0, List.of());
+    }
+    decoder.skipBytes(); // bank account
+    return new LoanProgress(
+        decoder.readUvarint(),
+        decoder.readList(item -> new Collateral(item.readInt(), item.readUvarint())),
+        decoder.readInt(),
         decoder.readList(GrainRecords::readCollateral));
+  }
+
+  static Carriage decodeCarriage(StateValue value) {
+    Decoder decoder = openValue(value);
+    var _ = readTitle(decoder, false);
+    return new Carriage(
+        new Collateral(decoder.readInt(), decoder.readUvarint()),
+        decoder.readInt(),
+        decoder.readText(),
+        readOutturn(decoder),
+        decoder.hasRemaining() ? decoder.readInt() : DEFAULT_TOLERANCE_BASIS_POINTS,
+        decoder.hasRemaining() && decoder.readInt() == 1
+            ? new AcceptedOutturn(decoder.readUvarint(), decoder.readInt(), decoder.readText())
+            : null);
+  }
+
+  private static long readOutturn(Decoder decoder) {
+    if (decoder.readInt() == 0) {
+      return 0;
+    }
+    decoder.skipBytes(); // ticket
+    return decoder.readUvarint();
+  }
+
+  static ConsentStatus decodeConsentStatus(StateValue value) {
+    return readConstant(openValue(value), List.of(ConsentStatus.values()));
+  }
+
+  static Correction decodeCorrection(StateValue value) {
+    Decoder decoder = openValue(value);
+    decoder.readInt(); // status
+    long serial = decoder.readUvarint();
+    long quantity = decoder.readUvarint();
+    return decoder.readInt() == 0
+        ? new Correction(serial, quantity, 0, null)
+        : new Correction(
+            serial,
+            quantity,
+            decoder.readUvarint(),
+            new Title(
+                readGoods(decoder),
+                decoder.readUvarint(),
+                decoder.readInt(),
+                TitleStatus.LIVE,
+                0,
+                "",
+                null));
+  }
+
+  static Money decodeReversalAmount(StateValue value) {
+    Decoder decoder = openValue(value);
+    decoder.readInt(); // status
+    return readMoney(decoder);
+  }
+
+  static long decodeCorrespondentLimit(StateValue value) {
+    return openValue(value).readUvarint();
+  }
+
+  static int decodePresentationNumber(StateValue value) {
+    return openValue(value).readInt();
   }
 
   static Loan decodeLoan(StateValue value) {
@@ -173,13 +287,13 @@ final class GrainRecords {
 
   static CreditTerms decodeCreditTerms(StateValue value) {
     Decoder decoder = openValue(value);
-    boolean isWithdrawn = decoder.readInt() == 1;
+    TermsStatus status = readConstant(decoder, List.of(TermsStatus.values()));
     Money amount = readMoney(decoder);
     decoder.readInt(); // commodity
     decoder.readInt(); // unit
     decoder.readUvarint(); // quantity
     decoder.readInt(); // tolerance
-    return new CreditTerms(isWithdrawn, amount, decoder.readUvarint());
+    return new CreditTerms(status, amount, decoder.readUvarint());
   }
 
   static Credit decodeCredit(StateValue value) {

@@ -39,6 +39,9 @@ public final class QueryAnswers {
    */
   public record Answer(int recordCount, Supplier<@Nullable ObjectNode> formatter) {}
 
+  private record StoredReceipt(
+      long serial, GrainRecords.Receipt receipt, @Nullable StateValue memo) {}
+
   private final StateView state;
   private final int contractId;
   private final Map<Integer, String> organizationNames = new HashMap<>();
@@ -81,7 +84,18 @@ public final class QueryAnswers {
 
   private Answer getReceipt(int warehouseId, long serial) {
     StateValue value = state.get(contractId, buildReceiptKey(warehouseId, serial));
-    return new Answer(1, () -> value == null ? null : formatReceipt(warehouseId, serial, value));
+    StoredReceipt receipt = value == null ? null : readReceipt(warehouseId, serial, value);
+    return new Answer(1, () -> receipt == null ? null : formatReceipt(warehouseId, receipt));
+  }
+
+  private StoredReceipt readReceipt(int warehouseId, long serial, StateValue value) {
+    GrainRecords.Receipt receipt = GrainRecords.decodeReceipt(value);
+    return new StoredReceipt(
+        serial,
+        receipt,
+        receipt.hasMemoKey()
+            ? state.get(contractId, ("memo/" + warehouseId + "/" + serial).getBytes(UTF_8))
+            : null);
   }
 
   private Answer listReceipts(int warehouseId, long fromSerial, int limit) {
@@ -97,18 +111,21 @@ public final class QueryAnswers {
           receipts.add(Map.entry(serial, value));
           return receipts.size() <= limit;
         });
-    return new Answer(receipts.size(), () -> formatReceipts(warehouseId, receipts, limit));
+    List<StoredReceipt> stored =
+        receipts.stream()
+            .map(entry -> readReceipt(warehouseId, entry.getKey(), entry.getValue()))
+            .toList();
+    return new Answer(stored.size(), () -> formatReceipts(warehouseId, stored, limit));
   }
 
-  private ObjectNode formatReceipts(
-      int warehouseId, List<Map.Entry<Long, StateValue>> receipts, int limit) {
+  private ObjectNode formatReceipts(int warehouseId, List<StoredReceipt> receipts, int limit) {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     ArrayNode rows = json.putArray("receipts");
-    for (Map.Entry<Long, StateValue> receipt : receipts) {
+    for (StoredReceipt receipt : receipts) {
       if (rows.size() == limit) {
-        json.put("next_serial", receipt.getKey().toString());
+        json.put("next_serial", Long.toString(receipt.serial()));
       } else {
-        rows.add(formatReceipt(warehouseId, receipt.getKey(), receipt.getValue()));
+        rows.add(formatReceipt(warehouseId, receipt));
       }
     }
     return json;
@@ -129,12 +146,12 @@ public final class QueryAnswers {
             formatGoods(warehouseId, goods, stock == null ? 0 : GrainRecords.decodeInteger(stock)));
   }
 
-  private ObjectNode formatReceipt(int warehouseId, long serial, StateValue value) {
-    GrainRecords.Receipt receipt = GrainRecords.decodeReceipt(value);
+  private ObjectNode formatReceipt(int warehouseId, StoredReceipt stored) {
+    GrainRecords.Receipt receipt = stored.receipt();
     GrainRecords.Title title = receipt.title();
     ObjectNode json =
         formatGoods(warehouseId, title.goods(), title.quantity())
-            .put("serial", Long.toString(serial))
+            .put("serial", Long.toString(stored.serial()))
             .put("holder", getName(title.holderId()))
             .put("status", title.status().name().toLowerCase(Locale.ROOT));
     if (title.status().isControlledByBank()) {
@@ -152,7 +169,10 @@ public final class QueryAnswers {
       receipt.parentSerials().stream().map(String::valueOf).forEach(json.putArray("parents")::add);
     }
     putNonEmpty(json, "ticket", receipt.ticket());
-    putNonEmpty(json, "memo", receipt.memo());
+    putNonEmpty(json, receipt.isTextANote() ? "note" : "memo", receipt.text());
+    if (stored.memo() != null) {
+      putNonEmpty(json, "memo", new String(stored.memo().value(), UTF_8));
+    }
     return json;
   }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Result;
 
@@ -17,6 +18,8 @@ import org.wuhollow.audit.format.Result;
 final class StockInvariant {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final int WEIGHT_SCALE = 3;
+  private static final Pattern NONCANONICAL_TICKET =
+      Pattern.compile("[^A-Z0-9-]|(?<![0-9])(-|0[0-9])|-(?![0-9])");
 
   private StockInvariant() {}
 
@@ -24,22 +27,43 @@ final class StockInvariant {
     Map<String, Long> received = new HashMap<>();
     for (Effects.Change change : effects.otherChanges) {
       if (change.getKeyType().equals("lot")) {
+        require(
+            effects.isVersionOne()
+                || !NONCANONICAL_TICKET.matcher(change.segments().getLast()).find(),
+            "the key of its lot is not a canonical ticket");
         GrainRecords.Lot lot = GrainRecords.decodeLot(change.after());
         Effects.addDelta(received, lot.goods().buildStockName(change.segments().get(1)), lot.net());
       }
     }
     long stockDelta = effects.stockDeltas.values().stream().reduce(0L, Math::addExact);
-    require(effects.stockDeltas.size() <= 1, "it changes several balances");
+    require(
+        effects.stockDeltas.size() <= 1 || effects.isFunction("approve_correction"),
+        "it changes several balances");
     require(
         received.isEmpty() || effects.isFunction("issue_receipt", "deliver_shipment"),
         "it records a lot");
+    long recordedAdjustment =
+        effects
+            .findChange("adjustment")
+            .map(
+                change ->
+                    Math.subtractExact(
+                        GrainRecords.decodeInteger(change.after()),
+                        change.before() == null ? 0 : GrainRecords.decodeInteger(change.before())))
+            .orElse(0L);
+    require(
+        recordedAdjustment
+            == (effects.isFunction("adjust_stock") && !effects.isVersionOne() ? stockDelta : 0),
+        "the sum of adjustments does not change by the adjustment");
     switch (effects.function.getName()) {
       case "adjust_stock" ->
           require(
               stockDelta == readRecordedDifference(effects.result),
               "the stock does not change by the recorded difference");
       case "redeem_receipt" -> require(stockDelta < 0, "the stock does not fall");
-      case "ship_lot" ->
+      // CorrectionInvariant checks the receipts, which the stock must follow.
+      case "approve_correction" -> {}
+      case "ship_lot", "accept_shipment" ->
           require(
               stockDelta == -sumNewShipments(effects),
               "the stock does not fall by the bill of lading's quantity");
@@ -67,8 +91,8 @@ final class StockInvariant {
 
   private static long sumNewShipments(Effects effects) {
     return effects.titleChanges.stream()
-        .filter(change -> !change.isReceipt() && change.before() == null)
-        .map(change -> change.after().quantity())
+        .filter(change -> !change.isReceipt())
+        .map(change -> change.after().getLiveQuantity())
         .reduce(0L, Math::addExact);
   }
 

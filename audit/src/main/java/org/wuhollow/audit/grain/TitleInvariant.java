@@ -22,7 +22,7 @@ final class TitleInvariant {
           checkCreation(effects, change);
         } else {
           checkTransition(effects, change.before(), change.after());
-          checkEntitlement(effects, change.before(), change.after());
+          checkEntitlement(effects, change, change.before());
         }
       } catch (BadDataException e) {
         throw new BadDataException(change.change().key() + ": " + e.getMessage());
@@ -42,7 +42,14 @@ final class TitleInvariant {
   }
 
   private static void checkCreation(Effects effects, Effects.TitleChange change) {
-    require(change.after().status() == TitleStatus.LIVE, "it is not created live");
+    boolean isRequest = !change.isReceipt() && !effects.isVersionOne();
+    require(
+        change.after().status() == (isRequest ? TitleStatus.REQUESTED : TitleStatus.LIVE),
+        "it is not created as a live title or a requested shipment");
+    if (effects.isFunction("approve_correction")) {
+      // CorrectionInvariant checks it against the warehouse's request.
+      return;
+    }
     if (change.isReceipt() && effects.isFunction("issue_receipt", "deliver_shipment")) {
       require(
           change
@@ -64,19 +71,27 @@ final class TitleInvariant {
   }
 
   private static void checkTransition(Effects effects, Title before, Title after) {
-    require(!before.status().isFinal(), "it is final, but changes");
+    boolean wasRequested = before.status() == TitleStatus.REQUESTED;
+    require(before.status().isInForce() || wasRequested, "it is final, but changes");
+    require(
+        after.status() != TitleStatus.REQUESTED
+            && (wasRequested || after.status() != TitleStatus.CANCELLED),
+        "a title in force becomes a request");
+    require(
+        after.status() != TitleStatus.VOIDED || effects.isFunction("approve_correction"),
+        "it is voided without a correction");
     require(after.goods().equals(before.goods()), "its goods change");
     require(
         after.quantity() == before.quantity()
             || (after.quantity() < before.quantity() && effects.isFunction("redeem_receipt")),
         "its quantity changes");
     if (before.status().isControlledByBank()) {
-      boolean securesNewLoan =
-          effects.isFunction("open_loan")
-              && before.agreement().isEmpty()
+      boolean entersOrLeavesLoan =
+          effects.isFunction("open_loan", "repay_loan", "approve_collateral_change")
+              && before.agreement().isEmpty() != after.agreement().isEmpty()
               && after.bankId() == before.bankId();
       require(
-          after.status() == TitleStatus.LIVE || securesNewLoan,
+          after.status() == TitleStatus.LIVE || entersOrLeavesLoan,
           "it is pledged again or ended while a bank controls it");
       require(after.quantity() == before.quantity(), "it is redeemed while a bank controls it");
     }
@@ -87,14 +102,24 @@ final class TitleInvariant {
         "its holder changes");
   }
 
-  private static void checkEntitlement(Effects effects, Title before, Title after) {
+  private static void checkEntitlement(Effects effects, Effects.TitleChange change, Title before) {
+    Title after = change.after();
     int callerId = effects.proposal.organizationId();
     boolean isEntitled =
         switch (effects.function.getName()) {
           case "settle_trade" -> isSettled(effects, before, after);
-          // FinanceInvariant checks these against the borrower's terms.
+          // LoanInvariant checks these against the borrower's terms.
           case "open_loan" -> callerId == after.bankId();
-          case "repay_loan" -> callerId == before.holderId();
+          case "repay_loan", "reclaim_documents" -> callerId == before.holderId();
+          case "approve_collateral_change" ->
+              callerId == before.bankId() || callerId == after.bankId();
+          // ShippingInvariant checks the shipper, and the receipt against the request.
+          case "accept_shipment" ->
+              before.status() == (change.isReceipt() ? TitleStatus.LIVE : TitleStatus.REQUESTED);
+          case "cancel_shipment" ->
+              after.status() == TitleStatus.CANCELLED
+                  && (callerId == before.holderId()
+                      || callerId == change.change().getOrganizationId(1));
           case "release_pledge" -> callerId == before.bankId() && before.agreement().isEmpty();
           case "enforce_loan", "decide_credit" -> callerId == before.bankId();
           // The caller is the warehouse that issues the new receipt, and the holder stays.
@@ -112,9 +137,23 @@ final class TitleInvariant {
       return false;
     }
     require(effects.proposal.timestampMs() < offer.expiryMs(), "its offer has expired");
+    int buyerBankId = offer.bankId();
+    for (Effects.CashPosition position : effects.cashDeltas.keySet()) {
+      buyerBankId = position.bankId() == offer.bankId() ? buyerBankId : position.bankId();
+    }
+    // A bank that buys for itself needs no standing consent of its own.
+    if (buyerBankId != offer.bankId() && buyerBankId != offer.buyerId()) {
+      String key =
+          "correspondent/" + buyerBankId + "/" + offer.bankId() + "/" + offer.price().currency();
+      require(
+          offer.price().minorUnits()
+              <= GrainRecords.decodeCorrespondentLimit(effects.getRecord(key)),
+          "the price exceeds the limit of the buyer's bank");
+    }
     effects.requirePayment(
-        offer.bankId(),
+        buyerBankId,
         offer.buyerId(),
+        offer.bankId(),
         before.holderId(),
         offer.price(),
         "the buyer does not pay the seller the offer's price");

@@ -37,6 +37,7 @@ public final class GrainRecords {
   public static final int MAX_MEMO_BYTES = 16_384;
   public static final String GRADE = "US2";
   private static final long INITIAL_VERSION = 1;
+  private static final int LETTER_COUNT = 26;
   private static final long PRELOADED_OFFER_EXPIRY_MS =
       Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
   private static final Duration MIN_OFFER_VALIDITY = Duration.ofHours(6);
@@ -75,8 +76,13 @@ public final class GrainRecords {
     return "a" + account;
   }
 
+  /** Uses capital letters only, so that distinct serials give distinct canonical tickets. */
   public static String getTicket(long serial) {
-    return "t" + Long.toString(serial, Character.MAX_RADIX);
+    char[] digits = Long.toString(serial, LETTER_COUNT).toCharArray();
+    for (int index = 0; index < digits.length; index++) {
+      digits[index] = (char) ('A' + Character.digit(digits[index], LETTER_COUNT));
+    }
+    return new String(digits);
   }
 
   public Population getPopulation() {
@@ -111,7 +117,7 @@ public final class GrainRecords {
   StateRecord createSiteRecord(int balance) {
     String name = population.getSite(balance);
     int warehouseId = getWarehouseId(balance);
-    var site = new Site("Elevator " + name, "W-" + warehouseId + "-" + name, WeightUnit.LB);
+    var site = new Site("Elevator " + name, "W-" + warehouseId + "-" + name, WeightUnit.LB, true);
     String key = GrainKeys.buildSiteKey(warehouseId, name);
     return createRecord(key, OrganizationSet.EMPTY, ByteString.copyFrom(site.encode()));
   }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.bench.BenchException;
 import org.wuhollow.bench.workload.Workload;
@@ -20,6 +21,7 @@ import org.wuhollow.bench.workload.WorkloadParser;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.grain.Roles;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.generator.InitialStateWriter;
@@ -138,7 +140,10 @@ public final class Preloader implements InitialStateWriter {
                 OrganizationSet.EMPTY,
                 ClientRecord.newBuilder()
                     .setPublicKey(identities.derivePublicKey(number))
-                    .addAllRoles(organization.getRolesList())
+                    .addAllRoles(
+                        Stream.concat(organization.getRolesList().stream(), Stream.of(Roles.TRADER))
+                            .distinct()
+                            .toList())
                     .build()
                     .toByteString()));
   }

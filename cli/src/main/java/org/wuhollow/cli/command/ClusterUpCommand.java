@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.wuhollow.cli.cluster.LocalCluster;
+import org.wuhollow.cli.governance.ReleaseUpgrade;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
@@ -42,6 +43,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     }
     LocalCluster cluster = clusterOption.openCluster();
     cluster.startAll(Duration.ofSeconds(timeoutSeconds), output::printProgress);
+    ReleaseUpgrade.upgradeCluster(directory, output::printProgress);
     ClusterStatusCommand.printStatus(output, cluster.fetchStatus());
     return ExitCodes.SUCCESS;
   }

@@ -23,8 +23,11 @@ final class CsvFormatOptions {
       description = "Required if a number such as 1,234 is ambiguous.")
   private @Nullable DecimalSeparator decimalSeparator;
 
-  @Option(names = "--column", paramLabel = "HEADER=NAME", description = "Read HEADER as NAME.")
-  private Map<String, String> columnsByHeader = new LinkedHashMap<>();
+  @Option(
+      names = "--column",
+      paramLabel = "HEADER=NAME",
+      description = "Read HEADER as NAME. Repeat it to read one header as several.")
+  private List<String> columnMappings = new ArrayList<>();
 
   @Option(names = "--ignore-column", paramLabel = "HEADER", description = "Omit this column.")
   private List<String> ignoredHeaders = new ArrayList<>();
@@ -33,6 +36,17 @@ final class CsvFormatOptions {
   private Map<String, String> constantsByColumn = new LinkedHashMap<>();
 
   ReadOptions createReadOptions(ImportKind kind) {
+    Map<String, List<String>> columnsByHeader = new LinkedHashMap<>();
+    for (String mapping : columnMappings) {
+      int index = mapping.lastIndexOf('=');
+      if (index < 0) {
+        throw new IllegalArgumentException(
+            "--column is '" + mapping + "', but must be HEADER=NAME");
+      }
+      columnsByHeader
+          .computeIfAbsent(mapping.substring(0, index), _ -> new ArrayList<>())
+          .add(mapping.substring(index + 1));
+    }
     return new ReadOptions(
         kind, encoding, decimalSeparator, columnsByHeader, ignoredHeaders, constantsByColumn);
   }

@@ -35,7 +35,8 @@ final class ExportCommand implements Callable<Integer> {
   @Parameters(
       index = "0",
       paramLabel = "REPORT",
-      description = "holdings, offers, collateral, receipt_history or daily_position.")
+      description =
+          "holdings, offers, collateral, receipt_history, daily_position, accounts, loans, credits or shipments.")
   private String report;
 
   @Parameters(index = "1..*", paramLabel = "name=value", description = "Its arguments.")

@@ -11,6 +11,7 @@ import org.wuhollow.cli.governance.Endpoint;
 import org.wuhollow.cli.governance.KeyRotation;
 import org.wuhollow.cli.governance.MemberBundle;
 import org.wuhollow.cli.governance.NodeRequest;
+import org.wuhollow.cli.governance.ReleaseUpgrade;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.contract.ContractProcess;
@@ -196,7 +197,7 @@ final class ProposeCommand {
       throws IOException, InterruptedException {
     Hash codeHash = ContractStore.checkJar(jarFile);
     ContractDescriptor descriptor = ContractProcess.describeJar(jarFile);
-    options.proposeChange((draft, _) -> draft.putContract(descriptor, codeHash));
+    options.proposeChange((draft, _) -> draft.putContract(descriptor, codeHash.toByteString()));
   }
 
   @Command(
@@ -208,6 +209,14 @@ final class ProposeCommand {
       @Mixin ProposalOptions options)
       throws IOException, InterruptedException {
     options.proposeChange((draft, _) -> draft.setContractPolicy(name, policy));
+  }
+
+  @Command(
+      name = "upgrade",
+      description =
+          "Activates this release's validation rules, bundled contracts and default limits.")
+  void upgradeNetwork(@Mixin ProposalOptions options) throws IOException, InterruptedException {
+    options.proposeChange((draft, _) -> ReleaseUpgrade.applyTo(draft));
   }
 
   @Command(

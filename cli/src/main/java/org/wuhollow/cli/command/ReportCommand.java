@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ReportPage;
 import org.wuhollow.client.reader.ReportQuery;
@@ -33,7 +32,7 @@ final class ReportCommand implements Callable<Integer> {
       index = "1",
       paramLabel = "REPORT",
       description =
-          "For grain: holdings, offers, collateral, receipt, receipt_history, provenance or daily_position.")
+          "For grain: holdings, holding_totals, offers, collateral, receipt, receipt_history, provenance, successors, search, daily_position, accounts, loans, credits, shipments, corrections, reversals or correspondents.")
   private String report;
 
   @Parameters(index = "2..*", paramLabel = "name=value", description = "Its arguments.")
@@ -48,9 +47,6 @@ final class ReportCommand implements Callable<Integer> {
   @Option(names = "--cursor", paramLabel = "C", description = "The previous page's next_cursor.")
   private String cursor = "";
 
-  @Option(names = "--height", paramLabel = "H", description = "Read at exactly this height.")
-  private @Nullable Long height;
-
   @Override
   public Integer call() throws IOException {
     ReportQuery query =
@@ -60,9 +56,7 @@ final class ReportCommand implements Callable<Integer> {
             .withCursor(cursor);
     ReportPage page;
     try (LedgerReader reader = clientOptions.openReader()) {
-      page =
-          reader.runReport(
-              height == null ? query : query.withHeight(height), output::printPeriodicProgress);
+      page = reader.runReport(query, output::printPeriodicProgress);
     }
     JsonNode value = Output.JSON.readTree(page.json());
     ObjectNode document = Output.JSON.createObjectNode().put("height", page.height());

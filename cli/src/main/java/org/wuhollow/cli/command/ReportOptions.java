@@ -2,6 +2,7 @@ package org.wuhollow.cli.command;
 
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.reader.ReportQuery;
 import picocli.CommandLine.Option;
 
@@ -13,6 +14,9 @@ final class ReportOptions {
       description = "Read a state that includes this block.")
   private long minHeight;
 
+  @Option(names = "--height", paramLabel = "H", description = "Read at exactly this height.")
+  private @Nullable Long height;
+
   @Option(
       names = "--timeout-s",
       paramLabel = "S",
@@ -21,8 +25,10 @@ final class ReportOptions {
   private int timeoutSeconds = 300;
 
   ReportQuery createQuery(String contract, String report, List<String> assignments) {
-    return ReportQuery.of(contract, report, CallOptions.parseAssignments(assignments))
-        .withMinHeight(minHeight)
-        .withTimeout(Duration.ofSeconds(timeoutSeconds));
+    ReportQuery query =
+        ReportQuery.of(contract, report, CallOptions.parseAssignments(assignments))
+            .withMinHeight(minHeight)
+            .withTimeout(Duration.ofSeconds(timeoutSeconds));
+    return height == null ? query : query.withHeight(height);
   }
 }

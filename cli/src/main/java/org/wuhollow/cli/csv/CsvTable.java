@@ -26,7 +26,7 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
   private static final int MAX_HEADER_ROW_NUMBER = 50;
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
 
-  /** One row, whose {@code cells} are trimmed, not empty, and keyed by column. */
+  /** One row, whose {@code cells} are trimmed and keyed by column. */
   public record Row(long number, Map<String, String> cells) {}
 
   public static CsvTable read(Path file, ReadOptions options) throws IOException {
@@ -62,7 +62,7 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
           "the file has more than " + MAX_ROW_COUNT + " rows; split it");
     }
     long rowNumber = record.getRecordNumber();
-    List<String> columns = header.columns();
+    List<List<String>> columns = header.columns();
     // An unquoted delimiter in a number shifts the later cells, even if the last is then empty.
     if (record.size() != columns.size()) {
       errors.add(
@@ -80,8 +80,8 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
     Map<String, String> cells = new HashMap<>(options.constantsByColumn());
     for (int index = 0; index < columns.size(); index++) {
       String cell = trimCell(record.get(index));
-      String column = columns.get(index);
-      if (column.isEmpty() && !cell.isEmpty()) {
+      List<String> names = columns.get(index);
+      if (names.contains("") && !cell.isEmpty()) {
         errors.add(
             new RowError(
                 rowNumber,
@@ -89,9 +89,9 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
                 "'" + cell + "' has no header; name the column, or pass --ignore-column ''"));
         return;
       }
-      if (!cell.isEmpty() && !column.equals(Header.IGNORED)) {
-        cells.put(column, cell.replace("\r\n", "\n"));
-      }
+      names.stream()
+          .filter(options.kind().getColumns()::contains)
+          .forEach(column -> cells.put(column, cell.replace("\r\n", "\n")));
     }
     rows.add(new Row(rowNumber, Map.copyOf(cells)));
   }

@@ -10,18 +10,21 @@ import java.util.stream.Stream;
 /**
  * A row that is read as the header.
  *
- * @param columns by cell index: the column's name, {@link #IGNORED}, or empty for an empty header
+ * @param columns by cell index: the names of its columns, {@link #IGNORED}, or empty for an empty
+ *     header
  */
-record Header(long rowNumber, char delimiter, List<String> columns) {
+record Header(long rowNumber, char delimiter, List<List<String>> columns) {
   static final String IGNORED = "-";
 
   static Header parse(long rowNumber, char delimiter, List<String> cells, ReadOptions options) {
     return new Header(
-        rowNumber, delimiter, cells.stream().map(cell -> findColumn(cell, options)).toList());
+        rowNumber, delimiter, cells.stream().map(cell -> findColumns(cell, options)).toList());
   }
 
   long countKnownColumns(ImportKind kind) {
-    return kind.getColumns().stream().filter(columns::contains).count();
+    return kind.getColumns().stream()
+        .filter(name -> columns.stream().anyMatch(names -> names.contains(name)))
+        .count();
   }
 
   /** Refuses unknown columns too, because a misspelled optional column would change weights. */
@@ -29,7 +32,8 @@ record Header(long rowNumber, char delimiter, List<String> columns) {
     List<String> problems = new ArrayList<>();
     Set<String> present = new HashSet<>();
     List<String> known = options.kind().getColumns();
-    Stream.concat(columns.stream(), options.constantsByColumn().keySet().stream())
+    Stream.concat(
+            columns.stream().flatMap(List::stream), options.constantsByColumn().keySet().stream())
         .filter(column -> !column.isEmpty() && !column.equals(IGNORED))
         .forEach(
             column -> {
@@ -59,16 +63,19 @@ record Header(long rowNumber, char delimiter, List<String> columns) {
     }
   }
 
-  private static String findColumn(String cell, ReadOptions options) {
+  private static List<String> findColumns(String cell, ReadOptions options) {
     String name = normalizeName(cell);
     if (options.ignoredHeaders().stream().map(Header::normalizeName).anyMatch(name::equals)) {
-      return IGNORED;
+      return List.of(IGNORED);
     }
-    return options.columnsByHeader().entrySet().stream()
-        .filter(entry -> normalizeName(entry.getKey()).equals(name))
-        .map(entry -> normalizeName(entry.getValue()))
-        .findFirst()
-        .orElse(name);
+    List<String> columns =
+        options.columnsByHeader().entrySet().stream()
+            .filter(entry -> normalizeName(entry.getKey()).equals(name))
+            .flatMap(entry -> entry.getValue().stream())
+            .map(Header::normalizeName)
+            .distinct()
+            .toList();
+    return columns.isEmpty() ? List.of(name) : columns;
   }
 
   private static String normalizeName(String text) {

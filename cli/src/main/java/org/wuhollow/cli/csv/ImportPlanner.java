@@ -19,6 +19,7 @@ import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.testing.ContractHarness;
 import org.wuhollow.grain.GrainContract;
+import org.wuhollow.grain.model.Tickets;
 
 /** Turns rows into arguments, and runs the contract on them in memory to apply its own rules. */
 public final class ImportPlanner {
@@ -28,6 +29,9 @@ public final class ImportPlanner {
   private static final Set<String> PERCENT_COLUMNS = Set.of("moisture", "base_moisture", "shrink");
   private static final Set<String> INTEGER_COLUMNS = Set.of("serial", "crop_year");
   private static final List<String> SUFFIXES = List.of("bu", "lb", "kg", "%");
+  private static final Pattern CONVERTED_TICKET =
+      Pattern.compile(
+          "\\d{1,2}-(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)(-\\d{2,4})?|\\d([.,]\\d+)?E[+-]\\d{2,3}");
   private static final Pattern REJECTED_ARGUMENT =
       Pattern.compile("argument (\\w+) (.*)", Pattern.DOTALL);
 
@@ -103,10 +107,14 @@ public final class ImportPlanner {
     for (String column : kind.getColumns()) {
       try {
         String cell = row.cells().get(column);
-        if (cell != null) {
+        if (cell != null && !cell.isEmpty()) {
           arguments.put(ImportKind.getArgumentName(column), parseCell(column, cell, arguments));
         } else if (kind.getRequiredColumns().contains(column)) {
           throw new CellException(column, "the cell is empty");
+        } else if (cell != null && PERCENT_COLUMNS.contains(column)) {
+          throw new CellException(
+              column,
+              "the cell is empty, but it determines the net weight; write the value, or 0 for a moisture that was not measured");
         }
       } catch (CellException e) {
         plan.errors().add(e.toRowError(row.number()));
@@ -148,6 +156,7 @@ public final class ImportPlanner {
       case "site" -> findName(column, cell, warehouse.unitsBySite().keySet());
       case "owner", "holder" -> findName(column, cell, warehouse.organizationNames());
       case "unit" -> checkUnit(column, cell.toLowerCase(Locale.ROOT), arguments);
+      case "ticket" -> checkTicket(cell);
       default -> cell;
     };
   }
@@ -156,13 +165,19 @@ public final class ImportPlanner {
     Measurement percentage = Measurement.parse(cell);
     boolean hasSign = percentage.suffix().equals("%");
     BigDecimal value = numbers.parseNumber(column, hasSign ? percentage.number() : cell);
-    if (!hasSign && value.signum() > 0 && value.compareTo(BigDecimal.ONE) < 0) {
+    return value.toPlainString() + (hasSign ? "%" : "");
+  }
+
+  /** The original of such a ticket is lost, so it could not be recognized as a duplicate. */
+  private static String checkTicket(String cell) {
+    if (CONVERTED_TICKET.matcher(cell).matches()) {
       throw new CellException(
-          column,
-          "'%s' is ambiguous; write %s%% or %s%%"
-              .formatted(cell, value.movePointRight(2).toPlainString(), value.toPlainString()));
+          "ticket",
+          "'"
+              + cell
+              + "' is how a spreadsheet rewrites a ticket as a date or a number; format the column as text, and enter the ticket again");
     }
-    return value.toPlainString();
+    return cell;
   }
 
   private String checkUnit(String column, String unit, Map<String, String> arguments) {
@@ -189,7 +204,9 @@ public final class ImportPlanner {
 
   private void checkUnique(long rowNumber, String column, Map<String, String> arguments) {
     String key = column + " " + arguments.get(column);
-    Long earlierRowNumber = rowNumbersByKey.putIfAbsent(key, rowNumber);
+    Long earlierRowNumber =
+        rowNumbersByKey.putIfAbsent(
+            column + " " + Tickets.canonicalize(arguments.getOrDefault(column, "")), rowNumber);
     if (earlierRowNumber != null) {
       throw new CellException(column, key + " is also in row " + earlierRowNumber);
     }
@@ -207,7 +224,9 @@ public final class ImportPlanner {
       String message = Objects.requireNonNull(e.getMessage());
       Matcher matcher = REJECTED_ARGUMENT.matcher(message);
       throw matcher.matches()
-          ? new CellException(kind.getColumnName(matcher.group(1)), "the value " + matcher.group(2))
+          ? new CellException(
+              kind.getColumnName(matcher.group(1)),
+              (matcher.group(2).startsWith("'") ? "" : "the value ") + matcher.group(2))
           : new CellException("", message);
     }
     String lot =

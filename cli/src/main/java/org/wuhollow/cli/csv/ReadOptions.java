@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
  * How to read an import file.
  *
  * @param decimalSeparator null if the file's numbers must prove it
- * @param columnsByHeader the column that each nonstandard header stands for
+ * @param columnsByHeader the columns that each nonstandard header supplies
  * @param constantsByColumn values of columns that the file does not have
  */
 public record ReadOptions(
     ImportKind kind,
     Charset encoding,
     @Nullable DecimalSeparator decimalSeparator,
-    Map<String, String> columnsByHeader,
+    Map<String, List<String>> columnsByHeader,
     List<String> ignoredHeaders,
     Map<String, String> constantsByColumn) {}

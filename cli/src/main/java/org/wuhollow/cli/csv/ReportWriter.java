@@ -22,18 +22,28 @@ public final class ReportWriter {
   private static final Map<String, String> COLUMNS_BY_REPORT =
       Map.of(
           "holdings",
-          RECEIPT_COLUMNS + " bank loan credit parents",
+          RECEIPT_COLUMNS
+              + " bank loan credit parents shipper shipment destination destination_site note site_shortfall",
           "offers",
           RECEIPT_COLUMNS
-              + " offer.buyer offer.price offer.currency offer.bank offer.account offer.expires",
+              + " offer.buyer offer.price offer.currency offer.bank offer.account offer.expires note",
           "collateral",
-          RECEIPT_COLUMNS + " bank loan credit shipper shipment destination destination_site",
+          RECEIPT_COLUMNS
+              + " bank loan credit shipper shipment destination destination_site note site_shortfall",
           "receipt_history",
           "height index transaction_id time function organization identity arguments"
               + " receipt.warehouse receipt.serial receipt.quantity receipt.unit receipt.holder"
-              + " receipt.status receipt.bank receipt.memo",
+              + " receipt.status receipt.bank receipt.memo receipt.note",
           "daily_position",
-          "start end warehouse site commodity unit opening issued delivered redeemed shipped adjusted closing");
+          "start end warehouse site commodity unit opening issued delivered redeemed shipped adjusted closing corrected receipted shortfall",
+          "accounts",
+          "bank owner account currency balance",
+          "loans",
+          "bank loan borrower status overdue principal repayment repaid outstanding currency maturity account receipts",
+          "credits",
+          "bank credit applicant beneficiary status expired amount currency commodity quantity unit tolerance expires account",
+          "shipments",
+          "shipper shipment warehouse serial site commodity grade quantity unit bushels holder status destination destination_site ticket outturn loss");
 
   private static final Set<String> NUMBER_FIELDS =
       Set.of(
@@ -49,8 +59,22 @@ public final class ReportWriter {
           "redeemed",
           "shipped",
           "adjusted",
-          "closing");
-  private static final Set<String> TIME_FIELDS = Set.of("time", "expires", "start", "end");
+          "closing",
+          "corrected",
+          "receipted",
+          "shortfall",
+          "site_shortfall",
+          "balance",
+          "principal",
+          "repayment",
+          "repaid",
+          "outstanding",
+          "amount",
+          "tolerance",
+          "outturn",
+          "loss");
+  private static final Set<String> TIME_FIELDS =
+      Set.of("time", "expires", "start", "end", "maturity");
 
   /** Text that a spreadsheet keeps: a short integer, or a word that is no date or boolean. */
   private static final Pattern INERT_TEXT =
@@ -103,7 +127,7 @@ public final class ReportWriter {
     if (NUMBER_FIELDS.contains(fieldName)) {
       return separator == DecimalSeparator.COMMA ? text.replace('.', ',') : text;
     }
-    if (TIME_FIELDS.contains(fieldName)) {
+    if (TIME_FIELDS.contains(fieldName) || value.isBoolean()) {
       return text;
     }
     String escaped = EMBEDDED_FORMULA.matcher(text).replaceAll("$1'");

@@ -133,6 +133,8 @@ public final class WarehouseLedger {
     var fieldNames = new TreeSet<>(row.lot().keySet());
     lot.get().fieldNames().forEachRemaining(fieldNames::add);
     fieldNames.remove("bushels");
+    // The ledger found the lot under another spelling of the same ticket, or under this one.
+    fieldNames.remove("ticket");
     // The net weight is derived, so any input that explains its difference is reported instead.
     fieldNames.remove("quantity");
     for (String name : fieldNames) {
@@ -154,7 +156,7 @@ public final class WarehouseLedger {
         : createDifference(row, "memo", issuedMemo, memo);
   }
 
-  /** Later holders can replace a memo, so the first one is in the oldest row of the history. */
+  /** Version 1 let holders replace a memo, so the first one is in the oldest row of the history. */
   private String fetchIssuedMemo(PlannedReceipt row) {
     ReportQuery query =
         ReportQuery.of(GrainContract.NAME, "receipt_history", selectRecord("serial", row))

@@ -1,5 +1,6 @@
 package org.wuhollow.cli.governance;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.util.List;
 import java.util.function.Function;
@@ -8,7 +9,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.core.config.PolicyText;
-import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.NodeRole;
 import org.wuhollow.peer.contract.ContractDefinitions;
 import org.wuhollow.protocol.Configuration;
@@ -107,10 +107,10 @@ public final class ConfigurationDraft {
   }
 
   /** An upgrade keeps the contract's ID, and the policy that the members have set. */
-  public void putContract(ContractDescriptor descriptor, Hash codeHash) {
+  public void putContract(ContractDescriptor descriptor, ByteString codeHash) {
     ContractDefinition.Builder definition =
         ContractDefinitions.create(0, descriptor, builder.getOrganizationsList()).toBuilder()
-            .setCodeHash(codeHash.toByteString());
+            .setCodeHash(codeHash);
     int maxId = 0;
     for (int index = 0; index < builder.getContractsCount(); index++) {
       ContractDefinition current = builder.getContracts(index);

@@ -3,11 +3,20 @@ package org.wuhollow.cli.governance;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.wuhollow.core.config.HostNames;
 
 /** The address at which other members reach a node. */
 public record Endpoint(String host, int port) {
   /** The next port is the node's monitoring port. */
   private static final int MAX_PORT = 65_534;
+
+  public Endpoint {
+    HostNames.requireValid(host);
+    if (port < 1 || port > MAX_PORT) {
+      throw new IllegalArgumentException(
+          "the port of host " + host + " is " + port + ", but must be from 1 to " + MAX_PORT);
+    }
+  }
 
   public static Endpoint parse(String text) {
     Matcher matcher = Pattern.compile("([A-Za-z0-9._-]+):([1-9][0-9]{0,4})").matcher(text);

@@ -89,7 +89,9 @@ public final class GenesisAssembler {
             .build()
             .toByteString();
     PublicFiles.writeFile(directory.resolve(GenesisFile.FILE_NAME), genesis.toByteArray());
-    return NetworkConfiguration.fromGenesis(genesis);
+    NetworkConfiguration network = NetworkConfiguration.fromGenesis(genesis);
+    ValueChecks.checkNewValues(Configuration.getDefaultInstance(), network.getMessage());
+    return network;
   }
 
   /** Assembles the genesis, and signs it if it describes {@code member} as its own bundle does. */

@@ -94,6 +94,7 @@ public record ProposalFile(Path path, NetworkConfiguration base, ByteString upda
     }
     NetworkConfiguration.requireSupportedRules(getNext());
     UpdateRules.checkTransition(base.getMessage(), getNext());
+    ValueChecks.checkNewValues(base.getMessage(), getNext());
   }
 
   public Configuration getNext() {

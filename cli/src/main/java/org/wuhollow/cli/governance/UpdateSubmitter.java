@@ -34,15 +34,19 @@ public final class UpdateSubmitter {
 
   /** Can be repeated: an update that is already in force is reported with its height. */
   public Result submitProposal(ProposalFile proposal) throws IOException, InterruptedException {
-    member.checkNetwork(proposal.base());
-    SignedConfigurationUpdate update = proposal.collectApprovals();
-    NetworkConfiguration next = proposal.base().applyUpdate(update);
+    return submitUpdate(proposal.base(), proposal.collectApprovals());
+  }
+
+  Result submitUpdate(NetworkConfiguration base, SignedConfigurationUpdate update)
+      throws IOException, InterruptedException {
+    member.checkNetwork(base);
+    NetworkConfiguration next = base.applyUpdate(update);
     if (!canConnect(next)) {
       throw new IOException(
           "the certificate of %s is not valid under this update, so no answer could reach it; another member must submit it"
               .formatted(member.getName()));
     }
-    NetworkConfiguration current = member.fetchConfiguration(proposal.base().getNumber());
+    NetworkConfiguration current = member.fetchConfiguration(base.getNumber());
     if (!next.isReachedBy(current.listUpdates())) {
       checkRunningOrderers(current, current.applyUpdate(update));
     }

@@ -65,6 +65,10 @@ final class ImportPlannerTest {
         "T 2;2;80000;26480;18 | column ticket",
         "T2;2;80000;90000;18 | leaves no net weight",
         "T1;2;80000;26480;18 | ticket T1 is also in row 2",
+        "t-01;2;80000;26480;18 | ticket t-01 is also in row 2",
+        "2-Jan;2;80000;26480;18 | how a spreadsheet rewrites",
+        "1.2E+15;2;80000;26480;18 | how a spreadsheet rewrites",
+        "T2;2;80000;26480; | moisture: the cell is empty",
         "T2;01;80000;26480;18 | serial 1 is also in row 2",
         "T2;2;80;000;26480; | it has 6 cells",
         "T2;2;80000;264 | it has 4 cells"
@@ -89,7 +93,7 @@ final class ImportPlannerTest {
             ImportKind.TICKETS,
             ISO_8859_1,
             DecimalSeparator.COMMA,
-            Map.of("brutto", "gross"),
+            Map.of("brutto", List.of("gross")),
             List.of("driver"),
             CONSTANTS);
     assertThat(
@@ -114,6 +118,26 @@ final class ImportPlannerTest {
       })
   void refusesAnInvalidHeader(String header, String expected) {
     assertThatThrownBy(() -> createPlan(header, OPTIONS)).hasMessageContaining(expected);
+  }
+
+  @Test
+  void oneHeaderSuppliesSeveralColumns() throws IOException {
+    var options =
+        new ReadOptions(
+            ImportKind.TICKETS,
+            UTF_8,
+            null,
+            Map.of("No", List.of("ticket", "serial")),
+            List.of(),
+            CONSTANTS);
+    assertThat(
+            createPlan("No;gross;tare;moisture\n20101;80000;26480;0.5%", options)
+                .receipts()
+                .getFirst()
+                .lot())
+        .containsEntry("ticket", "20101")
+        .containsEntry("serial", "20101")
+        .containsEntry("moisture", "0.50");
   }
 
   @Test

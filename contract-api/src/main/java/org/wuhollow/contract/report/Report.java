@@ -6,10 +6,10 @@ import org.wuhollow.contract.ContractContext;
 /**
  * A paged read. Unlike a function, it is not part of the network configuration.
  *
- * <p>The handler's context shows the state at the report's height, without stored guards. A peer
- * finds an earlier value through the versions that later transactions read, so the contract must
- * read a key before it writes it, and never delete it. Scans and integers that change by deltas are
- * available at the current height only.
+ * <p>The handler's context shows the state at the report's height. A peer finds an earlier value
+ * through the versions that later transactions read, so the contract must read a key before it
+ * writes it, and never delete it. Scans and integers that change by deltas are available at the
+ * current height only.
  */
 public record Report(String name, List<String> parameterNames, Handler handler) {
   /** Sets the context's return value to a JSON object with the array {@code rows}. */

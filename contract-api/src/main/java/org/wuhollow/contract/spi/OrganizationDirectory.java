@@ -1,6 +1,7 @@
 package org.wuhollow.contract.spi;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,11 @@ public final class OrganizationDirectory {
   private final Map<Integer, Organization> organizationsById = new HashMap<>();
   private final Map<String, Organization> organizationsByName = new HashMap<>();
 
+  private final List<Organization> sortedOrganizations;
+
   public OrganizationDirectory(Collection<Organization> organizations) {
+    sortedOrganizations =
+        organizations.stream().sorted(Comparator.comparingInt(Organization::id)).toList();
     for (Organization organization : organizations) {
       organizationsById.put(organization.id(), organization);
       organizationsByName.put(organization.name(), organization);
@@ -20,7 +25,7 @@ public final class OrganizationDirectory {
   }
 
   public List<Organization> listOrganizations() {
-    return List.copyOf(organizationsById.values());
+    return sortedOrganizations;
   }
 
   public Optional<Organization> findById(int id) {

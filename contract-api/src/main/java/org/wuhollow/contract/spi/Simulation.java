@@ -19,11 +19,18 @@ import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.SnapshotKeys;
 import org.wuhollow.contract.StateEntry;
 
 /** Runs one function against a snapshot and records what it reads and would change. */
 public final class Simulation implements ContractContext {
   private static final int MAX_KEY_BYTES = 512;
+
+  /**
+   * Validators keep block time within six minutes of the timestamp, so a bound that is this far
+   * from it always holds, and is not stored.
+   */
+  private static final long IMPLIED_BOUND_DISTANCE_MS = 15 * 60_000;
 
   private final ContractFunction function;
   private final Invocation invocation;
@@ -78,6 +85,11 @@ public final class Simulation implements ContractContext {
   }
 
   @Override
+  public List<Organization> listOrganizations() {
+    return invocation.organizations().listOrganizations();
+  }
+
+  @Override
   public long getTimestampMs() {
     return invocation.timestampMs();
   }
@@ -125,6 +137,23 @@ public final class Simulation implements ContractContext {
   }
 
   @Override
+  public SnapshotKeys getSnapshotKeys() {
+    return new SnapshotKeys() {
+      @Override
+      public boolean containsKey(String key) {
+        return state.get(encodeKey(key, 1)) != null;
+      }
+
+      @Override
+      public Optional<String> findFirstKey(String startKey, String endKey) {
+        return state.scan(encodeKey(startKey, 0), encodeKey(endKey, 0), 1).stream()
+            .findFirst()
+            .map(row -> new String(row.key(), UTF_8));
+      }
+    };
+  }
+
+  @Override
   public void put(String key, byte[] value) {
     requireTransaction();
     loadKeyState(key).write(value.clone(), null);
@@ -159,7 +188,11 @@ public final class Simulation implements ContractContext {
   @Override
   public void requireBlockTime(long notBeforeMs, long notAfterMs) {
     requireTransaction();
-    timeBounds = timeBounds.intersect(notBeforeMs, notAfterMs);
+    long timestampMs = invocation.timestampMs();
+    timeBounds =
+        timeBounds.intersect(
+            notBeforeMs < timestampMs - IMPLIED_BOUND_DISTANCE_MS ? 0 : notBeforeMs,
+            notAfterMs > timestampMs + IMPLIED_BOUND_DISTANCE_MS ? Long.MAX_VALUE : notAfterMs);
   }
 
   @Override

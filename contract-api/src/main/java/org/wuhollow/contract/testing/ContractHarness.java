@@ -15,9 +15,13 @@ import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.GuardRule;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.StateEntry;
+import org.wuhollow.contract.report.CommittedEffects;
+import org.wuhollow.contract.report.Report;
+import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.contract.spi.Change;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
@@ -42,6 +46,7 @@ public final class ContractHarness {
   public record Outcome(Set<String> requiredEndorsers, SimulationResult result) {}
 
   private final ContractDescriptor descriptor;
+  private final Contract contract;
   private final MemoryState state = new MemoryState();
   private final List<Organization> organizations = new ArrayList<>();
   private Instant time = Instant.parse("2030-01-01T00:00:00Z");
@@ -49,6 +54,7 @@ public final class ContractHarness {
 
   public ContractHarness(Contract contract) {
     this.descriptor = contract.getDescriptor();
+    this.contract = contract;
   }
 
   /** Adds an organization with the next ID, starting at 1, and returns its admin. */
@@ -68,7 +74,8 @@ public final class ContractHarness {
    *
    * @throws org.wuhollow.contract.ContractRejection if the contract refuses, in which case nothing
    *     changes
-   * @throws IllegalStateException if a changed key matches no guard rule
+   * @throws IllegalStateException if a changed key matches no guard rule, or {@link
+   *     Contract#checkEffects} refuses the result
    */
   public Outcome invoke(Caller caller, String functionName, String... arguments) {
     SimulationResult result = simulate(caller, functionName, false, arguments);
@@ -79,6 +86,7 @@ public final class ContractHarness {
       }
     }
     Outcome outcome = new Outcome(toNames(required), result);
+    checkEffects(caller, functionName, arguments, result, required);
     for (SimulationResult.KeyAccess access : result.keys()) {
       if (access.change() != null) {
         state.apply(access.key(), access.change());
@@ -90,6 +98,33 @@ public final class ContractHarness {
   /** Returns a query's result as text. */
   public String query(Caller caller, String functionName, String... arguments) {
     return new String(simulate(caller, functionName, true, arguments).returnValue(), UTF_8);
+  }
+
+  /**
+   * Returns a report's answer as text. {@code source} stands for the peer's indexes and history.
+   */
+  public String runReport(
+      Caller caller, ReportSource source, String reportName, String... arguments) {
+    Report report =
+        contract.getReports().stream()
+            .filter(candidate -> candidate.name().equals(reportName))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "contract " + descriptor.name() + " has no report named " + reportName));
+    var function =
+        new ContractFunction(
+            reportName,
+            report.parameterNames(),
+            true,
+            context -> report.handler().invoke(context, source));
+    return new String(
+        runFunction(caller, function, arguments, Integer.MAX_VALUE).returnValue(), UTF_8);
+  }
+
+  public void deleteEntry(String key) {
+    state.apply(key.getBytes(UTF_8), new Change.Delete());
   }
 
   /** Sets a key directly, as an initial state file does. */
@@ -116,6 +151,38 @@ public final class ContractHarness {
     return toNames(guards);
   }
 
+  private void checkEffects(
+      Caller caller,
+      String functionName,
+      String[] arguments,
+      SimulationResult result,
+      Set<Integer> endorserIds) {
+    var effects =
+        new CommittedEffects(
+            functionName,
+            result.keys().stream()
+                .filter(access -> access.change() != null)
+                .map(access -> new String(access.key(), UTF_8))
+                .toList(),
+            endorserIds);
+    List<String> parameterNames =
+        descriptor.findFunction(functionName).orElseThrow().parameterNames();
+    try {
+      runFunction(
+          caller,
+          new ContractFunction(
+              functionName,
+              parameterNames,
+              true,
+              context -> contract.checkEffects(context, effects)),
+          arguments,
+          0);
+    } catch (ContractRejection e) {
+      throw new IllegalStateException(
+          "checkEffects refuses the result of " + functionName + ": " + e.getMessage(), e);
+    }
+  }
+
   private SimulationResult simulate(
       Caller caller, String functionName, boolean isQuery, String[] arguments) {
     ContractFunction function =
@@ -130,6 +197,11 @@ public final class ContractHarness {
                                 descriptor.name(),
                                 isQuery ? "query" : "transaction",
                                 functionName)));
+    return runFunction(caller, function, arguments, MAX_RANGE_ROWS);
+  }
+
+  private SimulationResult runFunction(
+      Caller caller, ContractFunction function, String[] arguments, int maxRangeRows) {
     byte[] transactionId =
         ByteBuffer.allocate(TRANSACTION_ID_BYTES).putLong(++invocationCount).array();
     Invocation invocation =
@@ -139,7 +211,7 @@ public final class ContractHarness {
             time.toEpochMilli(),
             transactionId,
             new OrganizationDirectory(organizations),
-            MAX_RANGE_ROWS);
+            maxRangeRows);
     return Simulation.run(function, invocation, state);
   }
 

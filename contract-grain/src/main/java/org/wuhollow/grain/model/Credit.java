@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The status of an opened letter of credit.
+ * The status of an opened letter of credit, which the bank alone guards.
  *
  * @param presentation the presentation that is pending or was honored
  * @param discrepancies the reasons for the refusal of the last presentation
@@ -26,7 +26,7 @@ public record Credit(
 
   /** A title, and the beneficiary's account at the bank that is to be paid for it. */
   public record Presentation(Title title, String account) {
-    private void write(ValueWriter writer) {
+    void write(ValueWriter writer) {
       writer.writeBoolean(title instanceof Title.OfShipment);
       switch (title) {
         case Title.OfReceipt receipt -> receipt.write(writer);
@@ -35,7 +35,7 @@ public record Credit(
       writer.writeText(account);
     }
 
-    private static Presentation read(ValueReader reader) {
+    static Presentation read(ValueReader reader) {
       Title title =
           reader.readBoolean() ? Title.OfShipment.read(reader) : Title.OfReceipt.read(reader);
       return new Presentation(title, reader.readText());

@@ -1,12 +1,12 @@
 package org.wuhollow.grain.model;
 
 /**
- * An applicant's request for a sight letter of credit. Only {@code isWithdrawn} ever changes.
+ * An applicant's request for a sight letter of credit. Only {@code status} ever changes.
  *
  * @param account the applicant's account at the bank
  */
 public record CreditTerms(
-    boolean isWithdrawn,
+    TermsStatus status,
     Money amount,
     Commodity commodity,
     WeightUnit unit,
@@ -15,14 +15,14 @@ public record CreditTerms(
     long expiryMs,
     String account) {
 
-  public CreditTerms toWithdrawn() {
+  public CreditTerms withStatus(TermsStatus newStatus) {
     return new CreditTerms(
-        true, amount, commodity, unit, quantity, toleranceBasisPoints, expiryMs, account);
+        newStatus, amount, commodity, unit, quantity, toleranceBasisPoints, expiryMs, account);
   }
 
   public byte[] encode() {
     ValueWriter writer = new ValueWriter();
-    writer.writeBoolean(isWithdrawn);
+    writer.writeEnum(status);
     amount.write(writer);
     writer.writeEnum(commodity);
     writer.writeEnum(unit);
@@ -36,7 +36,7 @@ public record CreditTerms(
   public static CreditTerms decode(byte[] value) {
     ValueReader reader = new ValueReader(value);
     return new CreditTerms(
-        reader.readBoolean(),
+        reader.readEnum(TermsStatus.VALUES),
         Money.read(reader),
         reader.readEnum(Commodity.VALUES),
         reader.readEnum(WeightUnit.VALUES),

@@ -7,9 +7,6 @@ public final class GrainKeys {
 
   public static final long MAX_SERIAL = 999_999_999_999L;
 
-  /** Serials are padded with zeros to this length, so that key order is numeric order. */
-  private static final int SERIAL_DIGITS = 12;
-
   private GrainKeys() {}
 
   public static String buildSiteKey(int warehouseId, String site) {
@@ -29,13 +26,18 @@ public final class GrainKeys {
     return "receipt/" + warehouseId + "/";
   }
 
+  /** Pads the serial with zeros to 12 digits, so that key order is numeric order. */
   public static String buildReceiptKey(int warehouseId, long serial) {
     if (serial < 0 || serial > MAX_SERIAL) {
       throw new IllegalArgumentException(
           "serial must be from 0 to " + MAX_SERIAL + ", but is " + serial);
     }
-    String digits = Long.toString(serial);
-    return buildReceiptPrefix(warehouseId) + "0".repeat(SERIAL_DIGITS - digits.length()) + digits;
+    return "receipt/" + warehouseId + "/" + Long.toString(MAX_SERIAL + 1 + serial).substring(1);
+  }
+
+  /** The value is the warehouse's memo in UTF-8, and there are no stored guards. */
+  public static String buildMemoKey(Title.OfReceipt title) {
+    return "memo/" + title.warehouseId() + "/" + title.serial();
   }
 
   public static long parseSerial(String receiptKey) {
@@ -70,6 +72,29 @@ public final class GrainKeys {
 
   public static String buildCreditKey(int bankId, String credit) {
     return "credit/" + bankId + "/" + credit;
+  }
+
+  public static String buildPresentationKey(int bankId, int beneficiaryId, String credit) {
+    return "presentation/" + bankId + "/" + beneficiaryId + "/" + credit;
+  }
+
+  public static String buildCorrespondentKey(int bankId, int otherBankId, String currency) {
+    return "correspondent/" + bankId + "/" + otherBankId + "/" + currency;
+  }
+
+  public static String buildCorrectionKey(int warehouseId, int holderId, String correction) {
+    return "correction/" + warehouseId + "/" + holderId + "/" + correction;
+  }
+
+  public static String buildReversalKey(int bankId, int ownerId, String reversal) {
+    return "reversal/" + bankId + "/" + ownerId + "/" + reversal;
+  }
+
+  /**
+   * The value is an integer: the sum of the differences that adjust_stock recorded since version 2.
+   */
+  public static String buildAdjustmentKey(int warehouseId, String site, Commodity commodity) {
+    return "adjustment/" + warehouseId + "/" + site + "/" + commodity.getName();
   }
 
   /** Returns the exclusive end of the keys that start with {@code prefix}, which ends in '/'. */

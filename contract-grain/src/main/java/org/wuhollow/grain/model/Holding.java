@@ -33,6 +33,14 @@ public record Holding(int holderId, TitleStatus status, int bankId, String agree
     return List.of(bankId == 0 ? holderId : bankId);
   }
 
+  /**
+   * Returns whether a record with these stored guards can have this holding. An issuer and any two
+   * members can create a title that names anyone, but only its guard has consented to it.
+   */
+  public boolean isGuardedBy(List<Integer> storedGuards) {
+    return storedGuards.size() == 1 && storedGuards.getFirst() == (bankId == 0 ? holderId : bankId);
+  }
+
   void write(ValueWriter writer) {
     writer.writeNumber(holderId);
     writer.writeEnum(status);

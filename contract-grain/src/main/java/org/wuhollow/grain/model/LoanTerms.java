@@ -3,22 +3,48 @@ package org.wuhollow.grain.model;
 import java.util.List;
 
 /**
- * A borrower's request for a loan. Only {@code isWithdrawn} ever changes, so the bank opens the
- * loan on the terms that it read.
+ * A borrower's request for a loan, and the loan's progress. Before the opening only the status can
+ * change, so the bank opens the loan on the terms that it read.
  *
  * @param interest minor units that are due with the principal
  * @param account the borrower's account at the bank
  */
 public record LoanTerms(
-    boolean isWithdrawn,
+    TermsStatus status,
     Money principal,
     long interest,
     long maturityMs,
     String account,
-    List<Collateral> collateral) {
+    List<Collateral> collateral,
+    Servicing servicing,
+    Amendment amendment) {
 
   /** A receipt and its quantity at the time of the request. */
-  public record Collateral(Title.OfReceipt title, long quantity) {}
+  public record Collateral(Title.OfReceipt title, long quantity) {
+    private void write(ValueWriter writer) {
+      title.write(writer);
+      writer.writeNumber(quantity);
+    }
+
+    private static Collateral read(ValueReader reader) {
+      return new Collateral(Title.OfReceipt.read(reader), reader.readNumber());
+    }
+  }
+
+  /**
+   * What the opening and the repayments record.
+   *
+   * @param repaid minor units
+   * @param priorPledges the receipts that stay pledged to the bank when they leave the loan
+   */
+  public record Servicing(String bankAccount, long repaid, List<Title.OfReceipt> priorPledges) {
+    public static final Servicing NONE = new Servicing("", 0, List.of());
+  }
+
+  /** The borrower's latest request for other collateral, which is empty unless it is pending. */
+  public record Amendment(int number, List<Collateral> collateral) {
+    public static final Amendment NONE = new Amendment(0, List.of());
+  }
 
   public LoanTerms {
     collateral = List.copyOf(collateral);
@@ -28,34 +54,99 @@ public record LoanTerms(
     return new Money(principal.currency(), Math.addExact(principal.minorUnits(), interest));
   }
 
-  public LoanTerms toWithdrawn() {
-    return new LoanTerms(true, principal, interest, maturityMs, account, collateral);
+  public Money computeOutstanding() {
+    return new Money(principal.currency(), computeRepayment().minorUnits() - servicing.repaid());
+  }
+
+  public LoanTerms withStatus(TermsStatus newStatus) {
+    return withProgress(newStatus, collateral, servicing, amendment);
+  }
+
+  public LoanTerms toOpen(String bankAccount) {
+    return withProgress(
+        TermsStatus.OPEN,
+        collateral,
+        new Servicing(bankAccount, 0, servicing.priorPledges()),
+        amendment);
+  }
+
+  public LoanTerms withRepayment(long minorUnits) {
+    return withProgress(
+        minorUnits == computeOutstanding().minorUnits() ? TermsStatus.PAID : status,
+        collateral,
+        new Servicing(
+            servicing.bankAccount(), servicing.repaid() + minorUnits, servicing.priorPledges()),
+        amendment);
+  }
+
+  /** Returns a copy with a new amendment; an empty list withdraws the pending one. */
+  public LoanTerms withAmendment(List<Collateral> proposed) {
+    return withProgress(
+        status,
+        collateral,
+        servicing,
+        new Amendment(Math.incrementExact(amendment.number()), proposed));
+  }
+
+  /** Returns a copy with no pending amendment. */
+  public LoanTerms withCollateral(
+      List<Collateral> newCollateral, List<Title.OfReceipt> priorPledges) {
+    return withProgress(
+        status,
+        newCollateral,
+        new Servicing(servicing.bankAccount(), servicing.repaid(), priorPledges),
+        new Amendment(amendment.number(), List.of()));
+  }
+
+  private LoanTerms withProgress(
+      TermsStatus newStatus,
+      List<Collateral> newCollateral,
+      Servicing newServicing,
+      Amendment newAmendment) {
+    return new LoanTerms(
+        newStatus,
+        principal,
+        interest,
+        maturityMs,
+        account,
+        newCollateral,
+        newServicing,
+        newAmendment);
   }
 
   public byte[] encode() {
     ValueWriter writer = new ValueWriter();
-    writer.writeBoolean(isWithdrawn);
+    writer.writeEnum(status);
     principal.write(writer);
     writer.writeNumber(interest);
     writer.writeNumber(maturityMs);
     writer.writeText(account);
-    writer.writeList(
-        collateral,
-        item -> {
-          item.title().write(writer);
-          writer.writeNumber(item.quantity());
-        });
+    writer.writeList(collateral, item -> item.write(writer));
+    writer.writeText(servicing.bankAccount());
+    writer.writeNumber(servicing.repaid());
+    writer.writeList(servicing.priorPledges(), title -> title.write(writer));
+    writer.writeNumber(amendment.number());
+    writer.writeList(amendment.collateral(), item -> item.write(writer));
     return writer.toBytes();
   }
 
   public static LoanTerms decode(byte[] value) {
     ValueReader reader = new ValueReader(value);
     return new LoanTerms(
-        reader.readBoolean(),
+        reader.readEnum(TermsStatus.VALUES),
         Money.read(reader),
         reader.readNumber(),
         reader.readNumber(),
         reader.readText(),
-        reader.readList(() -> new Collateral(Title.OfReceipt.read(reader), reader.readNumber())));
+        reader.readList(() -> Collateral.read(reader)),
+        reader.hasMoreFields()
+            ? new Servicing(
+                reader.readText(),
+                reader.readNumber(),
+                reader.readList(() -> Title.OfReceipt.read(reader)))
+            : Servicing.NONE,
+        reader.hasMoreFields()
+            ? new Amendment(reader.readInt(), reader.readList(() -> Collateral.read(reader)))
+            : Amendment.NONE);
   }
 }

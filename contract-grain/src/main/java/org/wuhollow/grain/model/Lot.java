@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param moistureBasisPoints 0 if not measured
  * @param serial the receipt that was issued for it
  * @param shipment the shipment that delivered it, if any
+ * @param ticketSpelling the ticket as it was given, or empty if its key spells it so
  */
 public record Lot(
     Goods goods,
@@ -19,7 +20,8 @@ public record Lot(
     int cropYear,
     int ownerId,
     long serial,
-    Title.@Nullable OfShipment shipment) {
+    Title.@Nullable OfShipment shipment,
+    String ticketSpelling) {
   public byte[] encode() {
     ValueWriter writer = new ValueWriter();
     goods.write(writer);
@@ -31,6 +33,9 @@ public record Lot(
     writer.writeNumber(ownerId);
     writer.writeNumber(serial);
     writer.writeOptional(shipment, title -> title.write(writer));
+    if (!ticketSpelling.isEmpty()) {
+      writer.writeText(ticketSpelling);
+    }
     return writer.toBytes();
   }
 
@@ -45,6 +50,7 @@ public record Lot(
         reader.readInt(),
         reader.readInt(),
         reader.readNumber(),
-        reader.readOptional(() -> Title.OfShipment.read(reader)));
+        reader.readOptional(() -> Title.OfShipment.read(reader)),
+        reader.hasMoreFields() ? reader.readText() : "");
   }
 }

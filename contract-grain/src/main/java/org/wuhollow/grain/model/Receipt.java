@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * A warehouse receipt. It stays in the state after its last change, so its serial is never reused.
  *
  * @param isPartlyRedeemed true if {@code quantity} is less than at creation
- * @param ticket the lot that it was issued for, or empty if it comes from a split or a merge
- * @param parentSerials the receipts that were split or merged into it
+ * @param ticket the lot that it was issued for, or empty if it replaces other receipts
+ * @param parentSerials the receipts that it replaces
  */
 public record Receipt(
     Goods goods,
@@ -18,71 +18,102 @@ public record Receipt(
     boolean isPartlyRedeemed,
     String ticket,
     List<Long> parentSerials,
-    String memo) {
+    Memos memos) {
+  private static final int PARTLY_REDEEMED = 1;
+  private static final int HAS_MEMO_KEY = 2;
+  private static final int TEXT_IS_NOTE = 4;
+
+  /**
+   * The free text of a receipt. At most one of the two strings is not empty.
+   *
+   * @param hasMemoKey whether the warehouse's memo is under its own key, where no change rewrites
+   *     it
+   * @param inlineMemo a new memo, or one that version 1 stored in the receipt; the next write moves
+   *     it to that key
+   * @param note the memo argument of the latest change
+   */
+  public record Memos(boolean hasMemoKey, String inlineMemo, String note) {
+    public static final Memos NONE = new Memos(false, "", "");
+  }
+
   public Receipt {
     parentSerials = List.copyOf(parentSerials);
   }
 
   public static Receipt ofLot(Goods goods, long quantity, int holderId, String ticket) {
     return new Receipt(
-        goods, quantity, Holding.ofHolder(holderId), null, false, ticket, List.of(), "");
+        goods, quantity, Holding.ofHolder(holderId), null, false, ticket, List.of(), Memos.NONE);
   }
 
   public static Receipt ofParents(
       Goods goods, long quantity, int holderId, List<Long> parentSerials) {
     return new Receipt(
-        goods, quantity, Holding.ofHolder(holderId), null, false, "", parentSerials, "");
+        goods, quantity, Holding.ofHolder(holderId), null, false, "", parentSerials, Memos.NONE);
   }
 
   /** Returns a copy with {@code newHolding} and no offer. */
   public Receipt withHolding(Holding newHolding) {
     return new Receipt(
-        goods, quantity, newHolding, null, isPartlyRedeemed, ticket, parentSerials, memo);
+        goods, quantity, newHolding, null, isPartlyRedeemed, ticket, parentSerials, memos);
   }
 
-  /** Returns a copy that is live or final, and has no offer. */
+  /** Returns a copy that no bank controls, and that has no offer. */
   public Receipt withStatus(TitleStatus status) {
     return withHolding(holding.withStatus(status));
   }
 
   /** Returns a partly redeemed copy with no offer. */
   public Receipt withRemainder(long remainder) {
-    return new Receipt(goods, remainder, holding, null, true, ticket, parentSerials, memo);
+    return new Receipt(goods, remainder, holding, null, true, ticket, parentSerials, memos);
   }
 
   public Receipt withOffer(@Nullable Offer newOffer) {
     return new Receipt(
-        goods, quantity, holding, newOffer, isPartlyRedeemed, ticket, parentSerials, memo);
+        goods, quantity, holding, newOffer, isPartlyRedeemed, ticket, parentSerials, memos);
   }
 
-  public Receipt withMemo(String newMemo) {
+  public Receipt withMemos(Memos newMemos) {
     return new Receipt(
-        goods, quantity, holding, offer, isPartlyRedeemed, ticket, parentSerials, newMemo);
+        goods, quantity, holding, offer, isPartlyRedeemed, ticket, parentSerials, newMemos);
   }
 
   public byte[] encode() {
+    boolean hasNote = !memos.note().isEmpty();
     ValueWriter writer = new ValueWriter();
     goods.write(writer);
     writer.writeNumber(quantity);
     holding.write(writer);
     writer.writeOptional(offer, present -> present.write(writer));
-    writer.writeBoolean(isPartlyRedeemed);
+    writer.writeNumber(
+        (isPartlyRedeemed ? PARTLY_REDEEMED : 0)
+            | (memos.hasMemoKey() ? HAS_MEMO_KEY : 0)
+            | (hasNote ? TEXT_IS_NOTE : 0));
     writer.writeText(ticket);
     writer.writeList(parentSerials, writer::writeNumber);
-    writer.writeText(memo);
+    writer.writeText(hasNote ? memos.note() : memos.inlineMemo());
     return writer.toBytes();
   }
 
   public static Receipt decode(byte[] value) {
     ValueReader reader = new ValueReader(value);
+    Goods goods = Goods.read(reader);
+    long quantity = reader.readNumber();
+    Holding holding = Holding.read(reader);
+    Offer offer = reader.readOptional(() -> Offer.read(reader));
+    int flags = reader.readAtMost(PARTLY_REDEEMED | HAS_MEMO_KEY | TEXT_IS_NOTE);
+    String ticket = reader.readText();
+    List<Long> parentSerials = reader.readList(reader::readNumber);
+    String text = reader.readText();
+    boolean isNote = (flags & TEXT_IS_NOTE) != 0;
+    Memos memos = new Memos((flags & HAS_MEMO_KEY) != 0, isNote ? "" : text, isNote ? text : "");
     return new Receipt(
-        Goods.read(reader),
-        reader.readNumber(),
-        Holding.read(reader),
-        reader.readOptional(() -> Offer.read(reader)),
-        reader.readBoolean(),
-        reader.readText(),
-        reader.readList(reader::readNumber),
-        reader.readText());
+        goods,
+        quantity,
+        holding,
+        offer,
+        (flags & PARTLY_REDEEMED) != 0,
+        ticket,
+        parentSerials,
+        memos);
   }
 }

@@ -3,11 +3,12 @@ package org.wuhollow.grain.model;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bill of lading.
+ * A bill of lading, or the holder's request for one.
  *
  * @param goods as at the origin, whose unit applies to {@code quantity} and the outturn weight
- * @param origin the receipt that was shipped
+ * @param origin the receipt that is shipped
  * @param outturn null until delivery
+ * @param toleranceBasisPoints the difference from {@code quantity} that needs no acceptance
  */
 public record Shipment(
     Goods goods,
@@ -16,25 +17,47 @@ public record Shipment(
     Title.OfReceipt origin,
     int destinationId,
     String destinationSite,
-    @Nullable Outturn outturn) {
+    @Nullable Outturn outturn,
+    int toleranceBasisPoints,
+    @Nullable AcceptedOutturn acceptedOutturn) {
+  public static final int DEFAULT_TOLERANCE_BASIS_POINTS = 50;
+  public static final int MAX_TOLERANCE_BASIS_POINTS = 500;
 
   /** The destination's ticket and net weight. The loss is the quantity less that weight. */
   public record Outturn(String ticket, long weight) {}
 
+  /** A delivery to which the holder consents, in the destination's unit. */
+  public record AcceptedOutturn(long net, WeightUnit unit, String grade) {}
+
+  /** Returns a copy with {@code newHolding} and no accepted outturn. */
   public Shipment withHolding(Holding newHolding) {
-    return new Shipment(
-        goods, quantity, newHolding, origin, destinationId, destinationSite, outturn);
+    return withChanges(newHolding, outturn, null);
+  }
+
+  public Shipment withStatus(TitleStatus status) {
+    return withHolding(holding.withStatus(status));
+  }
+
+  public Shipment withAcceptedOutturn(AcceptedOutturn accepted) {
+    return withChanges(holding, outturn, accepted);
   }
 
   public Shipment withOutturn(Outturn newOutturn) {
+    return withChanges(holding.withStatus(TitleStatus.DELIVERED), newOutturn, acceptedOutturn);
+  }
+
+  private Shipment withChanges(
+      Holding newHolding, @Nullable Outturn newOutturn, @Nullable AcceptedOutturn accepted) {
     return new Shipment(
         goods,
         quantity,
-        holding.withStatus(TitleStatus.DELIVERED),
+        newHolding,
         origin,
         destinationId,
         destinationSite,
-        newOutturn);
+        newOutturn,
+        toleranceBasisPoints,
+        accepted);
   }
 
   public byte[] encode() {
@@ -51,6 +74,14 @@ public record Shipment(
           writer.writeText(present.ticket());
           writer.writeNumber(present.weight());
         });
+    writer.writeNumber(toleranceBasisPoints);
+    writer.writeOptional(
+        acceptedOutturn,
+        present -> {
+          writer.writeNumber(present.net());
+          writer.writeEnum(present.unit());
+          writer.writeText(present.grade());
+        });
     return writer.toBytes();
   }
 
@@ -63,6 +94,13 @@ public record Shipment(
         Title.OfReceipt.read(reader),
         reader.readInt(),
         reader.readText(),
-        reader.readOptional(() -> new Outturn(reader.readText(), reader.readNumber())));
+        reader.readOptional(() -> new Outturn(reader.readText(), reader.readNumber())),
+        reader.hasMoreFields()
+            ? reader.readAtMost(MAX_TOLERANCE_BASIS_POINTS)
+            : DEFAULT_TOLERANCE_BASIS_POINTS,
+        reader.hasMoreFields() && reader.readBoolean()
+            ? new AcceptedOutturn(
+                reader.readNumber(), reader.readEnum(WeightUnit.VALUES), reader.readText())
+            : null);
   }
 }

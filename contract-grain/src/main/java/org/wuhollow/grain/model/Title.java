@@ -4,11 +4,18 @@ package org.wuhollow.grain.model;
 public sealed interface Title {
   String buildKey();
 
+  int getIssuerId();
+
   /** A warehouse receipt. */
   record OfReceipt(int warehouseId, long serial) implements Title {
     @Override
     public String buildKey() {
       return GrainKeys.buildReceiptKey(warehouseId, serial);
+    }
+
+    @Override
+    public int getIssuerId() {
+      return warehouseId;
     }
 
     void write(ValueWriter writer) {
@@ -26,6 +33,11 @@ public sealed interface Title {
     @Override
     public String buildKey() {
       return GrainKeys.buildShipmentKey(shipperId, shipment);
+    }
+
+    @Override
+    public int getIssuerId() {
+      return shipperId;
     }
 
     void write(ValueWriter writer) {

@@ -1,8 +1,9 @@
 package org.wuhollow.grain.model;
 
+import java.util.EnumSet;
 import java.util.List;
 
-/** The status of a receipt or a bill of lading. Only the first three can change. */
+/** The status of a receipt or a bill of lading. */
 public enum TitleStatus {
   LIVE,
   PLEDGED,
@@ -11,15 +12,22 @@ public enum TitleStatus {
   SPLIT,
   MERGED,
   SHIPPED,
-  DELIVERED;
+  DELIVERED,
+  VOIDED,
+  /** A shipment that its shipper has not accepted, which is no title yet. */
+  REQUESTED,
+  CANCELLED,
+  /** Never stored: the record lacks the guard of the holder or bank that it names. */
+  UNGUARDED;
 
-  static final List<TitleStatus> VALUES = List.of(values());
+  static final List<TitleStatus> VALUES = List.copyOf(EnumSet.range(LIVE, CANCELLED));
 
   public boolean isControlledByBank() {
     return this == PLEDGED || this == PRESENTED;
   }
 
-  public boolean isFinal() {
-    return this != LIVE && !isControlledByBank();
+  /** Returns whether the title is a claim to grain. */
+  public boolean isInForce() {
+    return this == LIVE || isControlledByBank();
   }
 }

@@ -32,6 +32,11 @@ final class ValueReader {
     throw createMalformedException();
   }
 
+  /** Version 2 of the contract appends fields, which the records of version 1 lack. */
+  boolean hasMoreFields() {
+    return offset < value.length;
+  }
+
   int readInt() {
     return readAtMost(Integer.MAX_VALUE);
   }
@@ -55,6 +60,9 @@ final class ValueReader {
 
   <T> List<T> readList(Supplier<T> itemReader) {
     int count = readAtMost(value.length);
+    if (count == 0) {
+      return List.of();
+    }
     List<T> items = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       items.add(itemReader.get());
@@ -66,7 +74,7 @@ final class ValueReader {
     return readBoolean() ? itemReader.get() : null;
   }
 
-  private int readAtMost(int maximum) {
+  int readAtMost(int maximum) {
     long number = readNumber();
     if (number > maximum) {
       throw createMalformedException();

@@ -1,7 +1,9 @@
 package org.wuhollow.grain.model;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.Map;
 
 /**
  * Weight arithmetic. Each method rounds half up, once, and throws ArithmeticException on overflow.
@@ -24,8 +26,10 @@ public final class Weights {
    * baseMoisture}.
    */
   public static long computeNet(long weight, int moisture, int baseMoisture, int shrink) {
-    BigDecimal excessPoints =
-        BigDecimal.valueOf(Math.max(0, moisture - baseMoisture), PERCENT_SCALE);
+    if (moisture <= baseMoisture) {
+      return weight;
+    }
+    BigDecimal excessPoints = BigDecimal.valueOf((long) moisture - baseMoisture, PERCENT_SCALE);
     BigDecimal lostFraction = excessPoints.multiply(BigDecimal.valueOf(shrink, 2 + PERCENT_SCALE));
     return divide(
         BigDecimal.valueOf(weight).multiply(BigDecimal.ONE.subtract(lostFraction)), BigDecimal.ONE);
@@ -41,6 +45,15 @@ public final class Weights {
         .divide(getBushelWeight(commodity, unit), 2, RoundingMode.HALF_UP);
   }
 
+  /** Returns the bushels of weights in several units, with two decimals. */
+  public static BigDecimal sumBushels(Map<WeightUnit, BigInteger> weights, Commodity commodity) {
+    BigDecimal pounds = new BigDecimal(weights.getOrDefault(WeightUnit.LB, BigInteger.ZERO));
+    BigDecimal kilograms = new BigDecimal(weights.getOrDefault(WeightUnit.KG, BigInteger.ZERO));
+    return kilograms
+        .add(pounds.multiply(KILOGRAMS_PER_POUND))
+        .divide(getBushelWeight(commodity, WeightUnit.KG), 2, RoundingMode.HALF_UP);
+  }
+
   public static long convertUnit(long weight, WeightUnit from, WeightUnit to) {
     return divide(
         BigDecimal.valueOf(weight).multiply(getUnitsPerPound(to)), getUnitsPerPound(from));
@@ -53,6 +66,18 @@ public final class Weights {
       long weight, Commodity commodity, WeightUnit unit, BigDecimal minorUnitsPerBushel) {
     return divide(
         BigDecimal.valueOf(weight).multiply(minorUnitsPerBushel), getBushelWeight(commodity, unit));
+  }
+
+  /** Returns whether {@code weight} differs from {@code expected} by at most the tolerance. */
+  public static boolean isWithinTolerance(long weight, long expected, int toleranceBasisPoints) {
+    BigDecimal maxDifference =
+        BigDecimal.valueOf(expected)
+            .multiply(BigDecimal.valueOf(toleranceBasisPoints, 2 + PERCENT_SCALE));
+    return BigDecimal.valueOf(weight - expected).abs().compareTo(maxDifference) <= 0;
+  }
+
+  public static String formatPercentage(int basisPoints) {
+    return BigDecimal.valueOf(basisPoints, PERCENT_SCALE).toPlainString();
   }
 
   /** Returns the text that arguments and queries use for {@code weight}. */

@@ -85,6 +85,11 @@ public final class UpdateRules {
     require(
         next.getOrderingPlugin().equals(current.getOrderingPlugin()),
         "ordering_plugin is fixed by the genesis");
+    require(
+        next.getRulesVersion() >= current.getRulesVersion(),
+        "rules_version must not fall from %d to %d",
+        current.getRulesVersion(),
+        next.getRulesVersion());
     checkIdentifiers(current, next);
     checkOrderers(current, next);
     current.getContractsList().forEach(contract -> checkContract(contract, next));

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.GenesisApprovals;
+import org.wuhollow.core.config.HostNames;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.ClusterDirectory;
@@ -202,7 +203,9 @@ public final class NetworkGenerator {
             .setNetworkName(specification.networkName)
             .setConfiguration(configuration);
     // Refuses an invalid configuration before the initial state, which can take minutes.
-    var _ = NetworkConfiguration.fromGenesis(genesis.build().toByteString());
+    NetworkConfiguration draft = NetworkConfiguration.fromGenesis(genesis.build().toByteString());
+    Stream.concat(draft.getOrderers().stream(), draft.getPeers().stream())
+        .forEach(node -> HostNames.requireValid(node.getHost()));
     InitialStateWriter writer = specification.initialStateWriter;
     if (writer != null) {
       genesis.setInitialStateHash(writer.writeInitialState(configuration, cluster).toByteString());

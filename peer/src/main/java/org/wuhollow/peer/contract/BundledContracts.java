@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractDescriptor;
+import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.SimulationResult;
@@ -31,7 +32,7 @@ public final class BundledContracts implements ContractRuntime {
     }
     ContractDescriptor descriptor = descriptorsByName.get(definition.getName());
     if (descriptor == null
-        || descriptor.version() != definition.getVersion()
+        || descriptor.version() < definition.getVersion()
         || functionId >= descriptor.functions().size()) {
       throw new ContractUnavailableException(
           "the peer lacks version "
@@ -39,7 +40,19 @@ public final class BundledContracts implements ContractRuntime {
               + " of contract "
               + definition.getName());
     }
-    return Simulation.run(descriptor.functions().get(functionId), invocation, state);
+    ContractFunction function = descriptor.functions().get(functionId);
+    // A later version reads all earlier records, so queries work while the upgrade awaits approval.
+    if (descriptor.version() > definition.getVersion() && !function.isQuery()) {
+      throw new ContractUnavailableException(
+          "the network has version "
+              + definition.getVersion()
+              + " of contract "
+              + definition.getName()
+              + " and the peer version "
+              + descriptor.version()
+              + "; approve the update of 'wuhollow config propose upgrade'");
+    }
+    return Simulation.run(function, invocation, state);
   }
 
   private void addContract(Contract contract) {

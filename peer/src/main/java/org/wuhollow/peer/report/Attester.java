@@ -3,11 +3,14 @@ package org.wuhollow.peer.report;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.util.Locale;
+import java.util.Optional;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.Attestation;
@@ -60,7 +63,8 @@ final class Attester {
           .setBlockTimeMs(BlockSource.decodeHeader(block).timeMs());
     }
     switch (request.getSubjectCase()) {
-      case TRANSACTION_INDEX -> statement.setTransaction(describeTransaction(block, request));
+      case TRANSACTION_INDEX ->
+          statement.setTransaction(describeTransaction(configuration, block, request));
       case REPORT ->
           statement.setReport(
               Statement.ReportAnswer.newBuilder()
@@ -81,8 +85,8 @@ final class Attester {
         .build();
   }
 
-  private static Statement.ValidTransaction describeTransaction(
-      StoredBlock block, AttestationRequest request) {
+  private Statement.ValidTransaction describeTransaction(
+      NetworkConfiguration configuration, StoredBlock block, AttestationRequest request) {
     BundleEntry.Transaction entry =
         HistoricalState.findValidEntry(block, request.getTransactionIndex());
     if (entry == null) {
@@ -95,6 +99,16 @@ final class Attester {
                   request.getTransactionIndex()))
           .asRuntimeException();
     }
+    Proposal proposal = Proposal.decode(entry.proposal());
+    Optional.ofNullable(configuration.findContract(proposal.contractId()))
+        .flatMap(runner::findContract)
+        .ifPresent(
+            contract ->
+                EffectsVerifier.verifyEffects(
+                    configuration,
+                    contract,
+                    proposal,
+                    TransactionResult.decode(proposal, entry.result())));
     return Statement.ValidTransaction.newBuilder()
         .setIndex(request.getTransactionIndex())
         .setSalt(entry.salt())

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
@@ -21,10 +22,12 @@ import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.endorse.SnapshotStateReader;
 import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.index.IndexNotReadyException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.storage.StateRecord;
 
 /**
  * One contract's state at a height at or below a snapshot's. It needs no index: a transaction that
@@ -32,9 +35,16 @@ import org.wuhollow.protocol.StoredBlock;
  */
 final class HistoricalState implements StateReader {
   /**
-   * A value, with the version that it replaced, or {@link KeyEntry#NOT_READ} if that is unknown.
+   * A value, and what its transaction says about the one before.
+   *
+   * @param previousVersion {@link KeyEntry#NOT_READ} if that is unknown
+   * @param guards null if the write kept the stored guards
    */
-  record LinkedRevision(Revision revision, long previousVersion) {}
+  record LinkedRevision(
+      Revision revision,
+      long previousVersion,
+      @Nullable List<Integer> guards,
+      List<String> changedKeys) {}
 
   private static final int MAX_BLOCK_READS = 2_000;
 
@@ -43,6 +53,7 @@ final class HistoricalState implements StateReader {
   private final long height;
   private final BlockSource blocks;
   private final InitialValues initialValues;
+  private final HistoryCache cache;
   private int blockReadCount;
 
   HistoricalState(
@@ -50,17 +61,39 @@ final class HistoricalState implements StateReader {
       ContractDefinition contract,
       long height,
       BlockSource blocks,
-      InitialValues initialValues) {
+      InitialValues initialValues,
+      HistoryCache cache) {
     this.snapshot = snapshot;
     this.contract = contract;
     this.height = height;
     this.blocks = blocks;
     this.initialValues = initialValues;
+    this.cache = cache;
   }
 
   static BundleEntry.@Nullable Transaction findValidEntry(StoredBlock block, int index) {
     List<StoredTransaction> found = StoredTransaction.decodeRange(block, index, index + 1);
     return found.isEmpty() ? null : found.getFirst().findValidEntry();
+  }
+
+  int getContractId() {
+    return contract.getId();
+  }
+
+  HistoricalState toCurrent() {
+    return new HistoricalState(
+        snapshot, contract, snapshot.getHeight(), blocks, initialValues, cache);
+  }
+
+  /** Returns keys with {@code prefix}: a superset of those at the height, since none is deleted. */
+  List<ByteString> listCurrentKeys(ByteString prefix, ByteString startKey, int rowLimit) {
+    // No UTF-8 text has the byte 0xff.
+    ByteString endKey = prefix.concat(ByteString.copyFrom(new byte[] {(byte) 0xff}));
+    return snapshot
+        .scan(toStateKey(startKey.toByteArray()), toStateKey(endKey.toByteArray()), rowLimit)
+        .stream()
+        .map(row -> StateKeys.getContractKey(row.stateKey()))
+        .toList();
   }
 
   long getHeight() {
@@ -90,25 +123,59 @@ final class HistoricalState implements StateReader {
       return null;
     }
     if (Versions.getHeight(entry.version()) <= height) {
-      return new StateReader.Row(key, entry.version(), List.of(), entry.value().toByteArray());
+      return new StateReader.Row(
+          key, entry.version(), entry.storedGuards().toList(), entry.value().toByteArray());
     }
-    long version = entry.version();
-    while (version != Versions.ABSENT && Versions.getHeight(version) > height) {
-      version = getPreviousVersion(key, readRevision(key, version));
+    var target = new HistoryCache.Target(toStateKey(key), height);
+    HistoryCache.Search search =
+        Objects.requireNonNullElse(
+            cache.findSearch(target),
+            new HistoryCache.Search(
+                entry.version(), Versions.ABSENT, null, entry.storedGuards().toList()));
+    while (search.nextVersion() != Versions.ABSENT) {
+      if (blockReadCount >= MAX_BLOCK_READS) {
+        throw new IndexNotReadyException(
+            "reading the history of "
+                + new String(key, UTF_8)
+                + ": at height "
+                + Versions.getHeight(search.nextVersion()));
+      }
+      search = advanceSearch(key, search);
+      cache.putSearch(target, search);
     }
-    return version == Versions.ABSENT
+    return search.value() == null
         ? null
         : new StateReader.Row(
-            key, version, List.of(), readRevision(key, version).revision().entry().value());
+            key,
+            search.version(),
+            Objects.requireNonNullElse(search.guards(), List.of()),
+            search.value().toByteArray());
+  }
+
+  private HistoryCache.Search advanceSearch(byte[] key, HistoryCache.Search search) {
+    LinkedRevision linked = readRevision(key, search.nextVersion());
+    if (Versions.getHeight(search.nextVersion()) > height) {
+      return new HistoryCache.Search(
+          getPreviousVersion(key, linked),
+          Versions.ABSENT,
+          null,
+          linked.guards() == null ? search.guards() : null);
+    }
+    List<Integer> guards = search.guards() == null ? linked.guards() : search.guards();
+    long nextVersion = guards == null ? getPreviousVersion(key, linked) : Versions.ABSENT;
+    return search.value() == null
+        ? new HistoryCache.Search(
+            nextVersion,
+            search.nextVersion(),
+            ByteString.copyFrom(linked.revision().entry().value()),
+            guards)
+        : new HistoryCache.Search(nextVersion, search.version(), search.value(), guards);
   }
 
   @Override
   public List<StateReader.Row> scan(byte[] startKey, byte[] endKey, int rowLimit) {
     requireCurrentHeight();
-    return new SnapshotStateReader(snapshot, contract.getId())
-        .scan(startKey, endKey, rowLimit).stream()
-            .map(row -> new StateReader.Row(row.key(), row.version(), List.of(), row.value()))
-            .toList();
+    return new SnapshotStateReader(snapshot, contract.getId()).scan(startKey, endKey, rowLimit);
   }
 
   /** {@code version} must be one that {@code key} has had. */
@@ -116,27 +183,25 @@ final class HistoricalState implements StateReader {
     ByteString stateKey = toStateKey(key);
     if (version == Versions.INITIAL) {
       var entry = snapshot.get(stateKey);
-      ByteString value =
+      StateRecord record =
           entry != null && entry.version() == Versions.INITIAL
-              ? entry.value()
-              : initialValues.readValue(stateKey);
-      return new LinkedRevision(new Revision(toEntry(key, value), null), Versions.ABSENT);
+              ? new StateRecord(stateKey, version, entry.storedGuards(), entry.value())
+              : initialValues.readRecord(stateKey);
+      return new LinkedRevision(
+          new Revision(toEntry(key, record.value()), null),
+          Versions.ABSENT,
+          record.storedGuards().toList(),
+          List.of());
     }
-    if (++blockReadCount > MAX_BLOCK_READS) {
-      throw new ContractRejection(
-          "the answer at height "
-              + height
-              + " needs more than "
-              + MAX_BLOCK_READS
-              + " block reads; use a later height");
-    }
+    blockReadCount++;
     long writeHeight = Versions.getHeight(version);
     int index = Versions.getTransactionIndex(version);
     StoredBlock block = blocks.readBlock(writeHeight);
     BundleEntry.Transaction transaction = findValidEntry(block, index);
     if (transaction != null) {
       Proposal proposal = Proposal.decode(transaction.proposal());
-      for (KeyEntry entry : TransactionResult.decode(proposal, transaction.result()).keys()) {
+      TransactionResult result = TransactionResult.decode(proposal, transaction.result());
+      for (KeyEntry entry : result.keys()) {
         if (entry.stateKey().equals(stateKey) && entry.change() instanceof Change.Write write) {
           FunctionDefinition function =
               proposal.functionId() < contract.getFunctionsCount()
@@ -153,7 +218,10 @@ final class HistoricalState implements StateReader {
                   function.getName(),
                   proposal.getNamedArguments(function));
           return new LinkedRevision(
-              new Revision(toEntry(key, write.value()), origin), entry.readVersion());
+              new Revision(toEntry(key, write.value()), origin),
+              entry.readVersion(),
+              write.guards() == null ? null : write.guards().toList(),
+              EffectsVerifier.listChangedKeys(result));
         }
       }
     }

@@ -19,6 +19,7 @@ import org.wuhollow.peer.index.IndexNotReadyException;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.StateChunk;
 import org.wuhollow.storage.StateFileReader;
+import org.wuhollow.storage.StateRecord;
 
 /** Looks keys up in the initial state file, whose values are in no block. Thread-safe. */
 final class InitialValues implements AutoCloseable {
@@ -39,7 +40,7 @@ final class InitialValues implements AutoCloseable {
     this.isClosed = isClosed;
   }
 
-  ByteString readValue(ByteString stateKey) {
+  StateRecord readRecord(ByteString stateKey) {
     Directory loaded = acquireDirectory();
     int position = Collections.binarySearch(loaded.firstKeys(), stateKey, StateKeys::compare);
     int chunkIndex = Math.max(0, position >= 0 ? position : -position - 2);
@@ -53,8 +54,7 @@ final class InitialValues implements AutoCloseable {
         .orElseThrow(
             () ->
                 new HistoryUnavailableException(
-                    file + " lacks a key that a transaction read from it"))
-        .value();
+                    file + " lacks a key that a transaction read from it"));
   }
 
   /** Call this after the builder has ended. */

@@ -2,19 +2,26 @@ package org.wuhollow.peer.report;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.cache.Cache;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
+import org.wuhollow.contract.report.IndexedState;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.contract.report.Revision;
 import org.wuhollow.contract.spi.StateReader;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.index.ContractIndexes;
 import org.wuhollow.peer.index.IndexNotReadyException;
@@ -25,20 +32,28 @@ final class PageSource implements ReportSource {
   private static final long MAX_PAGE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final long MAX_PAGE_VALUE_BYTES = 2 << 20;
+  private static final int SCAN_ROW_COUNT = 256;
 
   private final HistoricalState state;
   private final @Nullable ContractIndexes indexes;
+  private final Cache<String, BigInteger> invariants;
   private final PageCursor cursor;
   private final int rowLimit;
   private final long startNanos = System.nanoTime();
   private long valueBytes;
+  private int computedInvariantCount;
   private @Nullable PageCursor nextCursor;
 
   /** {@code indexes} is null for an attestation, which any member may ask for. */
   PageSource(
-      HistoricalState state, @Nullable ContractIndexes indexes, PageCursor cursor, int rowLimit) {
+      HistoricalState state,
+      @Nullable ContractIndexes indexes,
+      Cache<String, BigInteger> invariants,
+      PageCursor cursor,
+      int rowLimit) {
     this.state = state;
     this.indexes = indexes;
+    this.invariants = invariants;
     this.cursor = cursor;
     this.rowLimit = rowLimit;
   }
@@ -54,8 +69,96 @@ final class PageSource implements ReportSource {
     var start =
         new ContractIndexes.Candidate(
             cursor.term().isEmpty() ? termPrefix : cursor.term(), cursor.key());
-    if (requireIndexes().searchTerms(state.getHeight(), termPrefix, termFilter, start, collector)) {
-      return collector.entries;
+    searchTerms(termPrefix, termFilter, start, collector);
+    return collector.entries;
+  }
+
+  @Override
+  public Optional<StateEntry> findEntry(String key) {
+    return Optional.ofNullable(state.get(key.getBytes(UTF_8)))
+        .map(row -> new StateEntry(key, row.value(), row.guards()));
+  }
+
+  @Override
+  public void forEachEntry(
+      String termPrefix, Predicate<String> termFilter, Consumer<StateEntry> visitor) {
+    searchTerms(
+        termPrefix,
+        termFilter,
+        new ContractIndexes.Candidate(termPrefix, ByteString.EMPTY),
+        new ContractIndexes.Visitor() {
+          @Override
+          public boolean visitTerm(String term) {
+            return true;
+          }
+
+          @Override
+          public boolean visitCandidate(ContractIndexes.Candidate candidate) {
+            findEntryWithTerm(candidate).ifPresent(visitor);
+            return true;
+          }
+        });
+  }
+
+  @Override
+  public List<StateEntry> scanEntries(
+      String keyPrefix, Predicate<String> keyFilter, Predicate<StateEntry> entryFilter) {
+    var collector = new EntryCollector(entryFilter);
+    ByteString prefix = ByteString.copyFromUtf8(keyPrefix);
+    List<ByteString> keys =
+        state.listCurrentKeys(
+            prefix, cursor.key().startsWith(prefix) ? cursor.key() : prefix, SCAN_ROW_COUNT);
+    while (!keys.isEmpty()) {
+      for (ByteString key : keys) {
+        if (!collector.visitPosition(
+            "",
+            key,
+            () -> Optional.of(key.toStringUtf8()).filter(keyFilter).flatMap(this::findEntry))) {
+          return collector.entries;
+        }
+      }
+      keys =
+          state.listCurrentKeys(prefix, StateKeys.createSuccessor(keys.getLast()), SCAN_ROW_COUNT);
+    }
+    return collector.entries;
+  }
+
+  @Override
+  public List<String> listKeysChangedWith(String key) {
+    StateReader.Row row = state.get(key.getBytes(UTF_8));
+    return row == null ? List.of() : state.readRevision(row.key(), row.version()).changedKeys();
+  }
+
+  @Override
+  public BigInteger computeInvariant(String name, Function<IndexedState, BigInteger> computation) {
+    String cacheKey = state.getContractId() + "/" + name;
+    BigInteger value = invariants.getIfPresent(cacheKey);
+    // An attestation must fail alike on every peer, whatever each has cached.
+    requireIndexes();
+    if (value == null) {
+      if (computedInvariantCount++ > 0 && isBudgetSpent()) {
+        throw new IndexNotReadyException("building the index: summing " + name);
+      }
+      value =
+          computation.apply(
+              new PageSource(state.toCurrent(), indexes, invariants, cursor, rowLimit));
+      invariants.put(cacheKey, value);
+    }
+    return value;
+  }
+
+  private Optional<StateEntry> findEntryWithTerm(ContractIndexes.Candidate candidate) {
+    return findEntry(candidate.key().toStringUtf8())
+        .filter(entry -> requireIndexes().hasTerm(entry.key(), entry.value(), candidate.term()));
+  }
+
+  private void searchTerms(
+      String termPrefix,
+      Predicate<String> termFilter,
+      ContractIndexes.Candidate start,
+      ContractIndexes.Visitor visitor) {
+    if (requireIndexes().searchTerms(state.getHeight(), termPrefix, termFilter, start, visitor)) {
+      return;
     }
     if (state.isCurrent()) {
       throw new IndexNotReadyException("building the index: it is ahead of the state");
@@ -138,23 +241,22 @@ final class PageSource implements ReportSource {
 
     @Override
     public boolean visitCandidate(ContractIndexes.Candidate candidate) {
+      return visitPosition(candidate.term(), candidate.key(), () -> findEntryWithTerm(candidate));
+    }
+
+    /** Returns false once the page has ended. */
+    boolean visitPosition(String term, ByteString key, Supplier<Optional<StateEntry>> entryReader) {
       // Every page visits one candidate at least, so that the cursor advances.
       if (hasVisitedCandidate && isBudgetSpent()) {
-        return endPage(candidate.term(), candidate.key());
+        return endPage(term, key);
       }
       hasVisitedCandidate = true;
-      StateReader.Row row = state.get(candidate.key().toByteArray());
-      StateEntry entry =
-          row == null
-              ? null
-              : new StateEntry(candidate.key().toStringUtf8(), row.value(), List.of());
-      if (entry == null
-          || !requireIndexes().hasTerm(entry.key(), entry.value(), candidate.term())
-          || !entryFilter.test(entry)) {
+      StateEntry entry = entryReader.get().filter(entryFilter).orElse(null);
+      if (entry == null) {
         return true;
       }
       if (entries.size() == rowLimit) {
-        return endPage(candidate.term(), candidate.key());
+        return endPage(term, key);
       }
       entries.add(entry);
       valueBytes += entry.value().length;

@@ -1,16 +1,22 @@
 package org.wuhollow.peer.report;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.math.BigInteger;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.Contract;
@@ -37,7 +43,10 @@ import org.wuhollow.protocol.ReportResponse;
 final class ReportRunner {
   static final int MAX_ROW_LIMIT = 1_000;
 
-  private static final int MAX_SCAN_ROWS = 10_000;
+  /** Only bundled contracts have reports, and each bounds its own scans. */
+  private static final int MAX_SCAN_ROWS = Integer.MAX_VALUE;
+
+  private static final int MAX_CACHED_INVARIANT_COUNT = 20_000;
 
   /** An attested answer must not depend on who asked for it. */
   private static final Organization ANONYMOUS = new Organization(0, "", Set.of());
@@ -45,6 +54,12 @@ final class ReportRunner {
   private final IndexEnvironment environment;
   private final InitialValues initialValues;
   private final InstantSource clock;
+  private final HistoryCache historyCache = new HistoryCache();
+  private final Cache<String, BigInteger> invariants =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_CACHED_INVARIANT_COUNT)
+          .expireAfterWrite(Duration.ofHours(1))
+          .build();
   private final Map<String, Contract> contractsByName = new HashMap<>();
   private final Map<Integer, ContractIndexes> indexesByContractId = new HashMap<>();
 
@@ -80,8 +95,13 @@ final class ReportRunner {
             definition.getId(), id -> new ContractIndexes(environment, id, contract.getIndexer()));
     var state =
         new HistoricalState(
-            snapshot, definition, cursor.height(), environment.blocks(), initialValues);
-    var source = new PageSource(state, indexes, cursor, request.getRowLimit());
+            snapshot,
+            definition,
+            cursor.height(),
+            environment.blocks(),
+            initialValues,
+            historyCache);
+    var source = new PageSource(state, indexes, invariants, cursor, request.getRowLimit());
     ByteString value =
         invokeHandler(
             snapshot,
@@ -104,9 +124,11 @@ final class ReportRunner {
       LedgerSnapshot snapshot, ReportCall call, long height, long blockTimeMs) {
     ContractDefinition definition = resolveDefinition(snapshot, call);
     var state =
-        new HistoricalState(snapshot, definition, height, environment.blocks(), initialValues);
+        new HistoricalState(
+            snapshot, definition, height, environment.blocks(), initialValues, historyCache);
     var source =
-        new PageSource(state, null, PageCursor.ofFirstPage(height, blockTimeMs), MAX_ROW_LIMIT);
+        new PageSource(
+            state, null, invariants, PageCursor.ofFirstPage(height, blockTimeMs), MAX_ROW_LIMIT);
     ByteString value =
         invokeHandler(
             snapshot,
@@ -201,20 +223,28 @@ final class ReportRunner {
   }
 
   private Contract resolveContract(ContractDefinition definition) {
-    Contract contract = contractsByName.get(definition.getName());
-    if (contract == null || !definition.getCodeHash().isEmpty()) {
-      throw createInvalidRequest("contract " + definition.getName() + " has no reports");
-    }
-    if (contract.getDescriptor().version() != definition.getVersion()) {
-      throw Status.UNAVAILABLE
-          .withDescription(
-              "the peer lacks version "
-                  + definition.getVersion()
-                  + " of contract "
-                  + definition.getName())
-          .asRuntimeException();
-    }
-    return contract;
+    return findContract(definition)
+        .orElseThrow(
+            () -> createInvalidRequest("contract " + definition.getName() + " has no reports"));
+  }
+
+  /**
+   * Returns the bundled contract of which {@code definition} is any version, an installed one
+   * included. An upgrade only appends functions, so two versions start with the same ones.
+   */
+  Optional<Contract> findContract(ContractDefinition definition) {
+    return Optional.ofNullable(contractsByName.get(definition.getName()))
+        .filter(
+            contract -> {
+              List<ContractFunction> functions = contract.getDescriptor().functions();
+              return IntStream.range(0, Math.min(functions.size(), definition.getFunctionsCount()))
+                  .allMatch(
+                      index ->
+                          functions
+                              .get(index)
+                              .name()
+                              .equals(definition.getFunctions(index).getName()));
+            });
   }
 
   private static Report resolveReport(Contract contract, ReportCall call) {

@@ -3,12 +3,14 @@ package org.wuhollow.system.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,10 +18,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.wuhollow.audit.AuditOptions;
 import org.wuhollow.audit.AuditReport;
 import org.wuhollow.audit.Auditor;
+import org.wuhollow.cli.governance.ReleaseUpgrade;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Outcome;
+import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ProofVerifier;
+import org.wuhollow.client.reader.ReportQuery;
 import org.wuhollow.client.reader.VerifiedProof;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.ClusterDirectory;
@@ -32,6 +38,7 @@ import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.system.TestCluster;
 
 /**
  * This release reads every fixture. When one fails, add a migration; never regenerate a released
@@ -78,7 +85,7 @@ final class FormatCompatibilityTest {
   @ParameterizedTest
   @MethodSource(ARCHIVES)
   void nodesStartFromTheirDataAndCommitMore(Path archive) throws Exception {
-    assertNetworkContinues(Fixture.unpackArchive(archive, directory));
+    assertNetworkContinues(Fixture.unpackArchive(archive, directory), /* hasAllBlocks= */ true);
   }
 
   @ParameterizedTest
@@ -100,7 +107,7 @@ final class FormatCompatibilityTest {
       Files.delete(peer.getInitialStateFile());
     }
 
-    assertNetworkContinues(fixture);
+    assertNetworkContinues(fixture, /* hasAllBlocks= */ false);
   }
 
   @Test
@@ -142,7 +149,8 @@ final class FormatCompatibilityTest {
         .hasMessageContaining("backup is 99");
   }
 
-  private static void assertNetworkContinues(Fixture fixture) throws Exception {
+  private static void assertNetworkContinues(Fixture fixture, boolean hasAllBlocks)
+      throws Exception {
     Fixture.Expectation expected = fixture.readExpectation();
     try (var network = new FixtureNetwork(fixture, Clock.systemUTC())) {
       network.startNodes();
@@ -151,13 +159,39 @@ final class FormatCompatibilityTest {
           .isEqualTo(expected.commitHash());
       assertThat(network.fetchHoldings()).isEqualTo(expected.holdings());
 
+      assertThat(network.fetchBalance()).isEqualTo(expected.depositCount() + ".00");
+
+      ReleaseUpgrade.upgradeCluster(fixture.getCluster(), _ -> {});
+      network.waitUntilAll(status -> status.height() > expected.height());
+      assertThat(network.fetchHoldings()).isEqualTo(expected.holdings());
       LedgerClient client = network.getClient();
+      NetworkConfiguration upgraded = client.refreshConfiguration().join();
       assertThat(client.submit(network.createDeposit(0)).join())
           .isInstanceOf(Outcome.AlreadyCommitted.class);
       assertThat(client.submit(network.createDeposit(expected.depositCount())).join())
           .isInstanceOf(Outcome.Committed.class);
       assertThat(network.fetchBalance()).isEqualTo((expected.depositCount() + 1) + ".00");
-      network.waitUntilAll(status -> status.height() > expected.height());
+      network.waitUntilAll(status -> status.height() > expected.height() + 1);
+      assertThat(upgraded.getRulesVersion()).isEqualTo(NetworkConfiguration.RULES_VERSION);
+      try (LedgerReader reader = network.openReader()) {
+        String serial =
+            new ObjectMapper().readTree(expected.holdings()).at("/rows/0/serial").asText();
+        String warehouse =
+            new ObjectMapper().readTree(expected.holdings()).at("/rows/0/warehouse").asText();
+        var _ =
+            ProofVerifier.verifyProof(
+                reader.exportReportProof(
+                    ReportQuery.of(
+                        "grain", "receipt", Map.of("warehouse", warehouse, "serial", serial))),
+                upgraded.getNetworkId());
+        if (hasAllBlocks) {
+          var _ =
+              ProofVerifier.verifyProof(
+                  reader.exportTransactionProof(
+                      Hash.fromHex(expected.firstDepositId()), TestCluster.TIMEOUT),
+                  upgraded.getNetworkId());
+        }
+      }
     }
     assertThat(Auditor.audit(AuditOptions.of(fixture.getCluster().path())).failures()).isEmpty();
   }

@@ -163,6 +163,7 @@ class GatewayScenarioTest {
     bank.commitCall("open_credit applicant=shipper1 beneficiary=trader1 credit=C1");
     trader.commitCall(
         "ship_lot warehouse=warehouse1 serial=30 shipper=shipper1 shipment=B1 destination=shipper1 destination_site=port");
+    shipper.commitCall("accept_shipment shipment=B1");
     String presentation =
         "present_documents bank=bank1 credit=C1 account=export shipper=shipper1 shipment=B1";
 
@@ -177,7 +178,7 @@ class GatewayScenarioTest {
     assertThat(getBalance("bank1", "trader1", "export")).isEqualTo("0.00");
 
     trader.commitCall(presentation);
-    bank.commitCall("decide_credit credit=C1 decision=honor");
+    bank.commitCall("decide_credit credit=C1 decision=honor presentation=2");
     bank.commitCall("close_credit credit=C1");
     shipper.commitCall(
         "deliver_shipment shipper=shipper1 shipment=B1 ticket=P1 serial=1 gross=126900");

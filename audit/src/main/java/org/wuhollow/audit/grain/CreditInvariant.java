@@ -1,0 +1,178 @@
+package org.wuhollow.audit.grain;
+
+import static org.wuhollow.audit.format.BadDataException.require;
+
+import java.math.BigDecimal;
+import java.util.Optional;
+import org.wuhollow.audit.grain.GrainRecords.Credit;
+import org.wuhollow.audit.grain.GrainRecords.CreditStatus;
+import org.wuhollow.audit.grain.GrainRecords.CreditTerms;
+import org.wuhollow.audit.grain.GrainRecords.TermsStatus;
+import org.wuhollow.audit.grain.GrainRecords.TitleStatus;
+import org.wuhollow.audit.state.StateValue;
+
+/** Letters of credit move cash and titles only as their terms say. */
+final class CreditInvariant {
+  private final Effects effects;
+
+  private CreditInvariant(Effects effects) {
+    this.effects = effects;
+  }
+
+  static void check(Effects effects) {
+    var invariant = new CreditInvariant(effects);
+    effects.findChange("credit-terms").ifPresent(invariant::checkTerms);
+    Optional<Effects.Change> credit = effects.findChange("credit");
+    credit.ifPresent(invariant::checkCredit);
+    require(
+        credit.isPresent()
+            == effects.isFunction(
+                "open_credit",
+                "present_documents",
+                "decide_credit",
+                "close_credit",
+                "reclaim_documents"),
+        "it changes the wrong number of credits");
+    Optional<Effects.Change> presentation = effects.findChange("presentation");
+    require(
+        presentation.isPresent()
+            == (effects.isFunction("present_documents") && !effects.isVersionOne()),
+        "exactly present_documents records a presentation");
+    presentation.ifPresent(
+        change ->
+            require(
+                change.getOrganizationId(2) == effects.proposal.organizationId(),
+                "it presents for another beneficiary"));
+  }
+
+  private void checkTerms(Effects.Change change) {
+    boolean isByApplicant = change.getOrganizationId(2) == effects.proposal.organizationId();
+    TermsStatus after = GrainRecords.decodeCreditTerms(change.after()).status();
+    if (change.before() == null) {
+      require(isByApplicant, "it sets terms for another organization than the caller");
+      require(
+          after == (effects.isVersionOne() ? TermsStatus.UNTRACKED : TermsStatus.REQUESTED),
+          "the terms are not created as a request");
+      return;
+    }
+    require(change.changesOnlyStatus(), "it changes more of the terms than their status");
+    TermsStatus before = GrainRecords.decodeCreditTerms(change.before()).status();
+    boolean wasUntracked = before == TermsStatus.UNTRACKED;
+    boolean isAllowed =
+        switch (after) {
+          case WITHDRAWN -> isByApplicant && (wasUntracked || before == TermsStatus.REQUESTED);
+          case OPEN ->
+              effects.isFunction("open_credit")
+                  && (wasUntracked || before == TermsStatus.REQUESTED);
+          case PAID ->
+              effects.isFunction("decide_credit")
+                  ? wasUntracked || before == TermsStatus.OPEN
+                  : isByApplicant && wasUntracked;
+          case UNTRACKED, REQUESTED -> false;
+        };
+    require(isAllowed, "the credit's terms must not go from " + before + " to " + after);
+  }
+
+  private void requireTermsChange() {
+    require(
+        effects.isVersionOne() || effects.findChange("credit-terms").isPresent(),
+        "the credit's terms do not record it");
+  }
+
+  private void checkCredit(Effects.Change change) {
+    int bankId = Integer.parseInt(change.segments().get(1));
+    String name = change.segments().getLast();
+    Credit credit = GrainRecords.decodeCredit(change.after());
+    CreditTerms terms =
+        GrainRecords.decodeCreditTerms(
+            effects.getRecord(
+                "credit-terms/"
+                    + bankId
+                    + "/"
+                    + credit.applicantId()
+                    + "/"
+                    + credit.beneficiaryId()
+                    + "/"
+                    + name));
+    Credit before = change.before() == null ? null : GrainRecords.decodeCredit(change.before());
+    require(
+        terms.status() != TermsStatus.WITHDRAWN && terms.status() != TermsStatus.REQUESTED,
+        "the credit's terms are withdrawn, or were never opened");
+    require(
+        before == null
+            || (before.applicantId() == credit.applicantId()
+                && before.beneficiaryId() == credit.beneficiaryId()),
+        "the credit's parties change");
+    require(
+        effects.proposal.organizationId()
+            == (credit.status() == CreditStatus.PRESENTED || effects.isFunction("reclaim_documents")
+                ? credit.beneficiaryId()
+                : bankId),
+        "the caller is not entitled to change the credit");
+    CreditStatus previous = before == null ? null : before.status();
+    boolean isExpired = effects.proposal.timestampMs() >= terms.expiryMs();
+    boolean isAllowed =
+        switch (credit.status()) {
+          case OPEN -> previous == null || previous == CreditStatus.PRESENTED;
+          case PRESENTED -> previous == CreditStatus.OPEN && !isExpired;
+          case HONORED -> previous == CreditStatus.PRESENTED;
+          case CLOSED ->
+              previous == CreditStatus.HONORED || (previous == CreditStatus.OPEN && isExpired);
+        };
+    require(
+        isAllowed,
+        "the credit must not go from " + previous + " to " + credit.status() + " at this time");
+    require(
+        (previous == CreditStatus.PRESENTED)
+            == effects.isFunction("decide_credit", "reclaim_documents"),
+        "exactly a presentation is decided");
+    require(
+        !effects.isFunction("reclaim_documents")
+            || (isExpired && credit.status() == CreditStatus.OPEN),
+        "a title is reclaimed before the expiry, or against payment");
+    if (previous == null) {
+      requireTermsChange();
+    } else if (previous == CreditStatus.PRESENTED) {
+      checkDecision(bankId, name, credit, terms);
+    }
+  }
+
+  private void checkDecision(int bankId, String name, Credit credit, CreditTerms terms) {
+    require(effects.titleChanges.size() == 1, "it does not change exactly one title");
+    Effects.TitleChange title = effects.titleChanges.getFirst();
+    GrainRecords.Title presented = title.before();
+    require(
+        presented != null
+            && presented.status() == TitleStatus.PRESENTED
+            && presented.holderId() == credit.beneficiaryId()
+            && presented.agreement().equals(name),
+        "the title is not presented under the credit");
+    StateValue signed =
+        effects.findRecord("presentation/" + bankId + "/" + credit.beneficiaryId() + "/" + name);
+    require(
+        signed == null
+            || !effects.isFunction("decide_credit")
+            || GrainRecords.decodePresentationNumber(signed)
+                == new BigDecimal(effects.findArgument("presentation").orElse("1")).intValueExact(),
+        "it decides on another presentation than it names");
+    int holderId = title.after().holderId();
+    if (credit.status() == CreditStatus.HONORED) {
+      require(
+          holderId == credit.applicantId() || holderId == bankId,
+          "the title goes to neither the applicant nor the bank");
+      if (holderId != bankId) {
+        requireTermsChange();
+      }
+      effects.requirePayment(
+          bankId,
+          holderId,
+          credit.beneficiaryId(),
+          terms.amount(),
+          "the title's new holder does not pay the beneficiary the credit's amount");
+    } else {
+      require(
+          holderId == credit.beneficiaryId() && effects.cashDeltas.isEmpty(),
+          "a refusal moves the title or cash");
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package org.wuhollow.audit.grain;
+
+import static org.wuhollow.audit.format.BadDataException.require;
+
+import java.math.BigDecimal;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.grain.GrainRecords.Collateral;
+import org.wuhollow.audit.grain.GrainRecords.Loan;
+import org.wuhollow.audit.grain.GrainRecords.LoanStatus;
+import org.wuhollow.audit.grain.GrainRecords.LoanTerms;
+import org.wuhollow.audit.grain.GrainRecords.Money;
+import org.wuhollow.audit.grain.GrainRecords.TermsStatus;
+import org.wuhollow.audit.grain.GrainRecords.TitleStatus;
+
+/** A loan moves cash and receipts only as its terms say, and each of its steps happens once. */
+final class LoanInvariant {
+  private final Effects effects;
+  private final int bankId;
+  private final int borrowerId;
+  private final String name;
+  private final LoanTerms before;
+  private final LoanTerms after;
+
+  private LoanInvariant(Effects effects, Effects.Change change) {
+    this.effects = effects;
+    boolean isTerms = change.getKeyType().equals("loan-terms");
+    bankId = change.getOrganizationId(1);
+    borrowerId =
+        isTerms
+            ? change.getOrganizationId(2)
+            : GrainRecords.decodeLoan(change.after()).borrowerId();
+    name = change.segments().getLast();
+    after =
+        GrainRecords.decodeLoanTerms(
+            isTerms
+                ? change.after()
+                : effects.getRecord("loan-terms/" + bankId + "/" + borrowerId + "/" + name));
+    before =
+        isTerms && change.before() != null ? GrainRecords.decodeLoanTerms(change.before()) : after;
+  }
+
+  static void check(Effects effects) {
+    Optional<Effects.Change> terms = effects.findChange("loan-terms");
+    Optional<Effects.Change> change = terms.or(() -> effects.findChange("loan"));
+    require(
+        change.isPresent() == effects.function.getParameterNamesList().contains("loan"),
+        "it changes the wrong number of loans");
+    if (change.isPresent()) {
+      require(
+          (terms.isPresent() && terms.get().before() == null) == effects.isFunction("request_loan"),
+          "exactly request_loan creates terms");
+      new LoanInvariant(effects, change.get()).checkFunction();
+    }
+  }
+
+  private void checkFunction() {
+    require(
+        after.principal().equals(before.principal())
+            && after.interest() == before.interest()
+            && after.maturityMs() == before.maturityMs()
+            && after.account().equals(before.account()),
+        "it changes the loan's amounts, maturity or account");
+    require(
+        effects.proposal.organizationId()
+            == (effects.isFunction("open_loan", "enforce_loan", "approve_collateral_change")
+                ? bankId
+                : borrowerId),
+        "the caller is not entitled to change the loan");
+    require(
+        after
+                .collateral()
+                .equals(
+                    effects.isFunction("approve_collateral_change")
+                        ? before.progress().proposed()
+                        : before.collateral())
+            && !after.collateral().isEmpty(),
+        "the collateral is not the one that the borrower requested");
+    switch (effects.function.getName()) {
+      case "open_loan" -> checkOpening();
+      case "repay_loan" -> checkRepayment();
+      case "enforce_loan" -> checkEnforcement();
+      case "request_collateral_change", "approve_collateral_change" -> checkAmendment();
+      default -> checkRequest();
+    }
+  }
+
+  private void checkRequest() {
+    require(effects.findChange("loan").isEmpty(), "a request changes the loan's status");
+    boolean marksOldLoan =
+        before.status() == TermsStatus.UNTRACKED && after.status() == TermsStatus.PAID;
+    if (!marksOldLoan) {
+      requireTermsTransition(
+          TermsStatus.REQUESTED,
+          effects.isFunction("request_loan") ? TermsStatus.REQUESTED : TermsStatus.WITHDRAWN);
+    }
+  }
+
+  private void checkOpening() {
+    requireTermsTransition(TermsStatus.REQUESTED, TermsStatus.OPEN);
+    requireStatusTransition(LoanStatus.OPEN);
+    effects.requirePayment(
+        bankId, bankId, borrowerId, after.principal(), "the bank does not pay the principal");
+    checkCollateral(List.of(), after.collateral(), borrowerId);
+  }
+
+  private void checkRepayment() {
+    long total = Math.addExact(after.principal().minorUnits(), after.interest());
+    long repaid = effects.isVersionOne() ? total : after.progress().repaid();
+    long amount = repaid - before.progress().repaid();
+    require(
+        amount > 0 && repaid <= total,
+        "the repaid amount does not rise, or exceeds principal and interest");
+    requireTermsTransition(TermsStatus.OPEN, repaid == total ? TermsStatus.PAID : TermsStatus.OPEN);
+    if (repaid == total) {
+      requireStatusTransition(LoanStatus.REPAID);
+    } else {
+      require(effects.findChange("loan").isEmpty(), "a partial repayment ends the loan");
+    }
+    effects.requirePayment(
+        bankId,
+        borrowerId,
+        bankId,
+        new Money(after.principal().currency(), amount),
+        "the borrower does not pay what the loan records as repaid");
+    checkCollateral(
+        after.collateral(), repaid == total ? List.of() : after.collateral(), borrowerId);
+  }
+
+  private void checkEnforcement() {
+    requireTermsTransition(TermsStatus.OPEN, before.status());
+    requireStatusTransition(LoanStatus.ENFORCED);
+    require(
+        effects.proposal.timestampMs() >= after.maturityMs(),
+        "the loan is enforced before its maturity");
+    checkCollateral(after.collateral(), List.of(), bankId);
+  }
+
+  private void checkAmendment() {
+    requireTermsTransition(TermsStatus.OPEN, TermsStatus.OPEN);
+    require(effects.findChange("loan").isEmpty(), "an amendment changes the loan's status");
+    effects
+        .findArgument("amendment")
+        .ifPresent(
+            number ->
+                require(
+                    new BigDecimal(number).intValueExact() == before.progress().amendmentNumber(),
+                    "it approves another amendment than it names"));
+    checkCollateral(before.collateral(), after.collateral(), borrowerId);
+  }
+
+  private void requireTermsTransition(TermsStatus expectedBefore, TermsStatus expectedAfter) {
+    require(
+        (before.status() == expectedBefore || before.status() == TermsStatus.UNTRACKED)
+            && (after.status() == expectedAfter
+                || (effects.isVersionOne() && after.status() == TermsStatus.UNTRACKED)),
+        "the loan's terms must not go from " + before.status() + " to " + after.status());
+    require(
+        after.progress().repaid() == before.progress().repaid() || effects.isFunction("repay_loan"),
+        "the repaid amount changes");
+  }
+
+  private void requireStatusTransition(LoanStatus expectedStatus) {
+    Effects.Change change =
+        effects
+            .findChange("loan")
+            .orElseThrow(() -> new BadDataException("it does not change the loan's status"));
+    Loan previous = change.before() == null ? null : GrainRecords.decodeLoan(change.before());
+    require(
+        change.key().equals("loan/" + bankId + "/" + name)
+            && GrainRecords.decodeLoan(change.after()).equals(new Loan(expectedStatus, borrowerId)),
+        "the loan does not become " + expectedStatus);
+    require(
+        Objects.equals(
+            previous,
+            expectedStatus == LoanStatus.OPEN ? null : new Loan(LoanStatus.OPEN, borrowerId)),
+        "a loan is opened twice, or ends without being open");
+  }
+
+  private void checkCollateral(
+      List<Collateral> oldItems, List<Collateral> newItems, int newHolderId) {
+    Set<String> newKeys = buildKeys(newItems);
+    Set<String> priorPledges = buildKeys(before.progress().priorPledges());
+    Set<String> securingKeys = new HashSet<>(buildKeys(oldItems));
+    for (Effects.TitleChange change : effects.titleChanges) {
+      String key = change.change().key();
+      boolean isAdded = newKeys.contains(key);
+      require(
+          isAdded ? securingKeys.add(key) : securingKeys.remove(key),
+          "it changes other receipts than the loan's collateral");
+      GrainRecords.Title pledged = isAdded ? change.after() : change.before();
+      require(
+          pledged != null
+              && pledged.status() == TitleStatus.PLEDGED
+              && pledged.bankId() == bankId
+              && pledged.holderId() == borrowerId
+              && pledged.agreement().equals(name),
+          "a receipt is not pledged for the loan");
+      require(change.after().holderId() == newHolderId, "the collateral goes to the wrong holder");
+      boolean staysPledged = priorPledges.contains(key) && !effects.isFunction("enforce_loan");
+      require(
+          isAdded
+              || (change.after().bankId() == (staysPledged ? bankId : 0)
+                  && change.after().agreement().isEmpty()),
+          "a released receipt does not get its earlier holding");
+    }
+    require(securingKeys.equals(newKeys), "it changes other receipts than the loan's collateral");
+  }
+
+  private static Set<String> buildKeys(List<Collateral> items) {
+    return items.stream().map(Collateral::buildKey).collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,43 @@
+package org.wuhollow.contract;
+
+import java.util.Optional;
+import java.util.ServiceLoader;
+
+/**
+ * Decodes a contract's changes for display, without any state. Keys exclude the contract ID's byte.
+ * Each method returns nothing for a key or value that it cannot decode.
+ */
+public interface RecordFormatter {
+  /** Decodes nothing. */
+  RecordFormatter NONE = new RecordFormatter() {};
+
+  /**
+   * Returns the formatter of the contract on the class path that has this name, or {@link #NONE}.
+   */
+  static RecordFormatter load(String contractName) {
+    for (Contract contract : ServiceLoader.load(Contract.class)) {
+      if (contract.getDescriptor().name().equals(contractName)) {
+        return contract.getRecordFormatter();
+      }
+    }
+    return NONE;
+  }
+
+  /** Returns the record as a JSON object. */
+  default Optional<String> formatValue(String key, byte[] value, OrganizationNames names) {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns a JSON object that names the record, and has {@code delta} in the units of arguments.
+   */
+  default Optional<String> formatDelta(String key, long amount, OrganizationNames names) {
+    return Optional.empty();
+  }
+
+  /** Returns the message for a delta of {@code amount} that would leave its bounds. */
+  default Optional<String> describeBoundsViolation(
+      String key, long amount, OrganizationNames names) {
+    return Optional.empty();
+  }
+}

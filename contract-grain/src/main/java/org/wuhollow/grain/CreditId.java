@@ -1,0 +1,74 @@
+package org.wuhollow.grain;
+
+import java.util.Optional;
+import org.wuhollow.grain.model.Credit;
+import org.wuhollow.grain.model.CreditTerms;
+import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.Holding;
+import org.wuhollow.grain.model.SignedPresentation;
+import org.wuhollow.grain.model.TitleStatus;
+
+/** Names a letter of credit or a request for one, and reads its records. */
+record CreditId(int bankId, int applicantId, int beneficiaryId, String name) {
+  /** Returns the bank's status record for {@code name}, whoever its parties are. */
+  static Optional<Credit> findOpened(GrainState state, int bankId, String name) {
+    return state.findRecord(GrainKeys.buildCreditKey(bankId, name), Credit::decode);
+  }
+
+  String buildTermsKey() {
+    return GrainKeys.buildCreditTermsKey(bankId, applicantId, beneficiaryId, name);
+  }
+
+  String buildStatusKey() {
+    return GrainKeys.buildCreditKey(bankId, name);
+  }
+
+  String buildPresentationKey() {
+    return GrainKeys.buildPresentationKey(bankId, beneficiaryId, name);
+  }
+
+  /** Returns the holding of a title that is presented under the credit. */
+  Holding toPresentedHolding() {
+    return new Holding(beneficiaryId, TitleStatus.PRESENTED, bankId, name);
+  }
+
+  Optional<Credit> findCredit(GrainState state) {
+    return findOpened(state, bankId, name)
+        .filter(
+            credit ->
+                credit.applicantId() == applicantId && credit.beneficiaryId() == beneficiaryId);
+  }
+
+  Optional<SignedPresentation> findPresentation(GrainState state) {
+    return state.findRecord(buildPresentationKey(), SignedPresentation::decode);
+  }
+
+  CreditTerms getTerms(GrainState state) {
+    return CreditTerms.decode(
+        state.getValue(
+            buildTermsKey(),
+            () ->
+                "a request of "
+                    + state.getName(applicantId)
+                    + " for "
+                    + describeCredit(state)
+                    + " in favor of "
+                    + state.getName(beneficiaryId)));
+  }
+
+  String describeCredit(GrainState state) {
+    return state.describeRecord("credit", bankId, name);
+  }
+
+  /** Consults the bank's record only for what the terms do not record. */
+  String formatStatus(GrainState state, CreditTerms terms) {
+    Optional<String> bankStatus =
+        findCredit(state).map(Credit::status).map(GrainState::formatConstant);
+    return switch (terms.status()) {
+      case UNTRACKED -> bankStatus.orElse("requested");
+      case OPEN -> bankStatus.orElse("open");
+      case PAID -> bankStatus.filter("closed"::equals).orElse("honored");
+      case REQUESTED, WITHDRAWN -> GrainState.formatConstant(terms.status());
+    };
+  }
+}

@@ -1,0 +1,136 @@
+package org.wuhollow.grain;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.report.CommittedEffects;
+import org.wuhollow.grain.model.Commodity;
+import org.wuhollow.grain.model.GrainKeys;
+
+/**
+ * Checks that a valid transaction changed each record that its arguments name, and that each party
+ * that must endorse it did. Both hold in every version of the contract.
+ */
+record EffectsCheck(Request request, CommittedEffects effects) {
+  private static final List<String> PARTY_PARAMETERS =
+      List.of("owner", "to", "borrower", "new_holder", "bank");
+
+  /** These name a party that endorses only a later transaction. */
+  private static final Set<String> PREPARING_FUNCTIONS =
+      Set.of("offer_trade", "set_correspondent", "request_correction");
+
+  private static final List<String> AGREEMENT_PARAMETERS =
+      List.of("loan", "credit", "correction", "reversal");
+
+  void checkEffects() {
+    GrainArguments arguments = request.arguments();
+    listExpectedKeys().forEach(key -> requireChange(key, key::equals));
+    for (String parameter : AGREEMENT_PARAMETERS) {
+      if (isGiven(parameter)) {
+        requireAgreementChange(parameter);
+      }
+    }
+    if (effects.function().equals("settle_trade")) {
+      String suffix =
+          "/"
+              + getCallerId()
+              + "/"
+              + arguments.getCurrency()
+              + "/"
+              + arguments.getIdentifier("account");
+      requireChange(
+          "the buyer's account", key -> key.startsWith("account/") && key.endsWith(suffix));
+    }
+    if (effects.function().equals("decide_credit") || effects.function().equals("enforce_loan")) {
+      requireChange("a title", key -> key.startsWith("receipt/") || key.startsWith("shipment/"));
+    }
+    for (String parameter : PARTY_PARAMETERS) {
+      if (isGiven(parameter)
+          && !PREPARING_FUNCTIONS.contains(effects.function())
+          && !effects.endorserIds().contains(arguments.getOrganizationId(parameter))) {
+        throw new ContractRejection(
+            "it lacks the endorsement of "
+                + request.state().getName(arguments.getOrganizationId(parameter)));
+      }
+    }
+  }
+
+  private List<String> listExpectedKeys() {
+    GrainArguments arguments = request.arguments();
+    int warehouseId = getPartyId("warehouse");
+    return switch (effects.function()) {
+      case "register_site" ->
+          List.of(GrainKeys.buildSiteKey(warehouseId, arguments.getIdentifier("site")));
+      case "adjust_stock" ->
+          List.of(
+              GrainKeys.buildBalanceKey(
+                  warehouseId,
+                  arguments.getIdentifier("site"),
+                  arguments.getConstant("commodity", Commodity.class)));
+      case "open_account", "deposit_cash", "withdraw_cash" ->
+          List.of(
+              GrainKeys.buildAccountKey(
+                  getPartyId("bank"),
+                  getPartyId("owner"),
+                  arguments.getCurrency(),
+                  arguments.getIdentifier("account")));
+      case "set_correspondent" ->
+          List.of(
+              GrainKeys.buildCorrespondentKey(
+                  getCallerId(), arguments.getOrganizationId("bank"), arguments.getCurrency()));
+      case "merge_receipts" ->
+          arguments.getDistinctList(
+              "serials", item -> GrainKeys.buildReceiptKey(warehouseId, item.getSerial("serials")));
+      case "request_correction" -> List.of();
+      default -> listTitleKeys(warehouseId);
+    };
+  }
+
+  private List<String> listTitleKeys(int warehouseId) {
+    if (isGiven("shipment")) {
+      return List.of(
+          GrainKeys.buildShipmentKey(
+              getPartyId("shipper"), request.arguments().getIdentifier("shipment")));
+    }
+    if (isGiven("serial")) {
+      return List.of(
+          GrainKeys.buildReceiptKey(warehouseId, request.arguments().getSerial("serial")));
+    }
+    if (AGREEMENT_PARAMETERS.stream().noneMatch(this::isGiven)) {
+      throw new ContractRejection("its arguments name no record");
+    }
+    return List.of();
+  }
+
+  private void requireAgreementChange(String kind) {
+    String name = request.arguments().getIdentifier(kind);
+    int issuerId = getPartyId(kind.equals("correction") ? "warehouse" : "bank");
+    requireChange(
+        request.state().describeRecord(kind, issuerId, name),
+        key ->
+            (key.startsWith(kind + "/" + issuerId + "/")
+                    || key.startsWith(kind + "-terms/" + issuerId + "/"))
+                && key.endsWith("/" + name));
+  }
+
+  private void requireChange(String description, Predicate<String> isExpectedKey) {
+    if (effects.changedKeys().stream().noneMatch(isExpectedKey)) {
+      throw new ContractRejection("it did not change " + description);
+    }
+  }
+
+  private boolean isGiven(String parameter) {
+    return request.context().getArguments().getParameterNames().contains(parameter)
+        && request.arguments().isPresent(parameter);
+  }
+
+  /** A function without the parameter is called by that party. */
+  private int getPartyId(String parameter) {
+    return isGiven(parameter) ? request.arguments().getOrganizationId(parameter) : getCallerId();
+  }
+
+  private int getCallerId() {
+    return request.context().getCaller().organization().id();
+  }
+}

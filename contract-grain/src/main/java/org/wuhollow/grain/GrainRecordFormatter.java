@@ -1,0 +1,167 @@
+package org.wuhollow.grain;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.wuhollow.contract.IntegerValues;
+import org.wuhollow.contract.OrganizationNames;
+import org.wuhollow.contract.RecordFormatter;
+import org.wuhollow.grain.model.Correction;
+import org.wuhollow.grain.model.Correspondent;
+import org.wuhollow.grain.model.Credit;
+import org.wuhollow.grain.model.CreditTerms;
+import org.wuhollow.grain.model.Loan;
+import org.wuhollow.grain.model.LoanTerms;
+import org.wuhollow.grain.model.Lot;
+import org.wuhollow.grain.model.Money;
+import org.wuhollow.grain.model.Receipt;
+import org.wuhollow.grain.model.Reversal;
+import org.wuhollow.grain.model.Shipment;
+import org.wuhollow.grain.model.SignedPresentation;
+import org.wuhollow.grain.model.Site;
+import org.wuhollow.grain.model.TermsStatus;
+import org.wuhollow.grain.model.Weights;
+
+/**
+ * Decodes changed records for events and transaction pages. Each object has the key's {@code kind}.
+ */
+final class GrainRecordFormatter implements RecordFormatter {
+  @Override
+  public Optional<String> formatValue(String key, byte[] value, OrganizationNames names) {
+    return formatRecord(key, names, writer -> writeValue(writer, key, value));
+  }
+
+  @Override
+  public Optional<String> formatDelta(String key, long amount, OrganizationNames names) {
+    KeySegments segments = KeySegments.parse(key);
+    return switch (segments.getType()) {
+      case "account" ->
+          formatRecord(key, names, writer -> writer.writeAccount(segments, "delta", amount));
+      case "balance" ->
+          formatRecord(key, names, writer -> writer.writeStock(segments, "delta", amount));
+      default -> Optional.empty();
+    };
+  }
+
+  @Override
+  public Optional<String> describeBoundsViolation(
+      String key, long amount, OrganizationNames names) {
+    KeySegments segments = KeySegments.parse(key);
+    try {
+      int issuerId = segments.getOrganizationId(1);
+      return switch (segments.getType()) {
+        case "account" ->
+            Optional.of(
+                (amount < 0 ? "insufficient funds in " : "overflow in ")
+                    + GrainState.describeAccount(
+                        names,
+                        issuerId,
+                        segments.getOrganizationId(2),
+                        segments.getText(3),
+                        segments.getName())
+                    + ": it cannot change by "
+                    + new Money(segments.getText(3), amount));
+        case "balance" ->
+            Optional.of(
+                (amount < 0 ? "insufficient stock of " : "overflow in the stock of ")
+                    + segments.getName()
+                    + " at site "
+                    + names.getName(issuerId)
+                    + "/"
+                    + segments.getText(2)
+                    + ": it cannot change by "
+                    + Weights.formatWeight(amount));
+        default -> Optional.empty();
+      };
+    } catch (IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static Optional<String> formatRecord(
+      String key, OrganizationNames names, Consumer<RecordJson> fields) {
+    try {
+      byte[] json =
+          JsonObject.encode(
+              object -> {
+                object.putText("kind", KeySegments.parse(key).getType());
+                fields.accept(new RecordJson(names, object));
+              });
+      return Optional.of(new String(json, UTF_8));
+    } catch (IllegalArgumentException | ArithmeticException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static void writeValue(RecordJson writer, String key, byte[] value) {
+    KeySegments segments = KeySegments.parse(key);
+    int issuerId = segments.getOrganizationId(1);
+    switch (segments.getType()) {
+      case "site" -> {
+        writer.writeOrganization("warehouse", issuerId);
+        writer.writeSite(segments.getName(), Site.decode(value));
+      }
+      case "balance", "adjustment" ->
+          writer.writeStock(segments, "quantity", IntegerValues.decode(value));
+      case "account" -> writer.writeAccount(segments, "balance", IntegerValues.decode(value));
+      case "lot" -> writer.writeLot(key, Lot.decode(value));
+      case "receipt" -> {
+        Receipt receipt = Receipt.decode(value);
+        writer.writeReceipt(segments.toReceiptTitle(), receipt, receipt.memos().inlineMemo());
+      }
+      case "memo" -> {
+        writer.writeTitle(segments.toReceiptTitle());
+        writer.json().putText("memo", new String(value, UTF_8));
+      }
+      case "shipment" -> writer.writeShipment(segments.toShipmentTitle(), Shipment.decode(value));
+      case "correction" -> writer.writeCorrection(segments, Correction.decode(value));
+      default -> writeBankRecord(writer, segments, value);
+    }
+  }
+
+  private static void writeBankRecord(RecordJson writer, KeySegments key, byte[] value) {
+    int bankId = key.getOrganizationId(1);
+    switch (key.getType()) {
+      case "reversal" -> writer.writeReversal(key, Reversal.decode(value));
+      case "correspondent" -> writer.writeCorrespondent(key, Correspondent.decode(value));
+      case "loan-terms" -> {
+        LoanTerms terms = LoanTerms.decode(value);
+        writer.writeLoanTerms(key.toLoanId(), terms, formatStatus(terms.status(), "repaid"));
+      }
+      case "credit-terms" -> {
+        CreditTerms terms = CreditTerms.decode(value);
+        writer.writeCreditTerms(key.toCreditId(), terms, formatStatus(terms.status(), "honored"));
+      }
+      case "loan" -> {
+        Loan loan = Loan.decode(value);
+        writer.writeLoanStatus(
+            new LoanId(bankId, loan.borrowerId(), key.getName()),
+            GrainState.formatConstant(loan.status()));
+      }
+      case "credit" -> {
+        Credit credit = Credit.decode(value);
+        writer.writeCreditStatus(
+            new CreditId(bankId, credit.applicantId(), credit.beneficiaryId(), key.getName()),
+            GrainState.formatConstant(credit.status()));
+        writer.json().putTexts("discrepancies", credit.discrepancies());
+      }
+      case "presentation" -> {
+        SignedPresentation signed = SignedPresentation.decode(value);
+        writer.writeCreditStatus(
+            new CreditId(bankId, signed.applicantId(), key.getOrganizationId(2), key.getName()),
+            "presented");
+        writer.writePresentation(signed);
+      }
+      default -> throw new IllegalArgumentException("key type " + key.getType() + " is unknown");
+    }
+  }
+
+  private static String formatStatus(TermsStatus status, String paidName) {
+    return switch (status) {
+      case UNTRACKED, REQUESTED -> "requested";
+      case PAID -> paidName;
+      case OPEN, WITHDRAWN -> GrainState.formatConstant(status);
+    };
+  }
+}

@@ -1,0 +1,187 @@
+package org.wuhollow.grain;
+
+import java.math.BigInteger;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.StateEntry;
+import org.wuhollow.contract.report.ReportSource;
+import org.wuhollow.grain.model.Commodity;
+import org.wuhollow.grain.model.Goods;
+import org.wuhollow.grain.model.Receipt;
+import org.wuhollow.grain.model.Shipment;
+import org.wuhollow.grain.model.WeightUnit;
+import org.wuhollow.grain.model.Weights;
+
+/** Reports on the titles in force. They omit a record that lacks its holder's guard. */
+final class HoldingReports {
+  private static final int MAX_TOTALED_TITLE_COUNT = 200_000;
+
+  private enum Flag {
+    TRUE,
+    FALSE
+  }
+
+  private enum Kind {
+    RECEIPT,
+    SHIPMENT
+  }
+
+  private record TermQuery(String prefix, Predicate<String> filter) {}
+
+  private record Load(Goods goods, long quantity, boolean isInForce) {
+    static Load decode(StateEntry entry) {
+      if (entry.key().startsWith(GrainIndexer.RECEIPT_PREFIX)) {
+        Receipt receipt = GrainState.decodeReceipt(entry);
+        return new Load(
+            receipt.goods(), receipt.quantity(), receipt.holding().status().isInForce());
+      }
+      Shipment shipment = GrainState.decodeShipment(entry);
+      return new Load(
+          shipment.goods(), shipment.quantity(), shipment.holding().status().isInForce());
+    }
+  }
+
+  private static final class CommodityTotal {
+    private final Map<WeightUnit, BigInteger> weights = new EnumMap<>(WeightUnit.class);
+    private int titleCount;
+    private final Map<Shortfalls.Stock, Integer> receiptCountsByStock = new HashMap<>();
+
+    void addLoad(StateEntry entry, Load load) {
+      if (++titleCount > MAX_TOTALED_TITLE_COUNT) {
+        throw new ContractRejection(
+            "more than "
+                + MAX_TOTALED_TITLE_COUNT
+                + " titles of one commodity match; give the argument holder, warehouse or site");
+      }
+      weights.merge(load.goods().unit(), BigInteger.valueOf(load.quantity()), BigInteger::add);
+      Shortfalls.findStock(entry)
+          .ifPresent(stock -> receiptCountsByStock.merge(stock, 1, Integer::sum));
+    }
+
+    int countShortReceipts(Shortfalls shortfalls) {
+      return receiptCountsByStock.entrySet().stream()
+          .filter(count -> shortfalls.computeExcess(count.getKey()).signum() > 0)
+          .mapToInt(Map.Entry::getValue)
+          .sum();
+    }
+  }
+
+  private HoldingReports() {}
+
+  static void listHoldings(Request request, ReportSource source, JsonObject json) {
+    writeTitles(request, source, parseQuery(request.arguments()), _ -> true, json);
+  }
+
+  static void listTotals(Request request, ReportSource source, JsonObject json) {
+    TermQuery query = parseQuery(request.arguments());
+    var shortfalls = new Shortfalls(source);
+    Map<Commodity, CommodityTotal> totals = new EnumMap<>(Commodity.class);
+    source.forEachEntry(
+        query.prefix(),
+        query.filter(),
+        entry -> {
+          Load load = Load.decode(entry);
+          if (load.isInForce()) {
+            totals
+                .computeIfAbsent(load.goods().commodity(), _ -> new CommodityTotal())
+                .addLoad(entry, load);
+          }
+        });
+    json.putObjects(
+        "rows",
+        List.copyOf(totals.entrySet()),
+        (total, row) -> {
+          row.putText("commodity", total.getKey().getName());
+          row.putNumber("count", total.getValue().titleCount, 0);
+          row.putText(
+              "bushels",
+              Weights.sumBushels(total.getValue().weights, total.getKey()).toPlainString());
+          row.putNumber("shortfall_count", total.getValue().countShortReceipts(shortfalls), 0);
+        });
+  }
+
+  static void listOffers(Request request, ReportSource source, JsonObject json) {
+    String term =
+        GrainIndexer.buildOfferTerm(GrainReports.getOrganizationIdOrCaller(request, "buyer"));
+    writeTitles(
+        request,
+        source,
+        new TermQuery(term, _ -> true),
+        entry ->
+            !request.hasPassed(
+                Objects.requireNonNull(Receipt.decode(entry.value()).offer()).expiryMs()),
+        json);
+  }
+
+  static void listCollateral(Request request, ReportSource source, JsonObject json) {
+    String prefix =
+        GrainIndexer.buildCollateralPrefix(GrainReports.getOrganizationIdOrCaller(request, "bank"))
+            + (request.arguments().isPresent("holder")
+                ? request.arguments().getOrganizationId("holder") + "/"
+                : "");
+    writeTitles(request, source, new TermQuery(prefix, _ -> true), _ -> true, json);
+  }
+
+  private static TermQuery parseQuery(GrainArguments arguments) {
+    String prefix = GrainIndexer.HOLDING_PREFIX;
+    Predicate<GrainIndexer.HoldingTerm> filter = _ -> true;
+    if (arguments.isPresent("warehouse")) {
+      prefix += arguments.getOrganizationId("warehouse") + "/";
+    }
+    if (arguments.isPresent("site")) {
+      String site = arguments.getIdentifier("site");
+      prefix += arguments.isPresent("warehouse") ? site + "/" : "";
+      filter = filter.and(term -> !term.isShipment() && term.site().equals(site));
+    }
+    if (arguments.isPresent("kind")) {
+      boolean isShipment = arguments.getConstant("kind", Kind.class) == Kind.SHIPMENT;
+      filter = filter.and(term -> term.isShipment() == isShipment);
+    }
+    if (arguments.isPresent("commodity")) {
+      String commodity = arguments.getConstant("commodity", Commodity.class).getName();
+      filter = filter.and(term -> term.commodity().equals(commodity));
+    }
+    if (arguments.isPresent("holder")) {
+      int holderId = arguments.getOrganizationId("holder");
+      filter = filter.and(term -> term.holderId() == holderId);
+    }
+    if (arguments.isPresent("pledged")) {
+      boolean isPledged = arguments.getConstant("pledged", Flag.class) == Flag.TRUE;
+      filter = filter.and(term -> (term.bankId() != 0) == isPledged);
+    }
+    if (arguments.isPresent("bank")) {
+      int bankId = arguments.getOrganizationId("bank");
+      filter = filter.and(term -> term.bankId() == bankId);
+    }
+    Predicate<GrainIndexer.HoldingTerm> termFilter = filter;
+    return new TermQuery(prefix, term -> termFilter.test(GrainIndexer.HoldingTerm.parse(term)));
+  }
+
+  private static void writeTitles(
+      Request request,
+      ReportSource source,
+      TermQuery query,
+      Predicate<StateEntry> entryFilter,
+      JsonObject json) {
+    var shortfalls = new Shortfalls(source);
+    json.putObjects(
+        "rows",
+        source.findEntries(
+            query.prefix(),
+            query.filter(),
+            entryFilter.and(entry -> Load.decode(entry).isInForce())),
+        (entry, row) -> {
+          RecordQueries.writeTitleEntry(request.state(), entry, row);
+          BigInteger shortfall =
+              Shortfalls.findStock(entry).map(shortfalls::computeExcess).orElse(BigInteger.ZERO);
+          if (shortfall.signum() > 0) {
+            row.putWeight("site_shortfall", shortfall);
+          }
+        });
+  }
+}

@@ -1,0 +1,54 @@
+package org.wuhollow.grain;
+
+import java.util.List;
+import java.util.Locale;
+import org.wuhollow.grain.model.Commodity;
+import org.wuhollow.grain.model.Title;
+
+/** A key, split at '/'. Accessors throw {@link IllegalArgumentException} for a malformed one. */
+record KeySegments(List<String> segments) {
+  static KeySegments parse(String key) {
+    return new KeySegments(List.of(key.split("/", -1)));
+  }
+
+  String getType() {
+    return segments.getFirst();
+  }
+
+  String getName() {
+    return segments.getLast();
+  }
+
+  String getText(int index) {
+    if (index >= segments.size()) {
+      throw new IllegalArgumentException(
+          "key " + String.join("/", segments) + " has no segment " + index);
+    }
+    return segments.get(index);
+  }
+
+  int getOrganizationId(int index) {
+    return Integer.parseInt(getText(index));
+  }
+
+  Commodity getCommodity() {
+    return Commodity.valueOf(getName().toUpperCase(Locale.ROOT));
+  }
+
+  Title.OfReceipt toReceiptTitle() {
+    return new Title.OfReceipt(getOrganizationId(1), Long.parseLong(getName()));
+  }
+
+  Title.OfShipment toShipmentTitle() {
+    return new Title.OfShipment(getOrganizationId(1), getName());
+  }
+
+  LoanId toLoanId() {
+    return new LoanId(getOrganizationId(1), getOrganizationId(2), getName());
+  }
+
+  CreditId toCreditId() {
+    return new CreditId(
+        getOrganizationId(1), getOrganizationId(2), getOrganizationId(3), getName());
+  }
+}

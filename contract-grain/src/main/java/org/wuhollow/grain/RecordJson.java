@@ -1,0 +1,266 @@
+package org.wuhollow.grain;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.OrganizationNames;
+import org.wuhollow.grain.model.Correction;
+import org.wuhollow.grain.model.Correspondent;
+import org.wuhollow.grain.model.CreditTerms;
+import org.wuhollow.grain.model.Goods;
+import org.wuhollow.grain.model.Holding;
+import org.wuhollow.grain.model.LoanTerms;
+import org.wuhollow.grain.model.Lot;
+import org.wuhollow.grain.model.Money;
+import org.wuhollow.grain.model.Offer;
+import org.wuhollow.grain.model.Receipt;
+import org.wuhollow.grain.model.Reversal;
+import org.wuhollow.grain.model.Shipment;
+import org.wuhollow.grain.model.SignedPresentation;
+import org.wuhollow.grain.model.Site;
+import org.wuhollow.grain.model.Title;
+import org.wuhollow.grain.model.TitleStatus;
+import org.wuhollow.grain.model.Weights;
+
+/** Writes the fields that a record's own key and value determine. */
+record RecordJson(OrganizationNames names, JsonObject json) {
+  void writeOrganization(String field, int organizationId) {
+    json.putText(field, names.getName(organizationId));
+  }
+
+  void writeTitle(Title title) {
+    switch (title) {
+      case Title.OfReceipt receipt -> {
+        writeOrganization("warehouse", receipt.warehouseId());
+        json.putNumber("serial", receipt.serial(), 0);
+      }
+      case Title.OfShipment shipment -> {
+        writeOrganization("shipper", shipment.shipperId());
+        json.putText("shipment", shipment.shipment());
+      }
+    }
+  }
+
+  void writeReceipt(Title.OfReceipt title, Receipt receipt, String memo) {
+    writeTitle(title);
+    writeGoods(receipt.goods(), receipt.quantity());
+    writeHolding(receipt.holding());
+    json.putFlag("partly_redeemed", receipt.isPartlyRedeemed());
+    writeOptional("offer", receipt.offer(), RecordJson::writeOffer);
+    json.putNonEmptyText("ticket", receipt.ticket());
+    if (!receipt.parentSerials().isEmpty()) {
+      json.putTexts("parents", receipt.parentSerials());
+    }
+    json.putNonEmptyText("memo", memo);
+    json.putNonEmptyText("note", receipt.memos().note());
+  }
+
+  void writeShipment(Title.OfShipment title, Shipment shipment) {
+    writeTitle(title);
+    writeTitle(shipment.origin());
+    writeGoods(shipment.goods(), shipment.quantity());
+    writeHolding(shipment.holding());
+    writeOrganization("destination", shipment.destinationId());
+    json.putText("destination_site", shipment.destinationSite());
+    json.putNumber("tolerance", shipment.toleranceBasisPoints(), Weights.PERCENT_SCALE);
+    writeOptional("accepted_outturn", shipment.acceptedOutturn(), RecordJson::writeAcceptedOutturn);
+    Shipment.Outturn outturn = shipment.outturn();
+    if (outturn != null) {
+      json.putText("ticket", outturn.ticket());
+      json.putWeight("outturn", outturn.weight());
+      json.putWeight("loss", shipment.quantity() - outturn.weight());
+    }
+  }
+
+  void writeLot(String key, Lot lot) {
+    writeTitle(new Title.OfReceipt(KeySegments.parse(key).getOrganizationId(1), lot.serial()));
+    json.putText("ticket", Lots.getTicket(key, lot));
+    writeGoods(lot.goods(), lot.net());
+    json.putWeight("gross", lot.gross());
+    json.putWeight("tare", lot.tare());
+    if (lot.moistureBasisPoints() != 0) {
+      json.putNumber("moisture", lot.moistureBasisPoints(), Weights.PERCENT_SCALE);
+    }
+    if (lot.cropYear() != 0) {
+      json.putNumber("crop_year", lot.cropYear(), 0);
+    }
+    writeOrganization("owner", lot.ownerId());
+    if (lot.shipment() != null) {
+      writeTitle(lot.shipment());
+    }
+  }
+
+  void writeGoods(Goods goods, long quantity) {
+    json.putText("site", goods.site());
+    json.putText("commodity", goods.commodity().getName());
+    json.putNonEmptyText("grade", goods.grade());
+    json.putWeight("quantity", quantity);
+    json.putConstant("unit", goods.unit());
+    json.putText(
+        "bushels",
+        Weights.convertToBushels(quantity, goods.commodity(), goods.unit()).toPlainString());
+  }
+
+  void writeSite(String name, Site site) {
+    json.putText("site", name);
+    json.putText("location", site.location());
+    json.putText("license", site.license());
+    json.putConstant("unit", site.unit());
+  }
+
+  /** Writes an account's name, and {@code minorUnits} as {@code amountField}. */
+  void writeAccount(KeySegments key, String amountField, long minorUnits) {
+    writeOrganization("bank", key.getOrganizationId(1));
+    writeOrganization("owner", key.getOrganizationId(2));
+    json.putText("account", key.getName());
+    writeMoney(amountField, new Money(key.getText(3), minorUnits));
+  }
+
+  /** Writes a stock's name, and {@code weight} as {@code weightField}. */
+  void writeStock(KeySegments key, String weightField, long weight) {
+    writeOrganization("warehouse", key.getOrganizationId(1));
+    json.putText("site", key.getText(2));
+    json.putText("commodity", key.getName());
+    json.putWeight(weightField, weight);
+  }
+
+  void writeLoanTerms(LoanId id, LoanTerms terms, String status) {
+    writeLoanStatus(id, status);
+    writeMoney("principal", terms.principal());
+    Money repayment = terms.computeRepayment();
+    // The terms of version 1 record no repayment.
+    long repaid = status.equals("repaid") ? repayment.minorUnits() : terms.servicing().repaid();
+    int scale = Money.getScale(repayment.currency());
+    json.putNumber("repayment", repayment.minorUnits(), scale);
+    json.putNumber("repaid", repaid, scale);
+    json.putNumber(
+        "outstanding", status.equals("open") ? repayment.minorUnits() - repaid : 0, scale);
+    json.putTime("maturity", terms.maturityMs());
+    json.putText("account", terms.account());
+    writeCollateral(terms.collateral());
+    if (status.equals("open") && !terms.amendment().collateral().isEmpty()) {
+      writeOptional("amendment", terms.amendment(), RecordJson::writeAmendment);
+    }
+  }
+
+  void writeLoanStatus(LoanId id, String status) {
+    writeOrganization("bank", id.bankId());
+    json.putText("loan", id.name());
+    writeOrganization("borrower", id.borrowerId());
+    json.putText("status", status);
+  }
+
+  void writeCreditTerms(CreditId id, CreditTerms terms, String status) {
+    writeCreditStatus(id, status);
+    writeMoney("amount", terms.amount());
+    json.putText("commodity", terms.commodity().getName());
+    json.putWeight("quantity", terms.quantity());
+    json.putConstant("unit", terms.unit());
+    json.putNumber("tolerance", terms.toleranceBasisPoints(), Weights.PERCENT_SCALE);
+    json.putTime("expires", terms.expiryMs());
+    json.putText("account", terms.account());
+  }
+
+  void writeCreditStatus(CreditId id, String status) {
+    writeOrganization("bank", id.bankId());
+    json.putText("credit", id.name());
+    writeOrganization("applicant", id.applicantId());
+    writeOrganization("beneficiary", id.beneficiaryId());
+    json.putText("status", status);
+  }
+
+  void writePresentation(SignedPresentation signed) {
+    writeTitle(signed.presentation().title());
+    json.putText("account", signed.presentation().account());
+    json.putNumber("number", signed.number(), 0);
+  }
+
+  void writeCorrection(KeySegments key, Correction correction) {
+    writeTitle(new Title.OfReceipt(key.getOrganizationId(1), correction.serial()));
+    writeOrganization("holder", key.getOrganizationId(2));
+    json.putText("correction", key.getName());
+    json.putConstant("status", correction.status());
+    json.putText("reason", correction.reason());
+    writeOptional("replacement", correction.replacement(), RecordJson::writeReplacement);
+  }
+
+  void writeReversal(KeySegments key, Reversal reversal) {
+    writeOrganization("bank", key.getOrganizationId(1));
+    writeOrganization("owner", key.getOrganizationId(2));
+    json.putText("reversal", key.getName());
+    json.putText("account", reversal.account());
+    writeMoney("amount", reversal.amount());
+    json.putConstant("status", reversal.status());
+    json.putText("reason", reversal.reason());
+    json.putNonEmptyText("deposit", reversal.depositId());
+  }
+
+  void writeCorrespondent(KeySegments key, Correspondent correspondent) {
+    writeOrganization("bank", key.getOrganizationId(1));
+    writeOrganization("correspondent", key.getOrganizationId(2));
+    json.putText("account", correspondent.account());
+    json.putText("bank_account", correspondent.bankAccount());
+    writeMoney("limit", new Money(key.getName(), correspondent.limit()));
+  }
+
+  <T> void writeOptional(String field, @Nullable T value, BiConsumer<RecordJson, T> writer) {
+    if (value != null) {
+      json.putObject(field, item -> writer.accept(new RecordJson(names, item), value));
+    }
+  }
+
+  private void writeMoney(String amountField, Money money) {
+    json.putText(amountField, money.formatAmount());
+    json.putText("currency", money.currency());
+  }
+
+  private void writeHolding(Holding holding) {
+    if (holding.status() == TitleStatus.UNGUARDED) {
+      json.putText("holder", "");
+      writeOrganization("claimed_holder", holding.holderId());
+    } else {
+      writeOrganization("holder", holding.holderId());
+    }
+    json.putConstant("status", holding.status());
+    if (holding.status().isControlledByBank()) {
+      writeOrganization("bank", holding.bankId());
+      json.putNonEmptyText(
+          holding.status() == TitleStatus.PLEDGED ? "loan" : "credit", holding.agreement());
+    }
+  }
+
+  private void writeOffer(Offer offer) {
+    writeOrganization("buyer", offer.buyerId());
+    writeMoney("price", offer.price());
+    writeOrganization("bank", offer.bankId());
+    json.putText("account", offer.account());
+    json.putTime("expires", offer.expiryMs());
+  }
+
+  private void writeAcceptedOutturn(Shipment.AcceptedOutturn accepted) {
+    json.putWeight("quantity", accepted.net());
+    json.putConstant("unit", accepted.unit());
+    json.putText("grade", accepted.grade());
+  }
+
+  private void writeReplacement(Correction.Replacement replacement) {
+    json.putNumber("serial", replacement.serial(), 0);
+    writeOrganization("holder", replacement.holderId());
+    writeGoods(replacement.goods(), replacement.quantity());
+  }
+
+  private void writeAmendment(LoanTerms.Amendment amendment) {
+    json.putNumber("number", amendment.number(), 0);
+    writeCollateral(amendment.collateral());
+  }
+
+  private void writeCollateral(List<LoanTerms.Collateral> items) {
+    json.putObjects(
+        "receipts",
+        items,
+        (collateral, item) -> {
+          new RecordJson(names, item).writeTitle(collateral.title());
+          item.putWeight("quantity", collateral.quantity());
+        });
+  }
+}

@@ -1,0 +1,34 @@
+package org.wuhollow.grain.model;
+
+/**
+ * A bank's request to take back a deposit. Only the status changes, so the owner approves what it
+ * read.
+ *
+ * @param depositId the hexadecimal transaction ID that the bank states, or empty
+ */
+public record Reversal(
+    ConsentStatus status, Money amount, String account, String reason, String depositId) {
+  public Reversal withStatus(ConsentStatus newStatus) {
+    return new Reversal(newStatus, amount, account, reason, depositId);
+  }
+
+  public byte[] encode() {
+    ValueWriter writer = new ValueWriter();
+    writer.writeEnum(status);
+    amount.write(writer);
+    writer.writeText(account);
+    writer.writeText(reason);
+    writer.writeText(depositId);
+    return writer.toBytes();
+  }
+
+  public static Reversal decode(byte[] value) {
+    ValueReader reader = new ValueReader(value);
+    return new Reversal(
+        reader.readEnum(ConsentStatus.VALUES),
+        Money.read(reader),
+        reader.readText(),
+        reader.readText(),
+        reader.readText());
+  }
+}

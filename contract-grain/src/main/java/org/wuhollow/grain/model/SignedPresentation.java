@@ -1,0 +1,22 @@
+package org.wuhollow.grain.model;
+
+/**
+ * The latest presentation under a credit, in a record that the beneficiary guards too.
+ *
+ * @param number 1 for the first presentation
+ */
+public record SignedPresentation(int number, int applicantId, Credit.Presentation presentation) {
+  public byte[] encode() {
+    ValueWriter writer = new ValueWriter();
+    writer.writeNumber(number);
+    writer.writeNumber(applicantId);
+    presentation.write(writer);
+    return writer.toBytes();
+  }
+
+  public static SignedPresentation decode(byte[] value) {
+    ValueReader reader = new ValueReader(value);
+    return new SignedPresentation(
+        reader.readInt(), reader.readInt(), Credit.Presentation.read(reader));
+  }
+}

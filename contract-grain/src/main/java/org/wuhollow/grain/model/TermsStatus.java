@@ -1,0 +1,21 @@
+package org.wuhollow.grain.model;
+
+import java.util.List;
+
+/**
+ * The progress of a loan or a credit as its terms record it. All parties guard the terms, so unlike
+ * the bank's status record, this can be trusted to move their assets.
+ */
+public enum TermsStatus {
+  /** Written by version 1 of the contract, which kept the progress in the bank's record only. */
+  UNTRACKED,
+  WITHDRAWN,
+  /** To WITHDRAWN or OPEN. */
+  REQUESTED,
+  /** To PAID. */
+  OPEN,
+  /** The borrower has repaid, or the applicant has paid. */
+  PAID;
+
+  static final List<TermsStatus> VALUES = List.of(values());
+}

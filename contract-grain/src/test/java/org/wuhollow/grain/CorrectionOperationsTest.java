@@ -1,0 +1,52 @@
+package org.wuhollow.grain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class CorrectionOperationsTest extends GrainTestBase {
+  private static final String REQUEST = "request_correction correction=K1 serial=1 reason=typo";
+  private static final String APPROVE = "approve_correction warehouse=elevator correction=K1";
+
+  @Test
+  void reissuesAReceiptWithTheHoldersConsent() {
+    assertRejected(elevator, REQUEST + " quantity=600", "argument new_serial is required");
+    invoke(elevator, REQUEST + " new_serial=2 quantity=600 commodity=wheat new_holder=buyer");
+    assertFields("get_receipt" + RECEIPT, "status=live");
+    assertRejected(buyer, APPROVE, "does not exist");
+    assertThat(invoke(seller, APPROVE)).containsExactly("buyer", "elevator", "seller");
+    assertFields("get_receipt" + RECEIPT, "status=voided", "note=typo");
+    assertThat(runReport(seller, "successors" + RECEIPT))
+        .contains(formatFields("serial=2", "holder=buyer", "bushels=10.00"));
+    assertCornStock("0.000");
+    assertThat(runReport(elevator, "daily_position"))
+        .contains(formatFields("corrected=-280000.000", "corrected=600.000"));
+    assertRejected(seller, APPROVE, "is approved");
+  }
+
+  @Test
+  void correctionAppliesOnlyToTheReceiptAsItWas() {
+    invoke(elevator, REQUEST + " new_serial=2 grade=3");
+    invoke(seller, "redeem_receipt quantity=1" + RECEIPT);
+    assertRejected(seller, APPROVE, "partly redeemed since the request");
+    invoke(elevator, "cancel_correction warehouse=elevator holder=seller correction=K1");
+    assertRejected(seller, APPROVE, "is cancelled");
+    assertThat(runReport(seller, "corrections status=cancelled"))
+        .contains(formatFields("correction=K1", "grade=3"));
+  }
+
+  @Test
+  void reversesADepositOnceWithTheOwnersConsent() {
+    String approve = "approve_reversal bank=bank reversal=R1";
+    invoke(
+        bank, "request_reversal reversal=R1 owner=buyer account=main amount=1000 reason=duplicate");
+    assertCash("buyer", "30000.00");
+    assertRejected(bank, approve, "does not exist");
+    assertThat(runReport(buyer, "reversals status=requested"))
+        .contains(formatFields("amount=1000.00", "reason=duplicate"));
+    invoke(buyer, approve);
+    assertRejected(buyer, approve, "is approved");
+    assertRejected(bank, "cancel_reversal bank=bank owner=buyer reversal=R1", "is approved");
+    assertCash("buyer", "29000.00");
+  }
+}

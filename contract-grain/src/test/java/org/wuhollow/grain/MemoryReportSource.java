@@ -1,0 +1,133 @@
+package org.wuhollow.grain;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.wuhollow.contract.StateEntry;
+import org.wuhollow.contract.report.IndexedState;
+import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.contract.report.ReportSource;
+import org.wuhollow.contract.report.Revision;
+import org.wuhollow.contract.spi.Change;
+import org.wuhollow.contract.spi.SimulationResult;
+import org.wuhollow.contract.testing.ContractHarness;
+
+/** Answers from the harness's current state, in one page. All totals are dated 2030-01-01. */
+final class MemoryReportSource implements ReportSource {
+  private static final long BLOCK_TIME_MS = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
+
+  private final ContractHarness harness;
+  private final Indexer indexer = new GrainIndexer();
+  private final Map<String, List<Revision>> revisionsByKey = new HashMap<>();
+  private final Map<String, List<String>> companionsByKey = new HashMap<>();
+  private final Map<String, BigInteger> totals = new HashMap<>();
+  private final Map<String, BigInteger> invariants = new HashMap<>();
+
+  MemoryReportSource(ContractHarness harness) {
+    this.harness = harness;
+  }
+
+  void recordTransaction(String function, SimulationResult result) {
+    List<String> changedKeys = new ArrayList<>();
+    for (SimulationResult.KeyAccess access : result.keys()) {
+      String key = new String(access.key(), UTF_8);
+      byte[] value = access.change() instanceof Change.Write write ? write.value() : null;
+      long delta =
+          access.change() instanceof Change.Add add
+              ? add.deltas().stream().mapToLong(Change.Delta::amount).sum()
+              : 0;
+      if (value != null) {
+        changedKeys.add(key);
+        companionsByKey.put(key, changedKeys);
+        revisionsByKey
+            .computeIfAbsent(key, _ -> new ArrayList<>())
+            .addFirst(new Revision(new StateEntry(key, value, List.of()), null));
+      }
+      if (access.change() != null && key.startsWith("balance/")) {
+        indexer.addTotals(
+            new Indexer.KeyEffect(function, key, value, delta, result.returnValue()),
+            (name, amount) -> totals.merge(name, BigInteger.valueOf(amount), BigInteger::add));
+      }
+    }
+  }
+
+  @Override
+  public Optional<StateEntry> findEntry(String key) {
+    return harness.findEntry(key);
+  }
+
+  @Override
+  public void forEachEntry(
+      String termPrefix, Predicate<String> termFilter, Consumer<StateEntry> visitor) {
+    for (StateEntry entry :
+        scanEntries(
+            "",
+            key -> indexer.getTermKeyPrefixes().stream().anyMatch(key::startsWith),
+            _ -> true)) {
+      indexer.addTerms(
+          entry.key(),
+          entry.value(),
+          term -> {
+            if (term.startsWith(termPrefix) && termFilter.test(term)) {
+              visitor.accept(entry);
+            }
+          });
+    }
+  }
+
+  @Override
+  public List<StateEntry> findEntries(
+      String termPrefix, Predicate<String> termFilter, Predicate<StateEntry> entryFilter) {
+    List<StateEntry> entries = new ArrayList<>();
+    forEachEntry(termPrefix, termFilter, entries::add);
+    return entries.stream().filter(entryFilter).toList();
+  }
+
+  @Override
+  public List<StateEntry> scanEntries(
+      String keyPrefix, Predicate<String> keyFilter, Predicate<StateEntry> entryFilter) {
+    return harness.listEntries().stream()
+        .filter(entry -> entry.key().startsWith(keyPrefix) && keyFilter.test(entry.key()))
+        .filter(entryFilter)
+        .toList();
+  }
+
+  @Override
+  public List<String> listKeysChangedWith(String key) {
+    return companionsByKey.getOrDefault(key, List.of());
+  }
+
+  @Override
+  public BigInteger computeInvariant(String name, Function<IndexedState, BigInteger> computation) {
+    BigInteger value = computation.apply(this);
+    assertThat(invariants.computeIfAbsent(name, _ -> value))
+        .as("invariant %s", name)
+        .isEqualTo(value);
+    return value;
+  }
+
+  @Override
+  public List<Revision> listRevisions(String key) {
+    return revisionsByKey.getOrDefault(key, List.of());
+  }
+
+  @Override
+  public <T> List<T> selectPage(List<T> rows) {
+    return rows;
+  }
+
+  @Override
+  public Map<String, BigInteger> sumTotals(String namePrefix, long startMs, long endMs) {
+    return startMs <= BLOCK_TIME_MS && BLOCK_TIME_MS < endMs ? totals : Map.of();
+  }
+}

@@ -1,0 +1,115 @@
+package org.wuhollow.peer.report;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.Contract;
+import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.report.CommittedEffects;
+import org.wuhollow.contract.spi.Invocation;
+import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.contract.spi.Simulation;
+import org.wuhollow.contract.spi.StateReader;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UpdateRules;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.protocol.ContractDefinition;
+
+/** Asks a contract whether a valid transaction did what its function and arguments say. */
+final class EffectsVerifier {
+  private static final StateReader EMPTY_STATE =
+      new StateReader() {
+        @Override
+        public @Nullable Row get(byte[] key) {
+          return null;
+        }
+
+        @Override
+        public List<Row> scan(byte[] startKey, byte[] endKey, int rowLimit) {
+          return List.of();
+        }
+      };
+
+  private EffectsVerifier() {}
+
+  /** Throws {@link ContractRejection} if not. A function of a later version is not checked. */
+  static void verifyEffects(
+      NetworkConfiguration configuration,
+      Contract contract,
+      Proposal proposal,
+      TransactionResult result) {
+    List<ContractFunction> functions = contract.getDescriptor().functions();
+    ContractDefinition definition =
+        Objects.requireNonNull(configuration.findContract(proposal.contractId()));
+    if (proposal.functionId() >= Math.min(functions.size(), definition.getFunctionsCount())) {
+      return;
+    }
+    ContractFunction function = functions.get(proposal.functionId());
+    var effects =
+        new CommittedEffects(
+            function.name(),
+            listChangedKeys(result),
+            Set.copyOf(result.requiredOrganizations().toList()));
+    Map<String, String> arguments =
+        proposal.getNamedArguments(definition.getFunctions(proposal.functionId()));
+    OrganizationDirectory organizations = listAllOrganizations(configuration);
+    var invocation =
+        new Invocation(
+            new Caller(
+                organizations.findById(proposal.organizationId()).orElseThrow(),
+                proposal.identity(),
+                Set.of()),
+            function.parameterNames().stream().<@Nullable String>map(arguments::get).toList(),
+            proposal.timestampMs(),
+            new byte[Hash.BYTES],
+            organizations,
+            0);
+    try {
+      Simulation.run(
+          new ContractFunction(
+              function.name(),
+              function.parameterNames(),
+              true,
+              context -> contract.checkEffects(context, effects)),
+          invocation,
+          EMPTY_STATE);
+    } catch (ContractRejection e) {
+      throw new ContractRejection(
+          "the transaction's result is not that of "
+              + function.name()
+              + ", so it has no proof: "
+              + e.getMessage());
+    }
+  }
+
+  static List<String> listChangedKeys(TransactionResult result) {
+    return result.keys().stream()
+        .filter(entry -> entry.change() != null)
+        .map(entry -> StateKeys.getContractKey(entry.stateKey()).toStringUtf8())
+        .toList();
+  }
+
+  /** Includes former members and names, which the arguments of an old transaction can have. */
+  private static OrganizationDirectory listAllOrganizations(NetworkConfiguration configuration) {
+    return new OrganizationDirectory(
+        Stream.concat(
+                Stream.of(configuration.getGenesis().getConfiguration()),
+                configuration.listUpdates().stream()
+                    .map(signed -> UpdateRules.parseUpdate(signed.getUpdate()).getConfiguration()))
+            .flatMap(message -> message.getOrganizationsList().stream())
+            .map(
+                member ->
+                    new Organization(
+                        member.getId(), member.getName(), Set.copyOf(member.getRolesList())))
+            .toList());
+  }
+}

@@ -1,0 +1,50 @@
+package org.wuhollow.peer.report;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers how far the history of a key has been followed toward a height, so that a search that
+ * exceeds one request's block reads continues in the next. Thread-safe.
+ */
+final class HistoryCache {
+  private static final long MAX_BYTES = 16 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 200;
+
+  record Target(ByteString stateKey, long height) {}
+
+  /**
+   * A search, from the newest version backwards. It can pass the value, since a write stores guards
+   * only if it changes them.
+   *
+   * @param nextVersion the version to read next, or {@link Versions#ABSENT} at the end
+   * @param version the version of {@code value}
+   * @param value null until it is found; at the end, null for a key that was absent
+   * @param guards null while they are unknown
+   */
+  record Search(
+      long nextVersion, long version, @Nullable ByteString value, @Nullable List<Integer> guards) {}
+
+  private final Cache<Target, Search> searches =
+      CacheBuilder.newBuilder()
+          .maximumWeight(MAX_BYTES)
+          .weigher(HistoryCache::estimateBytes)
+          .build();
+
+  @Nullable Search findSearch(Target target) {
+    return searches.getIfPresent(target);
+  }
+
+  void putSearch(Target target, Search search) {
+    searches.put(target, search);
+  }
+
+  private static int estimateBytes(Target target, Search search) {
+    return ENTRY_OVERHEAD_BYTES
+        + target.stateKey().size()
+        + (search.value() == null ? 0 : search.value().size());
+  }
+}
