@@ -23,8 +23,8 @@
       <artifactId>wuhollow-contract-api</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-state-store</artifactId>
     </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>

@@ -17,7 +17,6 @@ public record NodeSettings(
     String monitoringHost,
     int monitoringPort,
     long memoryBudgetMib,
-    StateStoreKind stateStore,
     int logSegmentKib,
     int retainedSegments,
     int archiveAfterSegments,

@@ -19,6 +19,9 @@ import org.wuhollow.transport.PublicFiles;
 /** Reads and writes {@code node.yaml}. */
 final class NodeSettingsFile {
 
+  /** Release 0.1.0 wrote this setting into every file. It is ignored. */
+  private static final String OBSOLETE_SETTING = "state_store";
+
   private NodeSettingsFile() {}
 
   static NodeSettings read(Path file) throws IOException {
@@ -59,6 +62,9 @@ final class NodeSettingsFile {
   private static ObjectNode mergeWithDefaults(JsonNode values, Path file) throws IOException {
     ObjectNode settings = (ObjectNode) YamlDocuments.parseMapping(readTemplate());
     for (Map.Entry<String, JsonNode> entry : values.properties()) {
+      if (entry.getKey().equals(OBSOLETE_SETTING)) {
+        continue;
+      }
       if (!settings.has(entry.getKey())) {
         List<String> knownNames = settings.propertyStream().map(Map.Entry::getKey).toList();
         throw new IOException(

@@ -18,10 +18,6 @@ monitoring_port:
 # Memory that the node plans for, Java heap included, in MiB. 0 means 75% of the machine's memory.
 memory_budget_mib: 0
 
-# A peer's state store: sorted_runs or rocksdb. rocksdb compresses the state, but validates more
-# slowly. After a change, the next start rebuilds the state.
-state_store: sorted_runs
-
 # Size of a segment of the block log, in KiB. A peer flushes its state every 3 segments. Small
 # values serve tests of recovery and pruning.
 log_segment_kib: 65536

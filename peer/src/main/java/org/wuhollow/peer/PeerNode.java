@@ -260,7 +260,6 @@ public final class PeerNode implements AutoCloseable {
         context.getDirectory().getInitialStateFile(),
         context.getGenesisConfiguration(),
         StateStores.createFactory(
-            context.getSettings().stateStore(),
             context.getFileSystem(),
             context.getDirectory(),
             context.getSettings().getOffHeapBudgetBytes()),

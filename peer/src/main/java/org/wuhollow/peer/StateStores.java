@@ -1,15 +1,13 @@
 package org.wuhollow.peer;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import org.wuhollow.node.NodeDirectory;
-import org.wuhollow.node.StateStoreKind;
-import org.wuhollow.peer.state.RocksStateStoreFactory;
+import org.wuhollow.peer.commit.Savepoint;
 import org.wuhollow.peer.state.StateStoreFactory;
 import org.wuhollow.peer.state.runs.SortedRunStateStoreFactory;
 import org.wuhollow.storage.FileSystem;
 
-/** Creates the state store that a peer's settings name. */
+/** Creates a peer's state store. */
 public final class StateStores {
   private StateStores() {}
 
@@ -19,28 +17,19 @@ public final class StateStores {
 
   /** Uses the paths at which {@code peer} keeps its own state. */
   public static StateStoreFactory createFactory(
-      StateStoreKind kind, FileSystem fileSystem, NodeDirectory peer, long offHeapBytes)
-      throws IOException {
+      FileSystem fileSystem, NodeDirectory peer, long offHeapBytes) {
     return createFactory(
-        kind, fileSystem, getStateDirectory(peer), peer.path().resolve("native"), offHeapBytes);
+        fileSystem, getStateDirectory(peer), Runtime.getRuntime().maxMemory(), offHeapBytes);
   }
 
-  /** RocksDB bypasses {@code fileSystem}, and unpacks its library in {@code libraryDirectory}. */
+  /** The store takes only savepoints from {@link Savepoint#encode}. */
   public static StateStoreFactory createFactory(
-      StateStoreKind kind,
-      FileSystem fileSystem,
-      Path stateDirectory,
-      Path libraryDirectory,
-      long offHeapBytes)
-      throws IOException {
-    return switch (kind) {
-      case SORTED_RUNS ->
-          new SortedRunStateStoreFactory(
-              fileSystem, stateDirectory, Runtime.getRuntime().maxMemory(), offHeapBytes);
-      case ROCKSDB -> {
-        RocksStateStoreFactory.loadNativeLibrary(libraryDirectory);
-        yield new RocksStateStoreFactory(stateDirectory, offHeapBytes);
-      }
-    };
+      FileSystem fileSystem, Path stateDirectory, long heapBytes, long offHeapBytes) {
+    return new SortedRunStateStoreFactory(
+        fileSystem,
+        stateDirectory,
+        heapBytes,
+        offHeapBytes,
+        savepoint -> Savepoint.decode(savepoint).height());
   }
 }

@@ -22,7 +22,7 @@ public interface FileSystem {
 
   boolean exists(Path path);
 
-  /** Returns the names of the directory's entries in ascending order. */
+  /** Returns the names of the directory's entries in ascending order, without lost+found. */
   List<String> listNames(Path directory) throws IOException;
 
   /** Creates the directory and its missing parents durably. */

@@ -19,6 +19,9 @@ import java.util.stream.Stream;
 public final class LocalFileSystem implements FileSystem {
   public static final LocalFileSystem INSTANCE = new LocalFileSystem();
 
+  /** The root of every ext4 volume has this directory, which only root can read. */
+  private static final String LOST_AND_FOUND_NAME = "lost+found";
+
   private LocalFileSystem() {}
 
   @Override
@@ -40,7 +43,11 @@ public final class LocalFileSystem implements FileSystem {
   @Override
   public List<String> listNames(Path directory) throws IOException {
     try (Stream<Path> entries = Files.list(directory)) {
-      return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+      return entries
+          .map(entry -> entry.getFileName().toString())
+          .filter(name -> !name.equals(LOST_AND_FOUND_NAME))
+          .sorted()
+          .toList();
     }
   }
 

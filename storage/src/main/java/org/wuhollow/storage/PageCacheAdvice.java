@@ -9,7 +9,7 @@ import java.nio.file.Path;
  * Tells Linux how files will be used, through C library calls that the JDK does not offer. Advice
  * never changes a result, so failures are ignored, and on other systems nothing happens.
  */
-final class PageCacheAdvice {
+public final class PageCacheAdvice {
   private static final int MADV_RANDOM = 1;
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int O_RDONLY_CLOEXEC = 0x80000;
@@ -21,6 +21,11 @@ final class PageCacheAdvice {
     if (NativeFunction.IS_LINUX && mapping.byteSize() > 0) {
       Functions.MADVISE.invoke(mapping, mapping.byteSize(), MADV_RANDOM);
     }
+  }
+
+  /** Keeps a mapping resident until it is unmapped. Returns false if the limits forbid that. */
+  public static boolean lockInMemory(MemorySegment mapping) {
+    return NativeFunction.IS_LINUX && Functions.MLOCK.invoke(mapping, mapping.byteSize()) == 0;
   }
 
   static void evictFile(Path file) {
@@ -41,6 +46,8 @@ final class PageCacheAdvice {
     static final NativeFunction MADVISE =
         new NativeFunction(
             "madvise", ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT);
+    static final NativeFunction MLOCK =
+        new NativeFunction("mlock", ValueLayout.ADDRESS, ValueLayout.JAVA_LONG);
     static final NativeFunction OPEN =
         new NativeFunction("open", ValueLayout.ADDRESS, ValueLayout.JAVA_INT);
     static final NativeFunction CLOSE = new NativeFunction("close", ValueLayout.JAVA_INT);

@@ -7,8 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
-import org.wuhollow.node.StateStoreKind;
 import org.wuhollow.peer.benchmark.ValidationBenchmark;
 import org.wuhollow.peer.benchmark.ValidationOptions;
 import org.wuhollow.peer.benchmark.ValidationReport;
@@ -36,12 +34,6 @@ final class BenchValidateCommand implements Callable<Integer> {
   private Path scratchDirectory;
 
   @Option(
-      names = "--state-store",
-      paramLabel = "sorted_runs|rocksdb",
-      description = "State store (default: the peer's).")
-  private @Nullable StateStoreKind stateStore;
-
-  @Option(
       names = "--warmup",
       paramLabel = "N",
       description = "Transactions before the timed part (default: ${DEFAULT-VALUE}).")
@@ -65,7 +57,7 @@ final class BenchValidateCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     var options =
         new ValidationOptions(
-            peerDirectory, scratchDirectory, stateStore, warmupTransactions, maxTransactions, rate);
+            peerDirectory, scratchDirectory, warmupTransactions, maxTransactions, rate);
     ValidationReport report = new ValidationBenchmark(options, output::printProgress).run();
     List<List<String>> rows = new ArrayList<>();
     addRows("", Output.JSON.valueToTree(report), rows);

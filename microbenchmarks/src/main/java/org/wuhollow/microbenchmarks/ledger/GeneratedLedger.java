@@ -213,11 +213,7 @@ final class GeneratedLedger implements AutoCloseable {
         peer.getDataDirectory(),
         peer.getInitialStateFile(),
         peer.loadGenesisConfiguration(),
-        StateStores.createFactory(
-            settings.stateStore(),
-            LocalFileSystem.INSTANCE,
-            peer,
-            settings.getOffHeapBudgetBytes()),
+        StateStores.createFactory(LocalFileSystem.INSTANCE, peer, settings.getOffHeapBudgetBytes()),
         LedgerSettings.forMachine(
             runtime.availableProcessors(), runtime.maxMemory(), settings.getLogSegmentBytes()),
         new SimpleMeterRegistry(),

@@ -72,7 +72,8 @@ public class StageBenchmark {
                 LocalFileSystem.INSTANCE,
                 scratchDirectory.resolve("state"),
                 1L << 30,
-                Long.MAX_VALUE)
+                Long.MAX_VALUE,
+                _ -> 0)
             .create(sink -> readInitialState(peer, sink), new byte[0]);
     snapshot = store.createSnapshot();
     readBlocks(peer.getDataDirectory().resolve("blocks"));

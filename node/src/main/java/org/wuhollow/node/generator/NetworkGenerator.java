@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +27,7 @@ import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.ApprovalFiles;
 import org.wuhollow.transport.CertificateAuthority;
 import org.wuhollow.transport.GenesisFile;
@@ -62,17 +62,15 @@ public final class NetworkGenerator {
           "a network needs at least one organization, one peer in each, and one orderer");
     }
     Path root = Files.createDirectories(directory).toRealPath();
-    if (listTree(root).size() > 1) {
+    if (!LocalFileSystem.INSTANCE.listNames(root).isEmpty()) {
       throw new IOException(directory + " is not empty; choose a new directory for the network");
     }
     var cluster = new ClusterDirectory(directory);
     try {
       new NetworkGenerator(cluster, specification).generateNetwork();
     } catch (IOException | RuntimeException e) {
-      for (Path path : listTree(root)) {
-        if (!path.equals(root)) {
-          Files.delete(path);
-        }
+      for (String name : LocalFileSystem.INSTANCE.listNames(root)) {
+        LocalFileSystem.INSTANCE.deleteRecursively(root.resolve(name));
       }
       throw e;
     }
@@ -258,10 +256,14 @@ public final class NetworkGenerator {
     return key.getVerifyingKey().getBytes();
   }
 
-  /** Returns {@code root} and everything below it, children before their parents. */
+  /** Returns {@code root} and everything below it, except for the lost+found of a volume. */
   private static List<Path> listTree(Path root) throws IOException {
-    try (Stream<Path> paths = Files.walk(root)) {
-      return paths.sorted(Comparator.reverseOrder()).toList();
+    List<Path> tree = new ArrayList<>(List.of(root));
+    for (String name : LocalFileSystem.INSTANCE.listNames(root)) {
+      try (Stream<Path> paths = Files.walk(root.resolve(name))) {
+        paths.forEach(tree::add);
+      }
     }
+    return tree;
   }
 }

@@ -10,13 +10,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeSettings;
-import org.wuhollow.node.StateStoreKind;
 import org.wuhollow.peer.StateStores;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
@@ -30,7 +28,7 @@ public final class ValidationBenchmark {
   private final Consumer<String> progress;
   private final NodeDirectory peer;
   private final NodeSettings settings;
-  private final StateStoreKind storeKind;
+
   private final ReadProbe probe = new ReadProbe();
 
   private record TimedPart(long transactionCount, UsageSample usage, List<Long> latencyNanos) {
@@ -51,7 +49,6 @@ public final class ValidationBenchmark {
     this.progress = progress;
     peer = new NodeDirectory(options.peerDirectory());
     settings = peer.loadSettings();
-    storeKind = Objects.requireNonNullElse(options.stateStore(), settings.stateStore());
   }
 
   /** Throws an {@link IOException} if the resulting commit hash differs from the stored one. */
@@ -70,7 +67,7 @@ public final class ValidationBenchmark {
 
   private ValidationReport measureLedger(LogReader source)
       throws IOException, InterruptedException {
-    progress.accept("Loading the initial state into " + storeKind);
+    progress.accept("Loading the initial state");
     LedgerEnvironment environment = createEnvironment();
     long startNanos = System.nanoTime();
     double loadSeconds;
@@ -92,7 +89,6 @@ public final class ValidationBenchmark {
       feeder.checkCommitHash(ledger.getHead());
       UsageSample usage = timed.usage();
       return new ValidationReport(
-          storeKind,
           Runtime.getRuntime().availableProcessors(),
           ledger.getHeight(),
           ledger.getHead().commitHash().toHex(),
@@ -143,10 +139,9 @@ public final class ValidationBenchmark {
         peer.getInitialStateFile(),
         peer.loadGenesisConfiguration(),
         StateStores.createFactory(
-            storeKind,
             LocalFileSystem.INSTANCE,
             scratch.resolve("state"),
-            scratch.resolve("native"),
+            Runtime.getRuntime().maxMemory(),
             settings.getOffHeapBudgetBytes()),
         LedgerSettings.forMachine(
             runtime.availableProcessors(), runtime.maxMemory(), settings.getLogSegmentBytes()),

@@ -2,15 +2,12 @@ package org.wuhollow.peer.benchmark;
 
 import java.nio.file.Path;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import org.wuhollow.node.StateStoreKind;
 
 /**
  * What {@link ValidationBenchmark} runs.
  *
  * @param peerDirectory only read; it must hold every block from height 1 on
  * @param scratchDirectory must not exist; it is created, and deleted at the end
- * @param stateStore null for the one in the peer's settings
  * @param warmupTransactions committed before the timed part
  * @param maxTransactions no block is started after this many, the warm-up included
  * @param rate transactions per second to submit after the warm-up, or 0 for as many as possible
@@ -18,7 +15,6 @@ import org.wuhollow.node.StateStoreKind;
 public record ValidationOptions(
     Path peerDirectory,
     Path scratchDirectory,
-    @Nullable StateStoreKind stateStore,
     long warmupTransactions,
     long maxTransactions,
     long rate) {

@@ -1,16 +1,14 @@
 package org.wuhollow.peer.benchmark;
 
 import java.util.Map;
-import org.wuhollow.node.StateStoreKind;
 
 /**
  * The result of a {@link ValidationBenchmark}; docs/validation-benchmark.md defines the fields.
  *
- * @param threadCpuUsPerTransaction by thread name, with "other" for the JVM's and RocksDB's threads
+ * @param threadCpuUsPerTransaction by thread name, with "other" for the JVM's threads
  * @param stageUsPerTransaction elapsed time, which includes waiting for a core or the disk
  */
 public record ValidationReport(
-    StateStoreKind stateStore,
     int processors,
     long height,
     String commitHash,

@@ -16,7 +16,7 @@ import org.wuhollow.peer.concurrent.StageMetrics;
 import org.wuhollow.peer.ledger.CommitListener;
 import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.CommittedTransaction;
-import org.wuhollow.peer.state.StateChange;
+import org.wuhollow.peer.state.ChangeBatch;
 import org.wuhollow.peer.state.StateDamagedException;
 import org.wuhollow.peer.validate.ValidatedBlock;
 import org.wuhollow.peer.validate.VerifiedBlock;
@@ -117,21 +117,22 @@ final class Committer {
   }
 
   private void applyAndPublish(List<ValidatedBlock> group) {
-    List<StateChange> changes = new ArrayList<>();
-    for (ValidatedBlock block : group) {
-      changes.addAll(block.changes());
-      unflushedBytes += PipelineBudget.getChargedBytes(block.source().block());
-    }
-    VerifiedBlock last = group.getLast().source();
-    var head =
-        new ChainHead(
-            last.height(),
-            last.block().getSignedHeader(),
-            last.blockHash(),
-            group.getLast().commitHash(),
-            last.nextConfiguration());
+    ChainHead head = published.getHead();
     try {
-      storage.stateStore().apply(changes, Savepoint.of(head).encode());
+      for (ValidatedBlock block : group) {
+        VerifiedBlock source = block.source();
+        head =
+            new ChainHead(
+                source.height(),
+                source.block().getSignedHeader(),
+                source.blockHash(),
+                block.commitHash(),
+                source.nextConfiguration());
+        storage
+            .stateStore()
+            .apply(ChangeBatch.copyOf(block.changes()), Savepoint.of(head).encode());
+        unflushedBytes += PipelineBudget.getChargedBytes(source.block());
+      }
       published.publish(head, storage.stateStore().createSnapshot());
       if (unflushedBytes >= stateFlushIntervalBytes) {
         unflushedBytes = 0;

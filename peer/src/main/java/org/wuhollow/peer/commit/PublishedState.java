@@ -144,9 +144,14 @@ final class PublishedState {
     }
 
     @Override
-    public void visitRows(ByteString startKey, EncodedRowVisitor visitor) {
+    public long getMinBaseHeight() {
+      return getSnapshot().getMinBaseHeight();
+    }
+
+    @Override
+    public void visitRows(long baseHeight, ByteString startKey, EncodedRowVisitor visitor) {
       try {
-        getSnapshot().visitRows(startKey, visitor);
+        getSnapshot().visitRows(baseHeight, startKey, visitor);
       } catch (UncheckedIOException e) {
         throw reportError(e);
       }

@@ -7,7 +7,7 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.state.StateDamagedException;
 
 /** The last block whose changes a state store holds. The commit hash ties it to one block log. */
-record Savepoint(Hash networkId, long height, long configurationNumber, Hash commitHash) {
+public record Savepoint(Hash networkId, long height, long configurationNumber, Hash commitHash) {
   private static final int FORMAT_VERSION = 1;
 
   static Savepoint of(ChainHead head) {
@@ -18,7 +18,7 @@ record Savepoint(Hash networkId, long height, long configurationNumber, Hash com
         head.commitHash());
   }
 
-  static Savepoint decode(byte[] bytes) {
+  public static Savepoint decode(byte[] bytes) {
     try {
       ByteReader reader = new ByteReader(bytes);
       reader.readInt("savepoint version", FORMAT_VERSION, FORMAT_VERSION);
@@ -32,7 +32,7 @@ record Savepoint(Hash networkId, long height, long configurationNumber, Hash com
     }
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     ByteWriter writer = new ByteWriter().writeUvarint(FORMAT_VERSION);
     networkId.encode(writer);
     commitHash.encode(writer.writeUvarint(height).writeUvarint(configurationNumber));

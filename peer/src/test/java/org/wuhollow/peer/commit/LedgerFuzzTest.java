@@ -15,13 +15,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.StateStores;
 import org.wuhollow.peer.fixture.Conditions;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.state.StateDamagedException;
-import org.wuhollow.peer.state.runs.SortedRunStateStoreFactory;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.LogOptions;
@@ -39,7 +39,7 @@ class LedgerFuzzTest {
   private final List<TestTransaction> transactions = new ArrayList<>();
 
   @ParameterizedTest
-  @ValueSource(strings = {"blocks", "configurations", "backfill", "state/manifest"})
+  @ValueSource(strings = {"blocks", "configurations", "backfill", "state/manifest-2"})
   void ledgerOpensAndAnswersOrNamesTheFile(String name) throws Exception {
     InMemoryFileSystem original = createDisk();
     new AtomicFile(original, DIRECTORY.resolve("backfill")).write(new byte[] {1});
@@ -145,6 +145,6 @@ class LedgerFuzzTest {
         chain,
         disk,
         DIRECTORY,
-        new SortedRunStateStoreFactory(disk, DIRECTORY.resolve("state"), 128 << 10, 0));
+        StateStores.createFactory(disk, DIRECTORY.resolve("state"), 128 << 10, 0));
   }
 }

@@ -147,7 +147,14 @@ class RecoveryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"state/*", "state/*.table", "state/manifest", "configurations/*"})
+  @ValueSource(
+      strings = {
+        "state/*",
+        "state/*.keys",
+        "state/*.values",
+        "state/manifest-2",
+        "configurations/*"
+      })
   void damagedOrMissingDerivedFilesAreRebuiltFromTheLog(String pattern) throws Exception {
     try (TestLedger expected = TestLedger.openInMemory(chain);
         TestLedger actual = TestLedger.openOnDisk(chain, directory)) {

@@ -16,6 +16,7 @@ import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.transaction.IntegerValues;
 import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.StateStores;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
@@ -23,7 +24,6 @@ import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.snapshot.BlockSummaries;
 import org.wuhollow.peer.state.StateRow;
-import org.wuhollow.peer.state.runs.SortedRunStateStoreFactory;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.storage.AtomicFile;
@@ -79,7 +79,7 @@ class SnapshotFuzzTest {
               chain,
               disk,
               TestLedger.IN_MEMORY_DIRECTORY,
-              new SortedRunStateStoreFactory(disk, Path.of("/state"), 128 << 10, 0))) {
+              StateStores.createFactory(disk, Path.of("/state"), 128 << 10, 0))) {
         target.close();
         stageSnapshot(disk, i == 0 ? null : part);
         refusalCount += tryToInstall(target.createEnvironment()) ? 0 : 1;

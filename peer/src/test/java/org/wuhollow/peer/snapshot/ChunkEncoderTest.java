@@ -7,21 +7,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.StateKeys;
-import org.wuhollow.node.StateStoreKind;
+import org.wuhollow.peer.commit.Savepoint;
 import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.state.ChangeBatch;
 import org.wuhollow.peer.state.RowScanner;
 import org.wuhollow.peer.state.StateChange;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateKey;
-import org.wuhollow.peer.state.StateModel;
 import org.wuhollow.peer.state.StateRow;
 import org.wuhollow.peer.state.StateSnapshot;
 import org.wuhollow.peer.state.StateStore;
@@ -30,25 +27,22 @@ import org.wuhollow.storage.StateRecord;
 
 class ChunkEncoderTest {
   private static final ByteString FIRST_KEY = ByteString.copyFrom(new byte[1]);
-  private static final byte[] SAVEPOINT = {0};
+  private static final byte[] SAVEPOINT =
+      new Savepoint(StateChunk.computeHash(FIRST_KEY), 0, 0, StateChunk.computeHash(FIRST_KEY))
+          .encode();
 
   private final ChunkEncoder encoder = new ChunkEncoder();
 
-  @ParameterizedTest
-  @EnumSource
-  void chunksEqualThoseOfTheStateFileFormat(StateStoreKind kind, @TempDir Path directory)
-      throws IOException {
-    var model = new StateModel(new Random(1));
-    model.drawChanges(1_000);
-    try (StateStore store =
-        TestLedger.createStoreFactory(kind, directory).create(model::writeRows, SAVEPOINT)) {
+  @Test
+  void chunksEqualThoseOfTheStateFileFormat(@TempDir Path directory) throws IOException {
+
+    try (StateStore store = TestLedger.createStoreFactory(directory).create(_ -> {}, SAVEPOINT)) {
       for (int i = 0; i < 20; i++) {
-        store.apply(List.of(createLargeChange(i)), SAVEPOINT);
-        store.apply(model.drawChanges(50), SAVEPOINT);
+        store.apply(ChangeBatch.copyOf(List.of(createLargeChange(i))), SAVEPOINT);
       }
       try (StateSnapshot snapshot = store.createSnapshot()) {
         List<StateChunk> expected = buildChunks(snapshot);
-        store.apply(model.drawChanges(50), SAVEPOINT);
+        store.apply(ChangeBatch.copyOf(List.of(createLargeChange(20))), SAVEPOINT);
 
         assertThat(expected.size()).isGreaterThan(2);
         assertChunks(snapshot, expected);

@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.validate.BlockVerdict;
 import org.wuhollow.audit.validate.SequentialValidator;
-import org.wuhollow.node.StateStoreKind;
 import org.wuhollow.peer.fixture.RandomBlockGenerator;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
@@ -41,17 +40,13 @@ class PipelineEquivalenceTest {
                 ValidityFlag.UNRECOGNIZED,
                 ValidityFlag.VALIDITY_FLAG_UNSPECIFIED));
     try (TestLedger stepwise = TestLedger.openInMemory(chain);
-        TestLedger pipelined =
-            TestLedger.openOnDisk(chain, directory.resolve("runs"), StateStoreKind.SORTED_RUNS);
-        TestLedger onRocksDb =
-            TestLedger.openOnDisk(chain, directory.resolve("rocksdb"), StateStoreKind.ROCKSDB)) {
+        TestLedger pipelined = TestLedger.openOnDisk(chain, directory)) {
       var generator = new RandomBlockGenerator(chain, seed);
       generator.appendBlocks(100, stepwise);
       chain.appendUpdate(next -> next.setRulesVersion(2));
       generator.appendBlocks(250, stepwise);
 
       pipelined.catchUp();
-      onRocksDb.catchUp();
 
       for (long height = 1; height <= chain.getHeight(); height++) {
         BlockVerdict expected = sequential.validateBlock(chain.getBlock(height));
@@ -62,7 +57,7 @@ class PipelineEquivalenceTest {
         assertThat(actual.getFlagSubjectsList()).isEqualTo(expected.flagSubjects());
         assertThat(actual.getCommitHash()).isEqualTo(expected.commitHash());
         assertThat(stepwise.get().readBlock(height)).isEqualTo(actual);
-        assertThat(onRocksDb.get().readBlock(height)).isEqualTo(actual);
+
         missingFlags.removeAll(pipelined.getFlags(height));
       }
     }

@@ -113,8 +113,7 @@ record Fixture(Path path) {
         peer.getDataDirectory(),
         peer.getInitialStateFile(),
         peer.loadGenesisConfiguration(),
-        StateStores.createFactory(
-            peer.loadSettings().stateStore(), LocalFileSystem.INSTANCE, peer, 64 << 20),
+        StateStores.createFactory(LocalFileSystem.INSTANCE, peer, 64 << 20),
         LedgerSettings.forMachine(2, 256 << 20, peer.loadSettings().getLogSegmentBytes()),
         new SimpleMeterRegistry(),
         // The failing call throws the same error.

@@ -32,14 +32,12 @@ import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.ClusterDirectory;
-import org.wuhollow.node.StateStoreKind;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.peer.recovery.PeerBackup;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
-import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.system.TestCluster;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.TlsCredential;
@@ -82,8 +80,6 @@ final class FixtureGenerator {
       commitOperation(network, network.createDeposit(DEPOSIT_COUNT - 1));
       network.waitUntilAll(status -> status.height() == network.getClient().getHeight());
     }
-    LocalFileSystem.INSTANCE.deleteRecursively(
-        fixture.getCluster().getNode(Fixture.ROCKSDB_PEER).path().resolve("native"));
 
     AuditReport audit = Auditor.audit(AuditOptions.of(fixture.getCluster().path()));
     assertThat(audit.failures()).isEmpty();
@@ -122,9 +118,7 @@ final class FixtureGenerator {
             .setNodeSetting("log_segment_kib", 4)
             .setNodeSetting("memory_budget_mib", 768)
             .updateLimits(limits -> limits.setExpiryWindowBlocks(20)));
-    cluster
-        .getNode(Fixture.ROCKSDB_PEER)
-        .updateSettings(Map.of("state_store", StateStoreKind.ROCKSDB));
+
     cluster.getNode(Fixture.ARCHIVING_PEER).updateSettings(Map.of("archive_after_segments", 2));
     extendCertificates(cluster);
   }

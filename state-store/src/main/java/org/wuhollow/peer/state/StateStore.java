@@ -1,0 +1,36 @@
+package org.wuhollow.peer.state;
+
+import java.io.IOException;
+
+/**
+ * Holds the world state. It has no log of its own: after a crash it is as it was after some earlier
+ * {@link #apply}, and the savepoint of that call tells the caller where to resume. One thread calls
+ * all methods; snapshots are read from any.
+ */
+public interface StateStore extends AutoCloseable {
+  /** Returns the savepoint of the last change that the store holds. */
+  byte[] getSavepoint() throws IOException;
+
+  /**
+   * Atomically applies one block's {@code changes} in order, and records its {@code savepoint}. The
+   * store keeps no reference to {@code changes}.
+   */
+  void apply(ChangeBatch changes, byte[] savepoint) throws IOException;
+
+  /**
+   * Atomically and durably applies the {@code rowCount} rows of an incremental snapshot, deletions
+   * included. No change may have been applied since the store was opened.
+   */
+  void applyRows(StateStoreFactory.RowSource rows, long rowCount, byte[] savepoint)
+      throws IOException;
+
+  /** Returns a view of everything applied so far. */
+  StateSnapshot createSnapshot();
+
+  /** Starts to make everything applied so far durable, without waiting. */
+  void startFlush() throws IOException;
+
+  /** Makes everything durable. All snapshots must be closed first. */
+  @Override
+  void close() throws IOException;
+}

@@ -1,0 +1,219 @@
+package org.wuhollow.peer.state.runs;
+
+import org.wuhollow.peer.state.EncodedRow;
+import org.wuhollow.peer.state.ProbeBatch;
+
+/**
+ * Probes many keys at once. A single look-up is a chain of cache misses; here each link is a loop
+ * over all keys, so the misses overlap. One thread uses and reuses an instance.
+ */
+final class BatchLookup {
+  static final int MAX_KEYS = 256;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_PREFETCHED_BLOCK_BYTES = 512;
+
+  private final BlockCursor blockRow = new BlockCursor();
+
+  /**
+   * The keys without a result. The first {@code pendingCount} elements of all arrays are parallel.
+   */
+  private final int[] batchIndexes = new int[MAX_KEYS];
+
+  private int pendingCount;
+  private final long[] hashes = new long[MAX_KEYS];
+  private final long[] filterBits = new long[MAX_KEYS];
+
+  /** The runs before this index lack the key. */
+  private final int[] firstRunIndexes = new int[MAX_KEYS];
+
+  private final int[] runIndexes = new int[MAX_KEYS];
+  private final long[] heads = new long[MAX_KEYS];
+  private final int[] blocks = new int[MAX_KEYS];
+  private final int[] blockCounts = new int[MAX_KEYS];
+  private final int[] startOffsets = new int[MAX_KEYS];
+  private final int[] endOffsets = new int[MAX_KEYS];
+
+  /** Starts a look-up of at most {@link #MAX_KEYS} keys. */
+  void selectKeys(ProbeBatch batch, int startIndex, int endIndex, KeyHasher hasher) {
+    pendingCount = endIndex - startIndex;
+    for (int i = 0; i < pendingCount; i++) {
+      int index = startIndex + i;
+      batchIndexes[i] = index;
+      hashes[i] =
+          hasher.computeHash(
+              batch.getKeyBuffer(), batch.getKeyOffset(index), batch.getKeyLength(index));
+    }
+  }
+
+  void searchMemTable(ProbeBatch batch, MemTableView view) {
+    MemTable table = view.table();
+    table.prefetchKeys(hashes, pendingCount);
+    EncodedRow row = new EncodedRow();
+    int count = takePendingKeys();
+    for (int i = 0; i < count; i++) {
+      int index = batchIndexes[i];
+      int versionOffset =
+          table.findVersion(
+              batch.getKeyBuffer(),
+              batch.getKeyOffset(index),
+              batch.getKeyLength(index),
+              hashes[i],
+              view.sizeBytes());
+      if (versionOffset == MemTable.NO_OFFSET) {
+        keepPending(i, 0);
+      } else {
+        table.readVersion(versionOffset, row);
+        row.copyMetadataTo(batch, index);
+      }
+    }
+  }
+
+  /** Sets the results of all remaining keys. {@code runs} are not empty, and newest first. */
+  void searchRuns(ProbeBatch batch, Run[] runs, RunCache cache) {
+    int count = takePendingKeys();
+    for (int i = 0; i < count; i++) {
+      if (!cache.readResult(batch, batchIndexes[i], hashes[i])) {
+        keepPending(i, 0);
+      }
+    }
+    // Only the false positives of filters, and absent keys, need more than one round.
+    while (pendingCount > 0) {
+      selectRuns(batch, runs);
+      // New arrays are young, so storing a reference needs no write barrier and retains no table.
+      Table[] tables = new Table[pendingCount];
+      BlockIndex[] indexes = new BlockIndex[pendingCount];
+      findBlocks(indexes, findPartitions(batch, runs, tables, indexes));
+      prefetchBlocks(tables);
+      searchBlocks(batch, tables, cache);
+    }
+  }
+
+  /** Selects each key's newest run whose filter it passes. A key without one is absent. */
+  private void selectRuns(ProbeBatch batch, Run[] runs) {
+    int minRunIndex = runs.length;
+    for (int i = 0; i < pendingCount; i++) {
+      filterBits[i] = BloomFilter.selectBits(hashes[i]);
+      runIndexes[i] = runs.length;
+      minRunIndex = Math.min(minRunIndex, firstRunIndexes[i]);
+    }
+    for (int runIndex = runs.length - 1; runIndex >= minRunIndex; runIndex--) {
+      testFilters(batch, runs[runIndex], runIndex, runIndex == runs.length - 1);
+    }
+    int count = takePendingKeys();
+    for (int i = 0; i < count; i++) {
+      if (runIndexes[i] == runs.length) {
+        batch.setAbsent(batchIndexes[i]);
+      } else {
+        keepPending(i, runIndexes[i]);
+      }
+    }
+  }
+
+  private void testFilters(ProbeBatch batch, Run run, int runIndex, boolean isLastRun) {
+    if (isLastRun) {
+      for (int i = 0; i < pendingCount; i++) {
+        recordFilterResult(i, runIndex, 0);
+      }
+    } else if (run.getTables().size() == 1) {
+      BloomFilter filter = run.getTables().getFirst().getIndex().filter();
+      for (int i = 0; i < pendingCount; i++) {
+        recordFilterResult(i, runIndex, filter.findMissingBits(hashes[i], filterBits[i]));
+      }
+    } else {
+      for (int i = 0; i < pendingCount; i++) {
+        BloomFilter filter = findTable(batch, run, i).getIndex().filter();
+        recordFilterResult(i, runIndex, filter.findMissingBits(hashes[i], filterBits[i]));
+      }
+    }
+  }
+
+  /** Has no branch, since a misprediction would wait for the filter's cache miss. */
+  private void recordFilterResult(int i, int runIndex, long missingBits) {
+    int skipMask =
+        (int) ((missingBits | -missingBits) >> (Long.SIZE - 1))
+            | ((runIndex - firstRunIndexes[i]) >> (Integer.SIZE - 1));
+    runIndexes[i] = (runIndexes[i] & skipMask) | (runIndex & ~skipMask);
+  }
+
+  private Table findTable(ProbeBatch batch, Run run, int i) {
+    int index = batchIndexes[i];
+    return run.findTable(
+        batch.getKeyBuffer(), batch.getKeyOffset(index), batch.getKeyLength(index));
+  }
+
+  /** Returns the block count of the largest partition. */
+  private int findPartitions(ProbeBatch batch, Run[] runs, Table[] tables, BlockIndex[] indexes) {
+    int maxBlockCount = 0;
+    for (int i = 0; i < pendingCount; i++) {
+      int offset = batch.getKeyOffset(batchIndexes[i]);
+      int length = batch.getKeyLength(batchIndexes[i]);
+      tables[i] = findTable(batch, runs[firstRunIndexes[i]], i);
+      BlockIndex index = tables[i].getIndex().blocks();
+      int partition = index.findPartition(batch.getKeyBuffer(), offset, length);
+      indexes[i] = index;
+      heads[i] = index.computeHead(partition, batch.getKeyBuffer(), offset, length);
+      blocks[i] = index.getFirstBlock(partition);
+      blockCounts[i] = index.getFirstBlock(partition + 1) - blocks[i];
+      maxBlockCount = Math.max(maxBlockCount, blockCounts[i]);
+    }
+    return maxBlockCount;
+  }
+
+  /** Runs the binary searches of all keys in lockstep. */
+  private void findBlocks(BlockIndex[] indexes, int maxBlockCount) {
+    for (int count = maxBlockCount; count > 1; count -= count >>> 1) {
+      for (int i = 0; i < indexes.length; i++) {
+        int distance = blockCounts[i] >>> 1;
+        blocks[i] = indexes[i].stepSearch(blocks[i], distance, heads[i]);
+        blockCounts[i] -= distance;
+      }
+    }
+    for (int i = 0; i < indexes.length; i++) {
+      startOffsets[i] = indexes[i].getBlockOffset(blocks[i]);
+      endOffsets[i] = indexes[i].getBlockOffset(blocks[i] + 1);
+    }
+  }
+
+  private void prefetchBlocks(Table[] tables) {
+    int loadedSum = 0;
+    for (int step = 0; step <= MAX_PREFETCHED_BLOCK_BYTES; step += CACHE_LINE_BYTES) {
+      for (int i = 0; i < tables.length; i++) {
+        loadedSum +=
+            tables[i].getKeyFile().peekByte(Math.min(startOffsets[i] + step, endOffsets[i] - 1));
+      }
+    }
+    Prefetch.keepLoads(loadedSum);
+  }
+
+  private void searchBlocks(ProbeBatch batch, Table[] tables, RunCache cache) {
+    int count = takePendingKeys();
+    for (int i = 0; i < count; i++) {
+      int index = batchIndexes[i];
+      if (blockRow.probeBlock(
+          tables[i].getKeyFile(),
+          startOffsets[i],
+          endOffsets[i],
+          batch.getKeyBuffer(),
+          batch.getKeyOffset(index),
+          batch.getKeyLength(index))) {
+        blockRow.copyMetadataTo(batch, index);
+        cache.offerResult(batch, index, hashes[i]);
+      } else {
+        keepPending(i, firstRunIndexes[i] + 1);
+      }
+    }
+  }
+
+  /** Returns the number of pending keys, which stay pending only through {@link #keepPending}. */
+  private int takePendingKeys() {
+    int count = pendingCount;
+    pendingCount = 0;
+    return count;
+  }
+
+  private void keepPending(int i, int firstRunIndex) {
+    batchIndexes[pendingCount] = batchIndexes[i];
+    hashes[pendingCount] = hashes[i];
+    firstRunIndexes[pendingCount++] = firstRunIndex;
+  }
+}

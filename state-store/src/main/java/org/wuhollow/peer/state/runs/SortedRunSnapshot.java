@@ -1,0 +1,152 @@
+package org.wuhollow.peer.state.runs;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.state.EncodedRow;
+import org.wuhollow.peer.state.ProbeBatch;
+import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.StateKey;
+import org.wuhollow.peer.state.StateRow;
+import org.wuhollow.peer.state.StateSnapshot;
+
+/** Reads the memtables and then the runs, each newest first. */
+final class SortedRunSnapshot implements StateSnapshot {
+  private static final ThreadLocal<BatchLookup> LOOKUPS = ThreadLocal.withInitial(BatchLookup::new);
+
+  private final KeyHasher hasher;
+  private final MemTableView[] memTables;
+  private final RunSet runSet;
+  private final Run[] runs;
+
+  SortedRunSnapshot(KeyHasher hasher, List<MemTableView> memTables, RunSet runSet) {
+    this.hasher = hasher;
+    this.memTables = memTables.toArray(MemTableView[]::new);
+    this.runSet = runSet;
+    this.runs = runSet.getNonEmptyRuns();
+  }
+
+  @Override
+  public @Nullable StateEntry get(StateKey key) {
+    try {
+      EncodedRow row = findRow(key.getBytes());
+      return row == null || row.isDeleted() ? null : row.copyEntry();
+    } catch (InternalError e) {
+      throw MappedFile.describeMappingError(e);
+    }
+  }
+
+  @Override
+  public void probe(ProbeBatch batch, int startIndex, int endIndex) {
+    BatchLookup lookup = LOOKUPS.get();
+    try {
+      for (int start = startIndex; start < endIndex; start += BatchLookup.MAX_KEYS) {
+        lookup.selectKeys(batch, start, Math.min(endIndex, start + BatchLookup.MAX_KEYS), hasher);
+        for (MemTableView memTable : memTables) {
+          lookup.searchMemTable(batch, memTable);
+        }
+        lookup.searchRuns(batch, runs, runSet.getCache());
+      }
+    } catch (InternalError e) {
+      throw MappedFile.describeMappingError(e);
+    }
+  }
+
+  @Override
+  public List<StateRow> scan(ByteString startKey, ByteString endKey, int rowLimit) {
+    List<StateRow> rows = new ArrayList<>();
+    scanRange(
+        startKey, endKey, rowLimit, row -> rows.add(new StateRow(row.copyKey(), row.copyEntry())));
+    return rows;
+  }
+
+  @Override
+  public void scanMetadata(ByteString startKey, ByteString endKey, int rowLimit, ProbeBatch rows) {
+    scanRange(
+        startKey,
+        endKey,
+        rowLimit,
+        row -> row.copyMetadataTo(rows, rows.addStateKey(row.key, 0, row.keyLength)));
+  }
+
+  @Override
+  public long getMinBaseHeight() {
+    return runSet.getMinBaseHeight();
+  }
+
+  @Override
+  public void visitRows(long baseHeight, ByteString startKey, EncodedRowVisitor visitor) {
+    checkBaseHeight(baseHeight);
+    long minVersion = baseHeight == WHOLE_STATE ? 0 : Versions.of(baseHeight + 1, 0);
+    try {
+      MergingCursor cursor = createCursor(startKey.toByteArray(), minVersion);
+      for (EncodedRow row = cursor.nextRow(); row != null; row = cursor.nextRow()) {
+        boolean isSelected = minVersion == 0 ? !row.isDeleted() : row.decodeVersion() >= minVersion;
+        if (isSelected && !visitor.visitRow(row)) {
+          return;
+        }
+      }
+    } catch (InternalError e) {
+      throw MappedFile.describeMappingError(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    runSet.release();
+  }
+
+  private @Nullable EncodedRow findRow(byte[] key) {
+    long hash = hasher.computeHash(key, 0, key.length);
+    for (MemTableView view : memTables) {
+      int versionOffset = view.table().findVersion(key, 0, key.length, hash, view.sizeBytes());
+      if (versionOffset != MemTable.NO_OFFSET) {
+        EncodedRow row = new EncodedRow();
+        view.table().readVersion(versionOffset, row);
+        return row;
+      }
+    }
+    for (Run run : runs) {
+      EncodedRow row = run.findTable(key, 0, key.length).findRow(key, hash);
+      if (row != null) {
+        return row;
+      }
+    }
+    return null;
+  }
+
+  private void scanRange(
+      ByteString startKey, ByteString endKey, int rowLimit, Consumer<EncodedRow> consumer) {
+    byte[] end = endKey.toByteArray();
+    try {
+      MergingCursor cursor = createCursor(startKey.toByteArray(), 0);
+      for (int rowCount = 0; rowCount < rowLimit; ) {
+        EncodedRow row = cursor.nextRow();
+        if (row == null || row.compareKey(end, end.length) >= 0) {
+          return;
+        }
+        if (!row.isDeleted()) {
+          consumer.accept(row);
+          rowCount++;
+        }
+      }
+    } catch (InternalError e) {
+      throw MappedFile.describeMappingError(e);
+    }
+  }
+
+  /** The cursor may leave out rows whose version is below {@code minVersion}. */
+  private MergingCursor createCursor(byte[] startKey, long minVersion) {
+    List<Cursor> cursors = new ArrayList<>();
+    for (MemTableView memTable : memTables) {
+      memTable.addCursors(startKey, cursors);
+    }
+    for (Run run : runs) {
+      cursors.add(run.createCursor(startKey, minVersion));
+    }
+    return new MergingCursor(cursors);
+  }
+}

@@ -1,0 +1,138 @@
+package org.wuhollow.peer.state.runs;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.state.ChangeBatch;
+import org.wuhollow.peer.state.StateSnapshot;
+import org.wuhollow.peer.state.StateStore;
+import org.wuhollow.peer.state.StateStoreFactory;
+
+/**
+ * Applies changes to a memtable. Memtables reach the disk whole and in order, each together with
+ * its savepoint, and no call of {@link #apply} spans two of them.
+ */
+final class SortedRunStateStore implements StateStore {
+  private final RunCatalog catalog;
+  private final BackgroundWriter backgroundWriter;
+  private final int memTableBytes;
+  private final long[] hashes = new long[BatchLookup.MAX_KEYS];
+
+  /** Has no capacity until a change needs it. */
+  private MemTable memTable = new MemTable(0, 0);
+
+  /** Allocated on another thread, since zeroing it would delay a commit. */
+  private @Nullable Future<MemTable> spareMemTable;
+
+  private long height;
+  private byte[] savepoint;
+  private boolean hasUnflushedSavepoint;
+
+  SortedRunStateStore(RunCatalog catalog) {
+    this.catalog = catalog;
+    memTableBytes = catalog.getOptions().tableBytes();
+    savepoint = catalog.getDurableSavepoint();
+    backgroundWriter = new BackgroundWriter(catalog);
+  }
+
+  @Override
+  public byte[] getSavepoint() {
+    return savepoint.clone();
+  }
+
+  @Override
+  public void apply(ChangeBatch changes, byte[] newSavepoint) {
+    backgroundWriter.throwIfFailed();
+    int maxBytes = MemTable.getMaxBytes(changes);
+    if (!memTable.hasCapacity(maxBytes, changes.size())) {
+      startFlush();
+      memTable = takeMemTable(maxBytes, changes.size());
+    }
+    height = getHeight(newSavepoint);
+    for (int start = 0; start < changes.size(); start += hashes.length) {
+      int count = Math.min(hashes.length, changes.size() - start);
+      putChanges(changes, start, count, Versions.of(height, 0));
+    }
+
+    savepoint = newSavepoint.clone();
+    hasUnflushedSavepoint = true;
+    if (spareMemTable == null && memTable.isAlmostFull()) {
+      spareMemTable = backgroundWriter.allocateMemTable(memTableBytes);
+    }
+  }
+
+  @Override
+  public void applyRows(StateStoreFactory.RowSource rows, long rowCount, byte[] newSavepoint)
+      throws IOException {
+    if (hasUnflushedSavepoint || !backgroundWriter.listFrozenMemTables().isEmpty()) {
+      throw new IllegalStateException("applyRows needs a store without unflushed changes");
+    }
+    try (RunWriter writer =
+        new RunWriter(catalog, rowCount, getHeight(newSavepoint), (_, _) -> {})) {
+      rows.writeRows(writer);
+      catalog.addNewestRun(writer.finish(), newSavepoint.clone());
+    } catch (InternalError e) {
+      throw MappedFile.describeMappingError(e);
+    }
+    savepoint = newSavepoint.clone();
+  }
+
+  @Override
+  public StateSnapshot createSnapshot() {
+    // The memtables come first: one that is flushed meanwhile is then seen twice, never missed.
+    List<MemTableView> memTables = new ArrayList<>(backgroundWriter.listFrozenMemTables());
+    memTables.addFirst(MemTableView.of(memTable));
+    return new SortedRunSnapshot(catalog.getHasher(), memTables, catalog.acquireRuns());
+  }
+
+  @Override
+  public void startFlush() {
+    if (hasUnflushedSavepoint) {
+      backgroundWriter.scheduleFlush(MemTableView.of(memTable), height, savepoint);
+      memTable = new MemTable(0, 0);
+      hasUnflushedSavepoint = false;
+    }
+  }
+
+  @Override
+  public void close() {
+    try (catalog;
+        backgroundWriter) {
+      startFlush();
+    }
+    backgroundWriter.throwIfFailed();
+  }
+
+  private long getHeight(byte[] newSavepoint) {
+    return catalog.getOptions().savepointHeight().applyAsLong(newSavepoint);
+  }
+
+  private MemTable takeMemTable(int minBytes, int minKeyCount) {
+    if (spareMemTable != null && spareMemTable.state() == Future.State.SUCCESS) {
+      MemTable spare = spareMemTable.resultNow();
+      spareMemTable = null;
+      if (spare.hasCapacity(minBytes, minKeyCount)) {
+        return spare;
+      }
+    }
+    return new MemTable(Math.max(memTableBytes, minBytes), minKeyCount);
+  }
+
+  private void putChanges(ChangeBatch changes, int start, int count, long deletionVersion) {
+    KeyHasher hasher = catalog.getHasher();
+    for (int i = 0; i < count; i++) {
+      hashes[i] =
+          hasher.computeHash(
+              changes.getKeyBuffer(),
+              changes.getKeyOffset(start + i),
+              changes.getKeyLength(start + i));
+    }
+    memTable.prefetchKeys(hashes, count);
+    for (int i = 0; i < count; i++) {
+      memTable.put(changes, start + i, hashes[i], deletionVersion);
+    }
+  }
+}

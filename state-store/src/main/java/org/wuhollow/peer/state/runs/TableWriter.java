@@ -1,0 +1,148 @@
+package org.wuhollow.peer.state.runs;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.peer.state.ByteArrays;
+import org.wuhollow.peer.state.EncodedRow;
+
+/** Writes one table from rows in strictly ascending key order. */
+final class TableWriter implements Closeable {
+  private final long number;
+  private final SectionWriter keyFile;
+  private final SectionWriter valueFile;
+  private final KeyHasher hasher;
+  private final @Nullable BloomFilter filter;
+  private final long[] blockHashes = new long[TableFormat.ROWS_PER_BLOCK];
+  private final ByteWriter blockIndex = new ByteWriter();
+  private final EncodedRow previous = new EncodedRow();
+  private byte[] firstKey = Cursor.FIRST_KEY;
+  private byte[] separator = Cursor.FIRST_KEY;
+  private byte[] previousSeparator = Cursor.FIRST_KEY;
+  private int rowCount;
+  private int blockRowCount;
+
+  /** {@code filter} is null for a table of the base, which is searched last. */
+  TableWriter(
+      long number,
+      SectionWriter keyFile,
+      SectionWriter valueFile,
+      KeyHasher hasher,
+      @Nullable BloomFilter filter) {
+    this.number = number;
+    this.keyFile = keyFile;
+    this.valueFile = valueFile;
+    this.hasher = hasher;
+    this.filter = filter;
+  }
+
+  boolean isFull(int tableBytes) {
+    return keyFile.getSizeBytes() + valueFile.getSizeBytes() >= tableBytes
+        || rowCount == TableFormat.MAX_ROWS;
+  }
+
+  void addRow(EncodedRow row) throws IOException {
+    int sharedLength =
+        ByteArrays.countSharedBytes(
+            previous.key, 0, row.key, 0, Math.min(previous.keyLength, row.keyLength));
+    if (blockRowCount == 0) {
+      startBlock(row, sharedLength);
+      sharedLength = 0;
+    }
+    int suffixLength = row.keyLength - sharedLength;
+    previous.setKey(sharedLength, row.key, sharedLength, suffixLength);
+    long header =
+        TableFormat.encodeHeader(sharedLength, suffixLength, row.metadataLength, row.valueLength);
+    keyFile.appendWord(header, TableFormat.getHeaderLength(header));
+    keyFile.appendBytes(row.key, sharedLength, suffixLength);
+    keyFile.appendBytes(row.metadataBuffer, row.metadataOffset, row.metadataLength);
+    if (row.valueLength > 0) {
+      appendValue(row.loadValue(), row.valueOffset, row.valueLength);
+    }
+    if (filter != null) {
+      blockHashes[blockRowCount] = hasher.computeHash(row.key, 0, row.keyLength);
+    }
+    rowCount++;
+    if (++blockRowCount == TableFormat.ROWS_PER_BLOCK) {
+      finishBlock();
+    }
+  }
+
+  /** Writes the filter and the block index, and makes the content of both files durable. */
+  TableMetadata finish(long maxHeight) throws IOException {
+    if (blockRowCount > 0) {
+      finishBlock();
+    }
+    int indexOffset = keyFile.getSizeBytes();
+    keyFile.appendWord(0, TableFormat.CHECKSUM_BYTES);
+    Objects.requireNonNullElseGet(filter, BloomFilter::createFull).writeTo(keyFile);
+    keyFile.appendBytes(blockIndex.toByteArray(), 0, blockIndex.size());
+    keyFile.finishSection();
+    keyFile.finishFile();
+    valueFile.finishFile();
+    return new TableMetadata(
+        number,
+        rowCount,
+        indexOffset,
+        keyFile.getSizeBytes(),
+        valueFile.getSizeBytes(),
+        maxHeight,
+        firstKey);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (keyFile) {
+      valueFile.close();
+    }
+  }
+
+  private void startBlock(EncodedRow row, int sharedLength) {
+    if (rowCount == 0) {
+      firstKey = Arrays.copyOf(row.key, row.keyLength);
+    } else {
+      previousSeparator = separator;
+      separator = Arrays.copyOf(row.key, sharedLength + 1);
+    }
+    keyFile.appendWord(valueFile.getSizeBytes(), TableFormat.BLOCK_HEADER_BYTES);
+  }
+
+  private void appendValue(byte[] buffer, int offset, int length) throws IOException {
+    if (length <= TableFormat.MAX_INLINE_VALUE_BYTES) {
+      keyFile.appendBytes(buffer, offset, length);
+      return;
+    }
+    if (getGroupBytes() + length > TableFormat.MAX_GROUP_BYTES) {
+      finishGroup();
+    }
+    if (valueFile.getSectionBytes() == 0) {
+      valueFile.appendWord(0, TableFormat.GROUP_HEADER_BYTES);
+    }
+    valueFile.appendBytes(buffer, offset, length);
+  }
+
+  private int getGroupBytes() {
+    return valueFile.getSectionBytes() - TableFormat.GROUP_HEADER_BYTES;
+  }
+
+  private void finishGroup() throws IOException {
+    if (valueFile.getSectionBytes() > 0) {
+      valueFile.setSectionByte(
+          TableFormat.CHECKSUM_BYTES, Math.min(getGroupBytes(), TableFormat.MAX_GROUP_BYTES));
+      valueFile.finishSection();
+    }
+  }
+
+  private void finishBlock() throws IOException {
+    finishGroup();
+    BlockIndex.encodeBlock(blockIndex, previousSeparator, separator, keyFile.getSectionBytes());
+    keyFile.finishSection();
+    if (filter != null) {
+      filter.addHashes(blockHashes, blockRowCount);
+    }
+    blockRowCount = 0;
+  }
+}

@@ -1,0 +1,219 @@
+package org.wuhollow.peer.state.runs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.peer.state.ChangeBatch;
+import org.wuhollow.peer.state.ProbeBatch;
+import org.wuhollow.peer.state.StateChange;
+import org.wuhollow.peer.state.StateDamagedException;
+import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.StateKey;
+import org.wuhollow.peer.state.StateModel;
+import org.wuhollow.peer.state.StateSnapshot;
+import org.wuhollow.peer.state.StateStore;
+import org.wuhollow.peer.state.StateStoreFactory;
+import org.wuhollow.storage.FileHandle;
+import org.wuhollow.testsupport.ByteMutator;
+import org.wuhollow.testsupport.InMemoryFileSystem;
+
+class SortedRunStateStoreTest {
+  private static final Path DIRECTORY = Path.of("/state");
+
+  private final InMemoryFileSystem fileSystem = new InMemoryFileSystem();
+  private final StateStoreFactory factory = StateModel.createFactory(fileSystem, DIRECTORY);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void powerLossAtAnyOperationLeavesTheStateOfItsSavepoint(long seed) throws IOException {
+    Random random = new Random(seed);
+    List<StateModel> modelBySavepoint = new ArrayList<>(List.of(new StateModel(random)));
+    modelBySavepoint.getFirst().drawChanges(800);
+    factory.create(modelBySavepoint.getFirst()::writeRows, StateModel.encodeSavepoint(1)).close();
+    int previousSavepoint = 0;
+    for (int crash = 0; crash < 40; crash++) {
+      try (StateStore store = factory.open().orElseThrow()) {
+        int savepoint = (int) StateModel.decodeSavepoint(store.getSavepoint()) - 1;
+        assertThat(savepoint).isGreaterThanOrEqualTo(previousSavepoint);
+        previousSavepoint = savepoint;
+        modelBySavepoint.subList(savepoint + 1, modelBySavepoint.size()).clear();
+        try (StateSnapshot snapshot = store.createSnapshot()) {
+          modelBySavepoint.getLast().assertAllRows(snapshot);
+        }
+        fileSystem.failAfterOperations(random.nextInt(600));
+        assertThatThrownBy(() -> applyUntilFailure(store, modelBySavepoint))
+            .isInstanceOf(UncheckedIOException.class);
+      } catch (UncheckedIOException e) {
+        assertThat(e).isNotInstanceOf(StateDamagedException.class);
+      }
+      fileSystem.crash(random);
+    }
+    assertThat(previousSavepoint).isGreaterThan(40);
+  }
+
+  @Test
+  @Timeout(90)
+  void compactionReclaimsDeletedKeys() throws Exception {
+    var entry = new StateEntry(1, OrganizationSet.EMPTY, ByteString.copyFrom(new byte[4]));
+    try (StateStore store = factory.create(_ -> {}, StateModel.encodeSavepoint(0))) {
+      for (int i = 0; i < 5_000; i++) {
+        store.apply(
+            ChangeBatch.copyOf(List.of(new StateChange(createKey(i), entry))),
+            StateModel.encodeSavepoint(0));
+      }
+      store.startFlush();
+      store.apply(
+          ChangeBatch.copyOf(
+              IntStream.range(0, 5_000)
+                  .mapToObj(i -> new StateChange(createKey(i), null))
+                  .toList()),
+          StateModel.encodeSavepoint(0));
+      store.startFlush();
+    }
+    try (StateStore _ = factory.open().orElseThrow()) {
+      while (fileSystem.getUsedBytes() >= 200) {
+        Thread.sleep(5);
+      }
+    }
+  }
+
+  @Test
+  void missingOrTruncatedFileMakesTheStoreAbsent() throws IOException {
+    StateModel model = new StateModel(new Random(1));
+    model.drawChanges(100);
+    for (String name : List.of(Manifest.FILE_NAME, "1.keys", "1.values")) {
+      factory.create(model::writeRows, StateModel.encodeSavepoint(0)).close();
+      try (FileHandle file = fileSystem.openForWriting(DIRECTORY.resolve(name))) {
+        file.truncate(file.getSize() - 1);
+      }
+      assertThat(factory.open()).isEmpty();
+      fileSystem.deleteIfExists(DIRECTORY.resolve(name));
+      assertThat(factory.open()).isEmpty();
+    }
+  }
+
+  @Test
+  void mutatedFileGivesTheStoredRowsOrIsDamaged() throws IOException {
+    Random random = new Random(1);
+    ByteMutator mutator = new ByteMutator(random);
+    StateModel model = new StateModel(random);
+    model.drawChanges(100);
+    int damageCount = 0;
+    for (int i = ByteMutator.scaleIterationCount(200); i > 0; i--) {
+      factory.create(model::writeRows, StateModel.encodeSavepoint(0)).close();
+      Path path =
+          DIRECTORY.resolve(
+              random.nextInt(4) == 0
+                  ? Manifest.FILE_NAME
+                  : random.nextBoolean() ? "1.keys" : "1.values");
+      try (FileHandle file = fileSystem.openForWriting(path)) {
+        ByteString content = ByteString.copyFrom(file.readBytes(0, (int) file.getSize()));
+        file.truncate(0);
+        file.write(0, mutator.mutateBytes(content).asReadOnlyByteBuffer());
+      }
+      try (StateStore store =
+              factory.open().orElseThrow(() -> new StateDamagedException("absent", null));
+          StateSnapshot snapshot = store.createSnapshot()) {
+        model.assertAllRows(snapshot);
+      } catch (StateDamagedException e) {
+        damageCount++;
+      }
+    }
+    assertThat(damageCount).isPositive();
+  }
+
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void mutatedTableWithCorrectChecksumsIsReadOrDamaged() throws IOException {
+    Random random = new Random(1);
+    int damageCount = 0;
+    for (int i = ByteMutator.scaleIterationCount(200); i > 0; i--) {
+      TableMetadata table = createTable(5);
+      int offset = random.nextBoolean() ? table.indexOffset() : TableFormat.FILE_HEADER_BYTES;
+      changeTable(
+          table, offset, bytes -> new ByteMutator(random).mutateRange(bytes, 4, bytes.length - 4));
+      try {
+        readTable();
+      } catch (StateDamagedException e) {
+        damageCount++;
+      }
+    }
+    assertThat(damageCount).isPositive();
+  }
+
+  private TableMetadata createTable(int rowCount) throws IOException {
+    var entry =
+        new StateEntry(
+            1, OrganizationSet.of(1), ByteString.copyFromUtf8("a value outside the key file"));
+    factory
+        .create(
+            sink ->
+                IntStream.range(0, rowCount)
+                    .forEach(i -> sink.addRow(ByteString.copyFrom(createKey(i).getBytes()), entry)),
+            StateModel.encodeSavepoint(0))
+        .close();
+    return Manifest.readFile(fileSystem, DIRECTORY.resolve(Manifest.FILE_NAME), Manifest::decode)
+        .runs()
+        .getFirst()
+        .tables()
+        .getFirst();
+  }
+
+  /** Changes the block or index at {@code offset}, and gives it a correct checksum. */
+  private void changeTable(TableMetadata table, int offset, Consumer<byte[]> change)
+      throws IOException {
+    try (FileHandle file = fileSystem.openForWriting(DIRECTORY.resolve("1.keys"))) {
+      int length =
+          (offset < table.indexOffset() ? table.indexOffset() : table.keyFileBytes()) - offset;
+      byte[] bytes = file.readBytes(offset, length);
+      change.accept(bytes);
+      file.write(
+          offset,
+          ByteBuffer.wrap(bytes)
+              .putInt(0, TableFormat.computeChecksum(table.number(), offset, bytes, 0, length)));
+    }
+  }
+
+  private void readTable() throws IOException {
+    try (StateStore store = factory.open().orElseThrow();
+        StateSnapshot snapshot = store.createSnapshot()) {
+      List<StateKey> keys =
+          IntStream.range(0, 6).mapToObj(SortedRunStateStoreTest::createKey).toList();
+      var _ = snapshot.scan(ByteString.fromHex("00"), ByteString.fromHex("ffff"), 100);
+      keys.forEach(snapshot::get);
+      var batch = new ProbeBatch();
+      keys.forEach(key -> batch.addStateKey(key.getBytes(), 0, key.getBytes().length));
+      snapshot.probe(batch, 0, batch.size());
+    }
+  }
+
+  private static void applyUntilFailure(StateStore store, List<StateModel> modelBySavepoint)
+      throws IOException {
+    for (int i = 0; i < 10_000; i++) {
+      StateModel model = modelBySavepoint.getLast().copy();
+
+      modelBySavepoint.add(model);
+      model.applyBlock(store, 15);
+    }
+  }
+
+  private static StateKey createKey(int number) {
+    return new StateKey(ByteString.copyFromUtf8("key" + number));
+  }
+}
