@@ -51,18 +51,18 @@ import org.wuhollow.storage.LocalFileSystem;
 
 /**
  * The ledger of the first peer of a generated network, for which this class signs as the endorsers
- * and the orderer. Blocks pass the peer's own verification, validation and commit. Client
- * signatures are zeros, since peers do not verify them.
+ * and the orderer. Blocks pass the peer's own verification, validation and commit.
  */
 final class GeneratedLedger implements AutoCloseable {
   static final int CONTRACT_ID = 1;
 
   private static final int BUNDLE_TRANSACTIONS = 100;
-  private static final ByteString CLIENT_SIGNATURE = ByteString.copyFrom(new byte[64]);
+  
 
   private final NetworkConfiguration genesis;
   private final Map<Integer, SigningKey> keyByNodeId = new HashMap<>();
-  private final Ledger ledger;
+  private final BundleFactory bundleFactory;
+private final Ledger ledger;
   private final ChainVerifier verifier;
   private Hash blockHash;
 
@@ -71,7 +71,7 @@ final class GeneratedLedger implements AutoCloseable {
       NodeDirectory node = cluster.getNode(name);
       keyByNodeId.put(node.loadSettings().nodeId(), node.loadSigningKey());
     }
-    genesis = cluster.loadGenesisConfiguration();
+    genesis = cluster.loadGenesisConfiguration(); bundleFactory = new BundleFactory(genesis, this::getKey);
     ledger =
         Ledger.open(createEnvironment(cluster.getNode(genesis.getPeers().getFirst().getName())));
     verifier = ledger.createChainVerifier();
@@ -97,13 +97,11 @@ final class GeneratedLedger implements AutoCloseable {
             .setContracts(List.of(contract.build())));
   }
 
-  static long getExpiryHeight(long height) {
-    return height + ConfigurationDefaults.LIMITS.getExpiryWindowBlocks() - 10;
-  }
+  
 
   /** Returns the ID of the transaction at a position, whether or not the ledger has reached it. */
   static Hash computeId(Hash networkId, long height, int index) {
-    return createEntry(height, index, ByteString.EMPTY).computeId(networkId);
+    return BundleFactory.createEntry(height, index, createRequest(createResult(List.of(), List.of()))).computeId(networkId);
   }
 
   static TransactionResult createResult(List<KeyEntry> keys, List<RangeRead> ranges) {
@@ -123,27 +121,18 @@ final class GeneratedLedger implements AutoCloseable {
 
   /** Returns the next block, which the caller must submit. */
   VerifiedBlock createBlock(List<TransactionResult> results) throws InvalidBlockException {
-    long height = verifier.getHeight() + 1;
-    List<BundleEntry.Transaction> entries = new ArrayList<>();
-    results.forEach(result -> entries.add(createEntry(height, entries.size(), result.encode())));
-    int bundleSize =
-        Math.clamp(
-            genesis.getLimits().getMaxBundleBytes() / 2 / entries.getFirst().result().size(),
-            1,
-            BUNDLE_TRANSACTIONS);
-    ByteString batch =
-        Batches.encode(
-            entries.stream()
-                .gather(Gatherers.windowFixed(bundleSize))
-                .map(this::endorseBundle)
-                .toList());
+    int bundleSize = Math.clamp(genesis.getLimits().getMaxBundleBytes() / 2 / results.getFirst().encode().size(), 1, BUNDLE_TRANSACTIONS);
+return createBlockOfBundles(results.stream().map(GeneratedLedger::createRequest).gather(Gatherers.windowFixed(bundleSize)).toList());
+}
+
+VerifiedBlock createBlockOfBundles(List<List<BundleFactory.Request>> bundles) throws InvalidBlockException {
+long height = verifier.getHeight() + 1;
+ByteString batch = Batches.encode(bundleFactory.createBundles(height, bundles));
     ByteString header =
         new BlockHeader(
                 BlockHeader.Kind.BATCHES,
                 height,
-                0,
-                height,
-                blockHash,
+                0, BundleFactory.TIME_MS, blockHash,
                 List.of(BlockHeader.computePayloadDigest(batch)),
                 ByteString.EMPTY)
             .encode();
@@ -164,44 +153,11 @@ final class GeneratedLedger implements AutoCloseable {
     ledger.close();
   }
 
-  private static BundleEntry.Transaction createEntry(long height, int index, ByteString result) {
-    ByteString salt =
-        ByteString.copyFrom(ByteBuffer.allocate(16).putLong(height).putLong(index).array());
-    var proposal =
-        new Proposal(
-            1,
-            Proposal.ADMIN_IDENTITY,
-            CONTRACT_ID,
-            0,
-            List.of(),
-            ByteString.EMPTY,
-            0,
-            getExpiryHeight(height));
-    return new BundleEntry.Transaction(salt, proposal.encode(), CLIENT_SIGNATURE, result);
-  }
+  private static BundleFactory.Request createRequest(TransactionResult result) {
+return new BundleFactory.Request(1, "generator", List.of(), result);
+}
 
-  private ByteString endorseBundle(List<BundleEntry.Transaction> entries) {
-    Hash networkId = genesis.getNetworkId();
-    List<Hash> leafHashes =
-        entries.stream()
-            .map(
-                entry ->
-                    BundleEntry.computeLeafHash(
-                        entry.computeId(networkId), entry.authorization(), entry.result()))
-            .toList();
-    MerkleTree tree = new MerkleTree(List.of(Endorsement.computeSubsetDigest(leafHashes)));
-    BitSet subset = new BitSet();
-    subset.set(0, entries.size());
-    List<Endorsement> endorsements = new ArrayList<>();
-    for (NodeDefinition peer : genesis.getPeers()) {
-      ByteString signature =
-          getKey(peer.getId()).sign(SignatureDomain.ENDORSEMENT_ROOT, networkId, tree.getRoot());
-      endorsements.add(new Endorsement(peer.getId(), subset, tree.createProof(0), signature));
-    }
-    return new Bundle(List.copyOf(entries), endorsements).encode();
-  }
-
-  private SigningKey getKey(int nodeId) {
+private SigningKey getKey(int nodeId) {
     return Objects.requireNonNull(keyByNodeId.get(nodeId));
   }
 

@@ -149,7 +149,7 @@ public final class RestartBenchmark {
             .addTransactionsBuilder()
             .setTransactionId(
                 GeneratedLedger.computeId(genesis.getNetworkId(), height, index).toByteString())
-            .setExpiryHeight(hasExpiry ? GeneratedLedger.getExpiryHeight(height) : 0);
+            .setExpiryHeight(hasExpiry ? BundleFactory.getExpiryHeight(height) : 0);
       }
       long startNanos = System.nanoTime();
       SessionResponse response = sendRequest(request);
