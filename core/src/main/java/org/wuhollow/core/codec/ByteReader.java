@@ -27,9 +27,30 @@ public final class ByteReader {
 
   /** The caller must not modify {@code input} afterwards. */
   public ByteReader(byte[] input) {
+    this(input, 0, input.length);
+  }
+
+  /** Reads {@code input} from {@code start} up to but excluding {@code end}. */
+  public ByteReader(byte[] input, int start, int end) {
     this.input = input;
-    start = 0;
-    limit = input.length;
+    this.start = start;
+    limit = end;
+    position = start;
+  }
+
+  /** Returns the backing array, which must not be modified. */
+  public byte[] getArray() {
+    return input;
+  }
+
+  /** Returns the index of the next byte in {@link #getArray}. */
+  public int getArrayOffset() {
+    return position;
+  }
+
+  /** Consumes {@code length} bytes, and returns their offset in {@link #getArray}. */
+  public int skipRaw(int length) {
+    return advance(length);
   }
 
   public int getPosition() {
@@ -123,6 +144,10 @@ public final class ByteReader {
   }
 
   private long readBase128() {
+    return position < limit && input[position] >= 0 ? input[position++] : readLongBase128();
+  }
+
+  private long readLongBase128() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int group = readByte();

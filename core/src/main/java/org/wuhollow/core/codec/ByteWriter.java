@@ -1,5 +1,8 @@
 package org.wuhollow.core.codec;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -8,7 +11,9 @@ import java.util.function.BiConsumer;
 
 /** Encodes the compact encoding into a growing buffer. */
 public final class ByteWriter {
-  private byte[] buffer;
+  private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+private byte[] buffer;
   private int size;
 
   public ByteWriter() {
@@ -44,7 +49,15 @@ public final class ByteWriter {
     return writeBase128((value << 1) ^ (value >> 63));
   }
 
-  public ByteWriter writeRaw(ByteString bytes) {
+  /** Writes 8 bytes, big-endian. */
+  public ByteWriter writeLong(long value) {
+    reserve(Long.BYTES);
+    WORD.set(buffer, size, value);
+    size += Long.BYTES;
+    return this;
+  }
+
+public ByteWriter writeRaw(ByteString bytes) {
     reserve(bytes.size());
     bytes.copyTo(buffer, size);
     size += bytes.size();

@@ -1,15 +1,13 @@
 package org.wuhollow.core.config;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
+import org.wuhollow.core.codec.ArrayView;
 import com.google.protobuf.ByteString;
+import org.wuhollow.protocol.GuardRule;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.core.codec.ArrayView;
-import org.wuhollow.protocol.GuardRule;
-
+import java.nio.charset.StandardCharsets;
 /** Derives a key's guards from its segments. */
 public final class GuardRules {
   private static final byte SEPARATOR = '/';
@@ -21,20 +19,25 @@ public final class GuardRules {
     rules.forEach(
         rule ->
             segmentsByKeyType.put(
-                rule.getKeyTypeBytes().toString(ISO_8859_1),
+                rule.getKeyTypeBytes().toString(StandardCharsets.ISO_8859_1),
                 rule.getOrganizationSegmentsList().stream().mapToInt(Integer::intValue).toArray()));
   }
 
   /** Returns the derived guards of a state key, or null if it matches no rule and is unwritable. */
   public @Nullable OrganizationSet deriveGuards(ByteString stateKey) {
-    byte[] key = ArrayView.of(stateKey).toExactArray();
-    int[] segments = findSegments(key);
+    ArrayView key = ArrayView.of(stateKey);
+    return deriveGuards(key.getArray(), key.getStart() + 1, key.getEnd());
+  }
+
+  /** Does the same for a key without its contract ID, from {@code start} up to {@code end}. */
+  public @Nullable OrganizationSet deriveGuards(byte[] bytes, int start, int end) {
+    int[] segments = findSegments(bytes, start, end);
     if (segments == null) {
       return null;
     }
     int[] ids = new int[segments.length];
     for (int i = 0; i < ids.length; i++) {
-      ids[i] = parseOrganizationId(key, segments[i]);
+      ids[i] = parseOrganizationId(bytes, start, end, segments[i]);
       if (ids[i] == 0) {
         return null;
       }
@@ -47,28 +50,28 @@ public final class GuardRules {
    */
   public int findArbiter(ByteString stateKey) {
     byte[] key = ArrayView.of(stateKey).toExactArray();
-    int[] segments = findSegments(key);
-    return segments == null || segments.length == 0 ? 0 : parseOrganizationId(key, segments[0]);
+    int[] segments = findSegments(key, 1, key.length);
+    return segments == null || segments.length == 0 ? 0 : parseOrganizationId(key, 1, key.length, segments[0]);
   }
 
-  private int @Nullable [] findSegments(byte[] stateKey) {
+  private int @Nullable [] findSegments(byte[] bytes, int start, int end) {
     return segmentsByKeyType.get(
-        new String(stateKey, 1, findSegmentEnd(stateKey, 1) - 1, ISO_8859_1));
+        new String(bytes, start, findSegmentEnd(bytes, start, end) - start, StandardCharsets.ISO_8859_1));
   }
 
   /** Returns 0 if the segment is missing or is no canonical organization ID. */
-  private static int parseOrganizationId(byte[] stateKey, int segmentIndex) {
-    int start = 1;
-    for (int i = 0; i < segmentIndex && start <= stateKey.length; i++) {
-      start = findSegmentEnd(stateKey, start) + 1;
+  private static int parseOrganizationId(byte[] bytes, int keyStart, int keyEnd, int segmentIndex) {
+    int start = keyStart;
+    for (int i = 0; i < segmentIndex && start <= keyEnd; i++) {
+      start = findSegmentEnd(bytes, start, keyEnd) + 1;
     }
-    int end = findSegmentEnd(stateKey, start);
-    if (end == start || end - start > MAX_ID_DIGITS || stateKey[start] == '0') {
+    int end = findSegmentEnd(bytes, start, keyEnd);
+    if (end == start || end - start > MAX_ID_DIGITS || bytes[start] == '0') {
       return 0;
     }
     long id = 0;
     for (int i = start; i < end; i++) {
-      int digit = stateKey[i] - '0';
+      int digit = bytes[i] - '0';
       if (digit < 0 || digit > 9) {
         return 0;
       }
@@ -77,9 +80,9 @@ public final class GuardRules {
     return id > Integer.MAX_VALUE ? 0 : (int) id;
   }
 
-  private static int findSegmentEnd(byte[] stateKey, int start) {
+  private static int findSegmentEnd(byte[] bytes, int start, int keyEnd) {
     int end = start;
-    while (end < stateKey.length && stateKey[end] != SEPARATOR) {
+    while (end < keyEnd && bytes[end] != SEPARATOR) {
       end++;
     }
     return end;

@@ -1,5 +1,6 @@
 package org.wuhollow.core.transaction;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -16,21 +17,24 @@ import org.wuhollow.core.codec.MalformedDataException;
 final class ArgumentPointers {
   private static final int MIN_ARGUMENT_BYTES = 16;
 
-  private final List<Optional<ByteString>> arguments;
+  private final Supplier<List<Optional<ByteString>>> argumentSource;
+
+  /** Null until the first use, since most results need no argument decoded. */
+  private @Nullable List<Optional<ByteString>> arguments;
 
   /** Bit i is set once a value points to argument i. */
   private long usedArguments;
 
-  ArgumentPointers(List<Optional<ByteString>> arguments) {
-    this.arguments = arguments;
-  }
+  ArgumentPointers(Supplier<List<Optional<ByteString>>> argumentSource) {
+this.argumentSource = argumentSource;
+}
 
   /** Returns {@code value} encoded around its longest available argument, or null without one. */
   @Nullable ByteString encodeValue(ByteString value) {
     int bestIndex = 0;
     int bestOffset = 0;
     int bestLength = 0;
-    for (int i = 0; i < arguments.size(); i++) {
+    for (int i = 0; i < getArguments().size(); i++) {
       ByteString argument = findAvailableArgument(i);
       if (argument != null && argument.size() > bestLength && argument.size() <= value.size()) {
         int offset = findOffset(value, argument);
@@ -52,9 +56,9 @@ final class ArgumentPointers {
         .toByteString();
   }
 
-  ByteString decodeValue(ByteReader reader) {
+  byte[] decodeValue(ByteReader reader) {
     ByteString prefix = reader.readBytes();
-    int index = reader.readInt("argument_index", 0, arguments.size() - 1);
+    int index = reader.readInt("argument_index", 0, getArguments().size() - 1);
     ByteString argument = findAvailableArgument(index);
     if (argument == null) {
       throw new MalformedDataException("argument " + index + " is too short or already used");
@@ -63,12 +67,16 @@ final class ArgumentPointers {
     return new ByteWriter()
         .writeRaw(prefix)
         .writeRaw(argument)
-        .writeRaw(reader.readBytes())
-        .toByteString();
+        .writeRaw(reader.readBytes()).toByteArray();
   }
 
-  private @Nullable ByteString findAvailableArgument(int index) {
-    ByteString argument = arguments.get(index).orElse(ByteString.EMPTY);
+  private List<Optional<ByteString>> getArguments() {
+if (arguments == null) { arguments = argumentSource.get(); }
+return arguments;
+}
+
+private @Nullable ByteString findAvailableArgument(int index) {
+    ByteString argument = getArguments().get(index).orElse(ByteString.EMPTY);
     return argument.size() >= MIN_ARGUMENT_BYTES && (usedArguments & (1L << index)) == 0
         ? argument
         : null;

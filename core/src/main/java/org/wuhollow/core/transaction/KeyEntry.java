@@ -17,55 +17,18 @@ import org.wuhollow.core.config.OrganizationSet;
 public record KeyEntry(ByteString stateKey, long readVersion, @Nullable Change change) {
   public static final long NOT_READ = -1;
 
-  private static final int READ_BIT = 0x08;
-  private static final int NONE = 0;
-  private static final int WRITE = 1;
-  private static final int WRITE_WITH_GUARDS = 2;
-  private static final int DELETE = 3;
-  private static final int ADD = 4;
+  static final int READ_BIT = 0x08;
+  static final int NONE = 0;
+  static final int WRITE = 1;
+  static final int WRITE_WITH_GUARDS = 2;
+  static final int DELETE = 3;
+  static final int ADD = 4;
 
   /** Added to the kind of a write whose value points to an argument. */
-  private static final int POINTER = 4;
+  static final int POINTER = 4;
 
   public boolean isRead() {
     return readVersion != NOT_READ;
-  }
-
-  static KeyEntry decode(int contractId, ArgumentPointers pointers, ByteReader reader) {
-    ByteString stateKey = StateKeys.create(contractId, StateKeys.readKey(reader, 1));
-    int operation = reader.readByte();
-    if (operation == NONE) {
-      throw new MalformedDataException("a key entry has neither a read nor a change");
-    }
-    long readVersion = (operation & READ_BIT) != 0 ? reader.readUvarint() : NOT_READ;
-    return new KeyEntry(
-        stateKey, readVersion, decodeChange(operation & ~READ_BIT, pointers, reader));
-  }
-
-  private static @Nullable Change decodeChange(
-      int kind, ArgumentPointers pointers, ByteReader reader) {
-    return switch (kind) {
-      case NONE -> null;
-      case WRITE -> new Change.Write(reader.readBytesCopy(), null);
-      case WRITE_WITH_GUARDS -> {
-        OrganizationSet guards = OrganizationSet.decode(reader);
-        yield new Change.Write(reader.readBytesCopy(), guards);
-      }
-      case WRITE + POINTER -> new Change.Write(pointers.decodeValue(reader), null);
-      case WRITE_WITH_GUARDS + POINTER -> {
-        OrganizationSet guards = OrganizationSet.decode(reader);
-        yield new Change.Write(pointers.decodeValue(reader), guards);
-      }
-      case DELETE -> new Change.Delete();
-      case ADD -> {
-        List<Delta> deltas = reader.readList(Delta::decode);
-        if (deltas.isEmpty()) {
-          throw new MalformedDataException("a key entry has an empty list of deltas");
-        }
-        yield new Change.Add(deltas);
-      }
-      default -> throw new MalformedDataException("unknown change kind " + kind);
-    };
   }
 
   void encode(ArgumentPointers pointers, ByteWriter writer) {

@@ -32,8 +32,7 @@ public record Proposal(
     ByteString reference,
     long timestampMs,
     long expiryHeight,
-    long checkedHeight) {
-  public static final long UNCHECKED = -1;
+    long checkedHeight) implements ProposalFields { public static final long UNCHECKED = -1;
   public static final String ADMIN_IDENTITY = "admin";
   public static final int SALT_BYTES = 16;
   public static final int MAX_ARGUMENTS = 64;
@@ -41,9 +40,9 @@ public record Proposal(
   public static final int MAX_IDENTITY_LENGTH = 64;
 
   /** Stands for the length of a reference that is a packed UUID. */
-  private static final int PACKED_REFERENCE = MAX_REFERENCE_BYTES + 1;
+  static final int PACKED_REFERENCE = MAX_REFERENCE_BYTES + 1;
 
-  private static final int REFERENCE_FUNCTION_ID = Integer.MAX_VALUE;
+  static final String IDENTITY_RULE = "an identity name has 1 to 64 characters of A-Z a-z 0-9 . _ @ -";
 
   /** Creates a proposal without a checked height. */
   public Proposal(
@@ -80,7 +79,7 @@ public record Proposal(
     }
     if (!isIdentityName(identity)) {
       throw new MalformedDataException(
-          "an identity name has 1 to 64 characters of A-Z a-z 0-9 . _ @ -");
+          IDENTITY_RULE);
     }
     if (arguments.size() > MAX_ARGUMENTS) {
       throw new MalformedDataException(
@@ -112,11 +111,10 @@ public record Proposal(
         checkedHeight);
   }
 
-  public boolean isReferenceCall() {
-    return contractId == StateKeys.IDENTITY_CONTRACT_ID
-        && functionId == REFERENCE_FUNCTION_ID
-        && !reference.isEmpty();
-  }
+  @Override
+public boolean hasReference() { return !reference.isEmpty(); }
+
+public boolean isReferenceCall() { return ProposalFields.isReferenceCall(this); }
 
   /** Returns a hash that all repeats of one request share, whichever identity sends them. */
   public Hash computeRequestHash() {
@@ -134,21 +132,18 @@ public record Proposal(
 
   public static boolean isIdentityName(String name) {
     for (int i = 0; i < name.length(); i++) {
-      char c = name.charAt(i);
-      if (!((c >= 'a' && c <= 'z')
-          || (c >= 'A' && c <= 'Z')
-          || (c >= '0' && c <= '9')
-          || c == '-'
-          || c == '.'
-          || c == '_'
-          || c == '@')) {
+      if (!isIdentityCharacter(name.charAt(i))) {
         return false;
       }
     }
     return !name.isEmpty() && name.length() <= MAX_IDENTITY_LENGTH;
   }
 
-  public static Hash computeNonce(ByteString salt) {
+  static boolean isIdentityCharacter(int c) {
+return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9') || c == '-' || c == '.' || c == '_' || c == '@';
+}
+
+public static Hash computeNonce(ByteString salt) {
     return Hash.compute(HashDomain.NONCE, salt);
   }
 
@@ -162,56 +157,15 @@ public record Proposal(
 
   /** Decodes a proposal of any rules version. */
   public static Proposal decode(ByteString bytes) {
-    ByteReader reader = new ByteReader(bytes);
-    int organizationId = reader.readInt();
-    String identity = reader.readBytes().toString(StandardCharsets.ISO_8859_1);
-    int contractId = reader.readByte();
-    int functionId = reader.readInt();
-    List<Optional<ByteString>> arguments =
-        reader.readList("argument count", MAX_ARGUMENTS, Proposal::decodeArgument);
-    int referenceLength = reader.readInt("reference length", 0, PACKED_REFERENCE);
-    boolean isPacked = referenceLength == PACKED_REFERENCE;
-    ByteString reference =
-        isPacked
-            ? ReferenceCodec.unpackUuid(reader.readRaw(ReferenceCodec.PACKED_BYTES))
-            : reader.readRaw(referenceLength);
-    long timestampMs = reader.readUvarint();
-    long expiryHeight = reader.readUvarint();
-    boolean isChecked = reader.getRemaining() > 0;
-    long checkedHeight =
-        isChecked
-            ? expiryHeight
-                - reader.readInt(
-                    "checked_distance", 0, Math.clamp(expiryHeight, 0, Integer.MAX_VALUE))
-            : UNCHECKED;
-    reader.requireEnd();
-    if (isPacked ? !isChecked : isChecked && ReferenceCodec.packUuid(reference) != null) {
-      throw new MalformedDataException("a UUID is packed exactly if a checked_distance follows");
-    }
-    return new Proposal(
-        organizationId,
-        identity,
-        contractId,
-        functionId,
-        arguments,
-        reference,
-        timestampMs,
-        expiryHeight,
-        checkedHeight);
-  }
+return ProposalView.parse(bytes).toProposal();
+}
 
   /** Decodes a proposal that is well formed under {@code rulesVersion}. */
   public static Proposal decode(ByteString bytes, int rulesVersion) {
-    Proposal proposal = decode(bytes);
-    if (!proposal.reference.isEmpty()
-        && (proposal.checkedHeight == UNCHECKED) != (rulesVersion == 1)) {
-      throw new MalformedDataException(
-          "the reference is not encoded for rules version " + rulesVersion);
-    }
-    return proposal;
-  }
+return ProposalView.parse(bytes, rulesVersion).toProposal();
+}
 
-  /** Decodes only as far as the contract ID. */
+/** Decodes only as far as the contract ID. */
   public static int decodeContractId(ByteString bytes) {
     ByteReader reader = new ByteReader(bytes);
     reader.readInt();
@@ -261,10 +215,7 @@ public record Proposal(
     return named;
   }
 
-  private static Optional<ByteString> decodeArgument(ByteReader reader) {
-    int lengthPlusOne = reader.readInt();
-    return lengthPlusOne == 0 ? Optional.empty() : Optional.of(reader.readRaw(lengthPlusOne - 1));
-  }
+  
 
   private static void encodeArgument(Optional<ByteString> argument, ByteWriter writer) {
     argument.ifPresentOrElse(

@@ -1,5 +1,6 @@
 package org.wuhollow.core.transaction;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
@@ -17,7 +18,16 @@ public record RangeRead(ByteString startKey, ByteString endKey, int rowLimit, Ha
         : StateKeys.create(contractId, endKey);
   }
 
-  static RangeRead decode(ByteReader reader) {
+  /** Returns the sum that {@code max_range_rows} limits. */
+  public static long sumRowLimits(List<RangeRead> ranges) {
+    long sum = 0;
+    for (int i = 0; i < ranges.size(); i++) {
+      sum += ranges.get(i).rowLimit;
+    }
+    return sum;
+  }
+
+static RangeRead decode(ByteReader reader) {
     return new RangeRead(
         StateKeys.readKey(reader, 0),
         StateKeys.readKey(reader, 0),

@@ -24,11 +24,11 @@ public record TransactionResult(
     ByteString returnValue,
     ResultKind kind,
     TimeBounds timeBounds) {
-  private static final int NO_TRAILER = 0;
-  private static final int NOT_BEFORE_BIT = 1;
-  private static final int NOT_AFTER_BIT = 2;
-  private static final int REJECTION_TRAILER = 4;
-  private static final int CANCELLATION_TRAILER = 8;
+  static final int NO_TRAILER = 0;
+  static final int NOT_BEFORE_BIT = 1;
+  static final int NOT_AFTER_BIT = 2;
+  static final int REJECTION_TRAILER = 4;
+  static final int CANCELLATION_TRAILER = 8;
 
   /** Creates an execution without time bounds. */
   public TransactionResult(
@@ -73,81 +73,12 @@ public record TransactionResult(
 
   /** Decodes a result that is well formed under {@code rulesVersion}. */
   public static TransactionResult decode(Proposal proposal, ByteString bytes, int rulesVersion) {
-    ByteReader reader = new ByteReader(bytes);
-    ArgumentPointers pointers =
-        new ArgumentPointers(rulesVersion == 1 ? List.of() : proposal.arguments());
-    int contractVersion = reader.readInt();
-    long identityVersion = reader.readUvarint();
-    OrganizationSet required = OrganizationSet.decode(reader);
-    List<KeyEntry> keys =
-        reader.readList(entry -> KeyEntry.decode(proposal.contractId(), pointers, entry));
-    List<RangeRead> ranges = reader.readList(RangeRead::decode);
-    List<Event> events = reader.readList(Event::decode);
-    ByteString returnValue = reader.readBytes();
-    int trailer =
-        rulesVersion == 1 || reader.getRemaining() == 0
-            ? NO_TRAILER
-            : reader.readInt("trailer", 1, CANCELLATION_TRAILER);
-    TransactionResult result =
-        new TransactionResult(
-            contractVersion,
-            identityVersion,
-            required,
-            keys,
-            ranges,
-            events,
-            returnValue,
-            decodeKind(trailer),
-            decodeTimeBounds(trailer, reader));
-    reader.requireEnd();
-    result.checkStructure(proposal);
-    return result;
-  }
+    return ResultView.parseFields(proposal, bytes, rulesVersion).toResult(proposal.contractId());
+}
 
-  private static ResultKind decodeKind(int trailer) {
-    return switch (trailer) {
-      case NO_TRAILER, NOT_BEFORE_BIT, NOT_AFTER_BIT, NOT_BEFORE_BIT | NOT_AFTER_BIT ->
-          ResultKind.EXECUTION;
-      case REJECTION_TRAILER -> ResultKind.REJECTION;
-      case CANCELLATION_TRAILER -> ResultKind.REFERENCE_CANCELLATION;
-      default -> throw new MalformedDataException("unknown result trailer " + trailer);
-    };
-  }
-
-  private static TimeBounds decodeTimeBounds(int trailer, ByteReader reader) {
-    int bits = trailer & (NOT_BEFORE_BIT | NOT_AFTER_BIT);
-    if (bits == 0) {
-      return TimeBounds.UNBOUNDED;
-    }
-    TimeBounds bounds =
-        new TimeBounds(
-            (bits & NOT_BEFORE_BIT) == 0 ? 0 : reader.readUvarint(),
-            (bits & NOT_AFTER_BIT) == 0 ? Long.MAX_VALUE : reader.readUvarint());
-    if (computeBits(bounds) != bits) {
-      throw new MalformedDataException(
-          "a time bound that excludes nothing must be omitted: " + bounds);
-    }
-    return bounds;
-  }
-
-  private static int computeBits(TimeBounds bounds) {
+static int computeBits(TimeBounds bounds) {
     return (bounds.notBeforeMs() == 0 ? 0 : NOT_BEFORE_BIT)
         | (bounds.notAfterMs() == Long.MAX_VALUE ? 0 : NOT_AFTER_BIT);
-  }
-
-  private void checkStructure(Proposal proposal) {
-    for (int i = 1; i < keys.size(); i++) {
-      if (StateKeys.compare(keys.get(i - 1).stateKey(), keys.get(i).stateKey()) >= 0) {
-        throw new MalformedDataException("key " + i + " of the key table is out of order");
-      }
-    }
-    if (kind != ResultKind.EXECUTION
-        && (proposal.reference().isEmpty()
-            || keys.size() + ranges.size() + events.size() > 0
-            || (kind == ResultKind.REFERENCE_CANCELLATION) != proposal.isReferenceCall())) {
-      throw new MalformedDataException(
-          "a result of kind " + kind + " has effects or does not fit its proposal");
-    }
   }
 
   /** Encodes every value in full. */
@@ -157,7 +88,7 @@ public record TransactionResult(
 
   /** Encodes a value that contains one of the proposal's {@code arguments} as a pointer to it. */
   public ByteString encode(List<Optional<ByteString>> arguments) {
-    ArgumentPointers pointers = new ArgumentPointers(arguments);
+    ArgumentPointers pointers = new ArgumentPointers(() -> arguments);
     ByteWriter writer =
         new ByteWriter(256).writeUvarint(contractVersion).writeUvarint(identityVersion);
     requiredOrganizations.encode(writer);
@@ -185,11 +116,6 @@ public record TransactionResult(
   }
 
   /** Returns the sum that {@code max_range_rows} limits. */
-  public long sumRowLimits() {
-    long sum = 0;
-    for (RangeRead range : ranges) {
-      sum += range.rowLimit();
-    }
-    return sum;
+  public long sumRowLimits() { return RangeRead.sumRowLimits(ranges);
   }
 }

@@ -50,7 +50,7 @@ import org.wuhollow.storage.StateFileReader;
 public class StageBenchmark {
   private static final int TRANSACTION_COUNT = 100_000;
 
-  private record Input(VerifiedBlock block, List<StatelessOutcome> outcomes) {}
+  private record Input(VerifiedBlock block, Slice slice) {}
 
   /** The node directory of a peer that has stored at least 100,000 transactions. */
   @Param("")
@@ -105,22 +105,23 @@ public class StageBenchmark {
   @Benchmark
   @OperationsPerInvocation(TRANSACTION_COUNT)
   public void prefetchEntries() {
-    inputs.forEach(input -> Candidate.prefetchEntries(input.outcomes(), snapshot));
+    inputs.forEach(input -> input.slice().prefetchKeys(snapshot));
   }
 
-  /** Nothing is committed, so the overlay grows larger than it does in a peer. */
+  /**
+   * Includes the prefetch, whose results stage 2 overwrites. Nothing is committed, so the overlay grows larger than it does in a peer.
+   */
   @Benchmark
   @OperationsPerInvocation(TRANSACTION_COUNT)
-  public void runStage2(Blackhole blackhole) throws IOException {
-    var overlay = new StateOverlay();
+  public void runPrefetchAndStage2(Blackhole blackhole) throws IOException {
+    
     try (var index =
         new DuplicateIndex(
             LocalFileSystem.INSTANCE, scratchDirectory.resolve("index"), Integer.MAX_VALUE, 0)) {
-      for (Input input : inputs) {
-        var validator =
-            new BlockValidator(input.block(), input.outcomes().size(), overlay, snapshot, index);
-        input.outcomes().forEach(validator::addTransaction);
-        blackhole.consume(validator.finish(genesis.getNetworkId()));
+      var validator = new BlockValidator(genesis.getNetworkId(), index);
+for (Input input : inputs) {
+input.slice().prefetchKeys(snapshot);
+blackhole.consume(validator.validateBlock(input.block(), List.of(input.slice()), snapshot, 0));
       }
     }
   }
@@ -129,7 +130,7 @@ public class StageBenchmark {
   private void readBlocks(Path blockDirectory) throws IOException, InvalidBlockException {
     var verifier = new ChainVerifier(0, genesis.getNetworkId(), genesis);
     try (var reader = new LogReader(LocalFileSystem.INSTANCE, blockDirectory, 1)) {
-      for (int count = 0; count < TRANSACTION_COUNT; count += inputs.getLast().outcomes().size()) {
+      for (int count = 0; count < TRANSACTION_COUNT; count += inputs.getLast().slice().getOutcomes().size()) {
         byte[] record = reader.readNext();
         if (record == null) {
           throw new IOException(
@@ -142,17 +143,15 @@ public class StageBenchmark {
         }
         VerifiedBlock block = verifier.verifyNextBlock(StoredBlock.parseFrom(record).getBlock());
         inputs.add(new Input(block, validateBundles(block, new EndorsementVerifier())));
-        Candidate.prefetchEntries(inputs.getLast().outcomes(), snapshot);
+        
       }
     }
   }
 
-  private static List<StatelessOutcome> validateBundles(
+  private static Slice validateBundles(
       VerifiedBlock block, EndorsementVerifier verifier) {
     var validator = new StatelessValidator(block, 0, verifier);
-    List<StatelessOutcome> outcomes = new ArrayList<>();
-    block.bundles().forEach(bundle -> outcomes.addAll(validator.validateBundle(bundle)));
-    return outcomes;
+    var slice = new Slice(); block.bundles().forEach(bundle -> validator.validateBundle(bundle, slice)); return slice;
   }
 
   private static void readInitialState(NodeDirectory peer, StateStoreFactory.RowSink sink)

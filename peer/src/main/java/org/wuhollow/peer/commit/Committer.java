@@ -130,7 +130,7 @@ final class Committer {
                 source.nextConfiguration());
         storage
             .stateStore()
-            .apply(ChangeBatch.copyOf(block.changes()), Savepoint.of(head).encode());
+            .apply(block.changes(), Savepoint.of(head).encode());
         unflushedBytes += PipelineBudget.getChargedBytes(source.block());
       }
       published.publish(head, storage.stateStore().createSnapshot());
@@ -144,14 +144,9 @@ final class Committer {
   }
 
   private void announceBlock(ValidatedBlock block) {
-    var committed =
-        new CommittedBlock(
-            block.height(),
-            block.source().nextConfiguration(),
-            block.transactions(),
-            block.storedBlock());
+    CommittedBlock committed = block.committed();
     listeners.forEach(listener -> listener.onBlockCommitted(committed));
-    for (CommittedTransaction transaction : block.transactions()) {
+    for (CommittedTransaction transaction : committed.transactions()) {
       if (ValidityFlags.isFinal(transaction.flag())) {
         storage.statusIndex().addEntry(transaction.id(), block.height(), transaction.index());
       }

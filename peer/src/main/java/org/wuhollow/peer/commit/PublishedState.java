@@ -1,5 +1,6 @@
 package org.wuhollow.peer.commit;
 
+import org.wuhollow.peer.state.ProbeBatch;
 import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -133,6 +134,24 @@ final class PublishedState {
     }
 
     @Override
+    public void probe(ProbeBatch batch, int startIndex, int endIndex) {
+      try {
+        getSnapshot().probe(batch, startIndex, endIndex);
+      } catch (UncheckedIOException e) {
+        throw reportError(e);
+      }
+    }
+
+    @Override
+    public void scanMetadata(ByteString startKey, ByteString endKey, int rowLimit, ProbeBatch rows) {
+      try {
+        getSnapshot().scanMetadata(startKey, endKey, rowLimit, rows);
+      } catch (UncheckedIOException e) {
+        throw reportError(e);
+      }
+    }
+
+@Override
     public List<StateRow> scan(ByteString startKey, ByteString endKey, int rowLimit) {
       ByteString nonEmptyStartKey =
           startKey.isEmpty() ? ByteString.copyFrom(new byte[1]) : startKey;

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.commit;
 
+import org.wuhollow.core.transaction.ProposalView;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
@@ -61,10 +62,10 @@ final class StoredDecisions {
             if (isNeeded.test(index)) {
               Hash id = transaction.computeId(networkId);
               int subject = subjectByIndex.getOrDefault(index, 0);
-              Proposal proposal = Proposal.decode(transaction.proposal());
+              ProposalView proposal = ProposalView.parse(transaction.proposal());
               ValidityFlag flag = getFlag(block, index);
               ReferenceId reference =
-                  ValidityFlags.takesReference(flag, 2) ? ReferenceId.of(proposal) : null;
+                  proposal.takesReference(flag) ? ReferenceId.of(proposal) : null;
               consumer.accept(
                   new Decision(id, height, index, flag, subject, reference),
                   proposal.expiryHeight());

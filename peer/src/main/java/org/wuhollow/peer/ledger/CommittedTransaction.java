@@ -1,5 +1,7 @@
 package org.wuhollow.peer.ledger;
 
+import org.wuhollow.core.transaction.ProposalView;
+import org.wuhollow.core.transaction.ResultView;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Proposal;
@@ -12,23 +14,30 @@ import org.wuhollow.protocol.ValidityFlag;
  * the verdict of its ID.
  *
  * @param subject 0 if the flag has none
- * @param result null for a cancellation
+ * @param resultView null for a cancellation
  */
 public record CommittedTransaction(
     Hash id,
     int index,
     ValidityFlag flag,
     int subject,
-    Proposal proposal,
-    @Nullable TransactionResult result) {
+    ProposalView proposalView, @Nullable ResultView resultView) {
   public int organizationId() {
-    return proposal.organizationId();
+    return proposalView.organizationId();
   }
 
   /** Returns whether the transaction has a reference and became its holder. */
   public boolean takesReference() {
-    return !proposal.reference().isEmpty()
-        && ValidityFlags.takesReference(
-            flag, proposal.checkedHeight() == Proposal.UNCHECKED ? 1 : 2);
+    return proposalView.takesReference(flag);
+  }
+
+  /** Decodes the proposal on each call. */
+  public Proposal proposal() {
+    return proposalView.toProposal();
+  }
+
+  /** Decodes the result on each call. Returns null for a cancellation. */
+  public @Nullable TransactionResult result() {
+    return resultView == null ? null : resultView.toResult(proposalView.contractId());
   }
 }

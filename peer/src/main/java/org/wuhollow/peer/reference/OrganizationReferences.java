@@ -115,7 +115,7 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
   private void indexBlock(CommittedBlock block) {
     List<Holder> holders = new ArrayList<>();
     for (CommittedTransaction transaction : block.transactions()) {
-      if (transaction.proposal().organizationId() == organizationId) {
+      if (transaction.organizationId() == organizationId) {
         Holder holder =
             Holder.fromTransaction(
                 transaction.proposal(),

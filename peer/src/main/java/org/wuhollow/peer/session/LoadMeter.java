@@ -41,7 +41,7 @@ final class LoadMeter {
     lastBlockNanos = nowNanos;
     countsByOrganization.values().forEach(count -> count.value *= decay);
     for (CommittedTransaction transaction : block.transactions()) {
-      getCount(transaction.proposal().organizationId()).value++;
+      getCount(transaction.organizationId()).value++;
     }
     transactionCount += block.transactions().size();
     double maxCount = 1;

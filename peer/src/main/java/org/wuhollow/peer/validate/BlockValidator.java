@@ -1,128 +1,157 @@
 package org.wuhollow.peer.validate;
 
-import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
-import java.util.List;
 import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.peer.state.ChangeBatch;
+import org.wuhollow.peer.ledger.CommittedBlock;
+import org.wuhollow.peer.ledger.CommittedTransaction;
+import org.wuhollow.protocol.FlagSubject;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.Hasher;
+import java.util.stream.IntStream;
+import org.wuhollow.core.transaction.KeyView;
+import java.util.List;
+import java.util.Objects;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.peer.state.ProbeBatch;
+import org.wuhollow.core.transaction.ProposalView;
+import org.wuhollow.peer.state.StateSnapshot;
+import org.wuhollow.protocol.StoredBlock;
+import com.google.protobuf.UnsafeByteOperations;
+import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.core.transaction.Versions;
-import org.wuhollow.peer.ledger.CommittedTransaction;
-import org.wuhollow.peer.state.StateChange;
-import org.wuhollow.peer.state.StateEntry;
-import org.wuhollow.peer.state.StateSnapshot;
-import org.wuhollow.protocol.FlagSubject;
-import org.wuhollow.protocol.StoredBlock;
-import org.wuhollow.protocol.ValidityFlag;
-
-/** Runs stage 2 over one block, and collects its flags, its changes and its commit hash. */
+import static java.util.Objects.requireNonNull;
+/** Runs stage 2 over consecutive blocks, and collects their flags, changes and commit hashes. */
 final class BlockValidator {
-  private static final int ESTIMATED_CHANGE_BYTES_PER_TRANSACTION = 256;
-
-  private final VerifiedBlock block;
-  private final StateOverlay overlay;
+  private final StateOverlay overlay = new StateOverlay();
   private final DuplicateIndex duplicateIndex;
-  private final StatefulValidator validator;
-  private final byte[] flags;
-  private final StoredBlock.Builder storedBlock = StoredBlock.newBuilder();
-  private final List<CommittedTransaction> transactions;
-  private final ByteWriter encodedChanges;
-  private int nextIndex;
 
-  BlockValidator(
-      VerifiedBlock block,
-      int transactionCount,
-      StateOverlay overlay,
-      StateSnapshot snapshot,
-      DuplicateIndex duplicateIndex) {
-    this.block = block;
-    this.overlay = overlay;
+  /** The current block's changes, as its commit hash covers them. */
+  private final ByteWriter encodedChanges = new ByteWriter();
+
+  private Hash commitHash;
+
+  /** {@code commitHash} is the one before the first block. */
+  BlockValidator(Hash commitHash, DuplicateIndex duplicateIndex) {
+    this.commitHash = commitHash;
     this.duplicateIndex = duplicateIndex;
-    validator = new StatefulValidator(overlay, snapshot, block, duplicateIndex);
-    flags = new byte[transactionCount];
-    transactions = new ArrayList<>(transactionCount);
-    encodedChanges =
-        new ByteWriter(ESTIMATED_CHANGE_BYTES_PER_TRANSACTION * (transactionCount + 1));
   }
 
-  void addTransaction(StatelessOutcome outcome) {
-    int index = nextIndex++;
-    Verdict verdict =
-        switch (outcome) {
-          case Verdict failure -> failure;
-          case Candidate candidate -> validateCandidate(candidate, index);
-        };
-    flags[index] = (byte) verdict.flag().getNumber();
-    if (ValidityFlags.hasSubject(verdict.flag())) {
-      storedBlock.addFlagSubjects(
-          FlagSubject.newBuilder().setTransactionIndex(index).setSubject(verdict.subject()));
+  /**
+   * Validates the next block.
+   *
+   * @param floorHeight a committed height, at most that of {@code snapshot} and of the snapshots
+   *     that the slices prefetched from
+   */
+  ValidatedBlock validateBlock(
+      VerifiedBlock block, List<Slice> slices, StateSnapshot snapshot, long floorHeight) {
+    overlay.raiseFloor(floorHeight);
+    encodedChanges.clear();
+    var validator = new StatefulValidator(overlay, snapshot, block, duplicateIndex);
+    byte[] flags = new byte[slices.stream().mapToInt(slice -> slice.getOutcomes().size()).sum()];
+    List<CommittedTransaction> transactions = new ArrayList<>(flags.length);
+    StoredBlock.Builder stored = StoredBlock.newBuilder().setBlock(block.block());
+    IntStream.Builder rootSignerIds = IntStream.builder();
+    int index = 0;
+    for (Slice slice : slices) {
+      for (StatelessOutcome outcome : slice.getOutcomes()) {
+        Verdict verdict =
+            outcome instanceof Candidate candidate
+                ? commitCandidate(candidate, slice, validator, Versions.of(block.height(), index), transactions)
+                : (Verdict) outcome;
+        if (ValidityFlags.hasSubject(verdict.flag())) {
+          stored.addFlagSubjects(FlagSubject.newBuilder().setTransactionIndex(index).setSubject(verdict.subject()));
+        }
+        flags[index++] = (byte) verdict.flag().getNumber();
+      }
+      slice.getRootSignerIds().forEach(rootSignerIds::add);
     }
-  }
-
-  ValidatedBlock finish(Hash previousCommitHash) {
-    Hash commitHash =
+    commitHash =
         new Hasher(HashDomain.COMMIT)
-            .update(previousCommitHash)
+            .update(commitHash)
             .update(block.blockHash())
             .update(new ByteWriter(flags.length + 8).writeBytes(flags))
             .update(encodedChanges)
             .finish();
-    storedBlock
-        .setBlock(block.block())
-        .setFlags(UnsafeByteOperations.unsafeWrap(flags))
-        .setCommitHash(commitHash.toByteString());
-    return new ValidatedBlock(
-        block, storedBlock.build(), commitHash, transactions, overlay.finishBlock(block.height()));
+    stored.setFlags(UnsafeByteOperations.unsafeWrap(flags)).setCommitHash(commitHash.toByteString());
+    var committed =
+        new CommittedBlock(
+            block.height(), block.nextConfiguration(), transactions, stored.build(), rootSignerIds.build().toArray());
+    return new ValidatedBlock(block, committed, commitHash, overlay.finishBlock(block.height()));
   }
 
-  private Verdict validateCandidate(Candidate candidate, int index) {
-    long expiryHeight = candidate.getProposal().expiryHeight();
-    boolean isDuplicate = duplicateIndex.find(candidate.getId(), expiryHeight) != null;
-    Verdict verdict =
-        isDuplicate
-            ? Verdict.of(ValidityFlag.DUPLICATE)
-            : validator.validateTransaction(candidate, Versions.of(block.height(), index));
-    if (verdict.flag() == ValidityFlag.READ_BUDGET_EXCEEDED) {
-      return verdict;
-    }
-    if (!isDuplicate) {
+  private Verdict commitCandidate(
+      Candidate candidate, Slice slice, StatefulValidator validator, long version, List<CommittedTransaction> transactions) {
+    Verdict verdict = validator.validateTransaction(candidate, slice);
+    ValidityFlag flag = verdict.flag();
+    ProposalView proposal = candidate.proposal();
+    int index = Versions.getTransactionIndex(version);
+    if (ValidityFlags.isFinal(flag)) {
+      ReferenceId takenReference = proposal.takesReference(flag) ? candidate.reference() : null;
       duplicateIndex.add(
-          new Decision(
-              candidate.getId(),
-              block.height(),
-              index,
-              verdict.flag(),
-              verdict.subject(),
-              ValidityFlags.takesReference(verdict.flag(), 2)
-                  ? ReferenceId.of(candidate.getProposal())
-                  : null),
-          expiryHeight);
+          new Decision(candidate.id(), Versions.getHeight(version), index, flag, verdict.subject(), takenReference),
+          proposal.expiryHeight());
     }
-    if (verdict.flag() == ValidityFlag.VALID) {
-      for (StateChange change : validator.getChanges()) {
-        encodeChange(index, change);
-      }
+    if (flag == ValidityFlag.VALID) {
+      applyChanges(candidate, slice.getKeys(), version);
     }
-    transactions.add(
-        new CommittedTransaction(
-            candidate.getId(),
-            index,
-            verdict.flag(),
-            verdict.subject(),
-            candidate.getProposal(),
-            candidate.getResult()));
+    if (flag != ValidityFlag.READ_BUDGET_EXCEEDED) {
+      transactions.add(
+          new CommittedTransaction(candidate.id(), index, flag, verdict.subject(), proposal, candidate.result()));
+    }
     return verdict;
   }
 
-  private void encodeChange(int index, StateChange change) {
-    StateEntry entry = change.entry();
-    encodedChanges.writeUvarint(index).writeBytes(change.key().getBytes());
-    encodedChanges.writeByte(entry == null ? 0 : 1);
-    if (entry != null) {
-      entry.storedGuards().encode(encodedChanges);
-      encodedChanges.writeBytes(entry.value());
+  private void applyChanges(Candidate candidate, ProbeBatch keys, long version) {
+    int keyIndex = candidate.firstKeyIndex();
+    for (KeyView key : requireNonNull(candidate.result()).keys()) {
+      if (key.isChanged()) {
+        applyChange(key, keys, keyIndex, version);
+      }
+      keyIndex++;
+    }
+    if (candidate.hasReferenceKey()) {
+      int changeIndex = overlay.startChange(keys, keyIndex + 1);
+      overlay.getChanges().setValue(changeIndex, version, OrganizationSet.EMPTY, candidate.id().toByteArray(), 0, Hash.BYTES);
+      finishChange(changeIndex, version);
+    }
+  }
+
+  private void applyChange(KeyView key, ProbeBatch keys, int keyIndex, long version) {
+    ChangeBatch changes = overlay.getChanges();
+    int changeIndex = overlay.startChange(keys, keyIndex);
+    OrganizationSet guards = Objects.requireNonNullElse(key.getNewGuards(), keys.getGuards(keyIndex));
+    if (key.isDeleted()) {
+      changes.setDeleted(changeIndex);
+    } else if (key.hasDeltas()) {
+      changes.setInteger(changeIndex, version, guards, keys.getInteger(keyIndex));
+    } else {
+      changes.setValue(changeIndex, version, guards, key.getValueBytes(), key.getValueOffset(), key.getValueLength());
+    }
+    finishChange(changeIndex, version);
+  }
+
+  private void finishChange(int changeIndex, long version) {
+    overlay.finishChange(changeIndex);
+    ChangeBatch changes = overlay.getChanges();
+    int keyLength = changes.getKeyLength(changeIndex);
+    encodedChanges
+        .writeUvarint(Versions.getTransactionIndex(version))
+        .writeUvarint(keyLength)
+        .writeRaw(changes.getKeyBuffer(), changes.getKeyOffset(changeIndex), keyLength);
+    if (changes.isDeleted(changeIndex)) {
+      encodedChanges.writeByte(0);
+      return;
+    }
+    int valueLength = changes.getValueLength(changeIndex);
+    changes.getGuards(changeIndex).encode(encodedChanges.writeByte(1));
+    encodedChanges.writeUvarint(valueLength);
+    if (changes.isInteger(changeIndex)) {
+      encodedChanges.writeLong(changes.getInteger(changeIndex));
+    } else {
+      encodedChanges.writeRaw(changes.getValueBuffer(changeIndex), changes.getValueOffset(changeIndex), valueLength);
     }
   }
 }

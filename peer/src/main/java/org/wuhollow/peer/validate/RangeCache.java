@@ -1,5 +1,7 @@
 package org.wuhollow.peer.validate;
 
+import org.wuhollow.peer.state.KeyBatch;
+import org.wuhollow.core.transaction.Versions;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -44,11 +46,10 @@ final class RangeCache {
         Objects.requireNonNullElse(endKeyByStartKey.remove(endKey), endKey));
   }
 
-  void putRow(StateKey key, @Nullable StateEntry entry) {
-    if (entry == null) {
+  void putRow(KeyBatch keys, int index) { var key = new StateKey(keys.copyKey(index)); if (keys.getVersion(index) == Versions.ABSENT) {
       rows.remove(key);
     } else {
-      rows.put(key, new Row(entry.version(), entry.value().size()));
+      rows.put(key, new Row(keys.getVersion(index), keys.getValueLength(index)));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.validate;
 
+import org.wuhollow.core.transaction.ProposalView;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
@@ -19,17 +20,15 @@ public record ReferenceId(int scope, long high, long low) {
   private static final byte[] SECRET = createSecret();
 
   /** Returns null unless the proposal has a reference of rules version 2. */
-  public static @Nullable ReferenceId of(Proposal proposal) {
-    if (proposal.checkedHeight() == Proposal.UNCHECKED) {
+  public static @Nullable ReferenceId of(ProposalView proposal) {
+    if (!proposal.hasCheckedHeight()) {
       return null;
     }
-    byte[] uuid = ReferenceCodec.packUuid(proposal.reference());
-    if (uuid != null) {
-      ByteBuffer words = ByteBuffer.wrap(uuid);
-      return new ReferenceId(proposal.organizationId(), words.getLong(), words.getLong());
+    ByteBuffer reference = ByteBuffer.wrap(proposal.bytes(), proposal.referenceOffset(), proposal.referenceLength());
+    if (proposal.isReferencePacked()) {
+      return new ReferenceId(proposal.organizationId(), reference.getLong(), reference.getLong());
     }
-    Hash hash =
-        new Hasher(HashDomain.REFERENCE).update(SECRET).update(proposal.reference()).finish();
+    Hash hash = new Hasher(HashDomain.REFERENCE).update(SECRET).update(reference).finish();
     return new ReferenceId(-proposal.organizationId(), hash.word0(), hash.word1());
   }
 

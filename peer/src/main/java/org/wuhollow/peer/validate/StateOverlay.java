@@ -1,5 +1,9 @@
 package org.wuhollow.peer.validate;
 
+import java.util.Arrays;
+import org.wuhollow.peer.state.ChangeBatch;
+import org.wuhollow.peer.state.KeyBatch;
+import org.wuhollow.peer.state.ProbeBatch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayDeque;
@@ -26,82 +30,176 @@ import org.wuhollow.peer.state.StateSnapshot;
  *
  * <p>Invariant: it holds the last change of every key that changed above the floor height. Reading
  * it first, and then any snapshot at or above the floor, therefore gives the current state.
+ *
+ * <p>Changes are numbered in sequence, and each hash chain runs from newer to older ones. A chain
+ * thus ends at the floor, and raising the floor removes nothing.
  */
 final class StateOverlay {
-  private static final class Version {
-    final StateChange change;
-    boolean isSuperseded;
+  private static final int INITIAL_CAPACITY = 64;
+  private static final int MAX_REUSED_BATCHES = 4;
+  private static final long NO_CHANGE = 0;
 
-    Version(StateChange change) {
-      this.change = change;
+  /** The change at index i of {@code batch} has the sequence number {@code firstSequence + i}. */
+  private record BlockChanges(long firstSequence, ChangeBatch batch) {
+    int getIndex(long sequence) {
+      return (int) (sequence - firstSequence);
+    }
+
+    long getEndSequence() {
+      return firstSequence + batch.size();
     }
   }
 
-  private record BlockVersions(long height, List<Version> versions) {}
+  private record FinishedBlock(long height, BlockChanges changes) {}
 
-  private final Map<StateKey, Version> versionByKey = new HashMap<>();
-  private final Deque<BlockVersions> blocks = new ArrayDeque<>();
-  private List<Version> currentVersions = new ArrayList<>();
+  private final Deque<FinishedBlock> finishedBlocks = new ArrayDeque<>();
+  private final Deque<ChangeBatch> freeBatches = new ArrayDeque<>();
+  private BlockChanges current = new BlockChanges(NO_CHANGE + 1, new ChangeBatch());
+  private long floorSequence = current.firstSequence;
 
-  /** The same changes in key order. Kept only while blocks have range reads. */
-  private @Nullable NavigableMap<StateKey, StateChange> sortedChanges;
+  /** Indexed by hash code. The other arrays are rings of the same length, indexed by sequence. */
+  private long[] chainHeads = new long[INITIAL_CAPACITY];
+
+  private long[] olderSequences = new long[INITIAL_CAPACITY];
+  private int[] hashes = new int[INITIAL_CAPACITY];
+  private BlockChanges[] owners = new BlockChanges[INITIAL_CAPACITY];
+
+  /** The sequence numbers in key order. Kept only while blocks have range reads. */
+  private @Nullable NavigableMap<StateKey, Long> sequenceByKey;
 
   /** Null until the block's first range read. */
   private @Nullable RangeCache rangeCache;
 
-  @Nullable StateEntry get(StateKey key, @Nullable StateEntry prefetchedEntry) {
-    Version version = versionByKey.get(key);
-    return version == null ? prefetchedEntry : version.change.entry();
-  }
-
-  @Nullable StateEntry readEntry(StateKey key, StateSnapshot snapshot) {
-    Version version = versionByKey.get(key);
-    return version == null ? snapshot.get(key) : version.change.entry();
-  }
-
-  void put(StateChange change) {
-    Version version = new Version(change);
-    currentVersions.add(version);
-    Version previous = versionByKey.put(change.key(), version);
-    if (previous != null) {
-      previous.isSuperseded = true;
-    }
-    if (sortedChanges != null) {
-      sortedChanges.put(change.key(), change);
-    }
-    if (rangeCache != null) {
-      rangeCache.putRow(change.key(), change.entry());
-    }
-  }
-
-  /** Ends a block, and returns those of its changes that it did not overwrite itself. */
-  List<StateChange> finishBlock(long height) {
-    List<StateChange> lastChanges = new ArrayList<>(currentVersions.size());
-    for (Version version : currentVersions) {
-      if (!version.isSuperseded) {
-        lastChanges.add(version.change);
+  /** Replaces the metadata of a probed key by that of its last change, if there is one. */
+  void refreshKey(ProbeBatch keys, int keyIndex) {
+    long sequence = findChange(keys, keyIndex, hashKey(keys, keyIndex));
+    if (sequence != NO_CHANGE) {
+      BlockChanges owner = owners[getSlot(sequence)];
+      ChangeBatch batch = owner.batch;
+      int index = owner.getIndex(sequence);
+      if (batch.isDeleted(index)) {
+        keys.setAbsent(keyIndex);
+      } else {
+        keys.setPresent(
+            keyIndex, batch.getVersion(index), batch.getGuards(index), batch.getValueLength(index), batch.getInteger(index));
       }
     }
-    blocks.addLast(new BlockVersions(height, currentVersions));
-    currentVersions = new ArrayList<>(currentVersions.size());
+  }
+
+  /** Returns the current block's changes, one for each key. */
+  ChangeBatch getChanges() {
+    return current.batch;
+  }
+
+  /**
+   * Returns the index of a key in {@link #getChanges}. The caller sets that change, and then calls
+   * {@link #finishChange}.
+   */
+  int startChange(KeyBatch keys, int keyIndex) {
+    int hash = hashKey(keys, keyIndex);
+    long sequence = findChange(keys, keyIndex, hash);
+    if (sequence >= current.firstSequence) {
+      return current.getIndex(sequence);
+    }
+    if (current.getEndSequence() - floorSequence == hashes.length) {
+      growArrays();
+    }
+    linkChange(current.getEndSequence(), hash, current);
+    return current.batch.addKey(keys, keyIndex);
+  }
+
+  void finishChange(int changeIndex) {
+    long sequence = current.firstSequence + changeIndex;
+    if (sequenceByKey != null) {
+      sequenceByKey.put(copyKey(sequence), sequence);
+    }
+    if (rangeCache != null) {
+      rangeCache.putRow(current.batch, changeIndex);
+    }
+  }
+
+  /** Ends a block, and returns its changes, which stay valid until the floor reaches it. */
+  ChangeBatch finishBlock(long height) {
+    BlockChanges finished = current;
+    finishedBlocks.addLast(new FinishedBlock(height, finished));
+    current =
+        new BlockChanges(finished.getEndSequence(), freeBatches.isEmpty() ? new ChangeBatch() : freeBatches.pop());
     if (rangeCache == null) {
-      sortedChanges = null;
+      sequenceByKey = null;
     }
     rangeCache = null;
-    return lastChanges;
+    return finished.batch;
   }
 
   void raiseFloor(long floorHeight) {
-    while (!blocks.isEmpty() && blocks.getFirst().height() <= floorHeight) {
-      for (Version version : blocks.removeFirst().versions()) {
-        if (!version.isSuperseded) {
-          versionByKey.remove(version.change.key());
-          if (sortedChanges != null) {
-            sortedChanges.remove(version.change.key());
-          }
+    while (!finishedBlocks.isEmpty() && finishedBlocks.getFirst().height <= floorHeight) {
+      BlockChanges changes = finishedBlocks.removeFirst().changes;
+      floorSequence = changes.getEndSequence();
+      if (sequenceByKey != null) {
+        for (long sequence = changes.firstSequence; sequence < floorSequence; sequence++) {
+          sequenceByKey.remove(copyKey(sequence), sequence);
         }
       }
+      changes.batch.clear();
+      if (freeBatches.size() < MAX_REUSED_BATCHES) {
+        freeBatches.push(changes.batch);
+      }
     }
+  }
+
+  private long findChange(KeyBatch keys, int keyIndex, int hash) {
+    for (long sequence = chainHeads[getSlot(hash)];
+        sequence >= floorSequence;
+        sequence = olderSequences[getSlot(sequence)]) {
+      int slot = getSlot(sequence);
+      if (hashes[slot] == hash && areKeysEqual(keys, keyIndex, owners[slot].batch, owners[slot].getIndex(sequence))) {
+        return sequence;
+      }
+    }
+    return NO_CHANGE;
+  }
+
+  private void linkChange(long sequence, int hash, BlockChanges owner) {
+    int slot = getSlot(sequence);
+    hashes[slot] = hash;
+    owners[slot] = owner;
+    olderSequences[slot] = chainHeads[getSlot(hash)];
+    chainHeads[getSlot(hash)] = sequence;
+  }
+
+  private void growArrays() {
+    int[] oldHashes = hashes;
+    BlockChanges[] oldOwners = owners;
+    int capacity = 2 * oldHashes.length;
+    chainHeads = new long[capacity];
+    olderSequences = new long[capacity];
+    hashes = new int[capacity];
+    owners = new BlockChanges[capacity];
+    for (long sequence = floorSequence; sequence < current.getEndSequence(); sequence++) {
+      int oldSlot = (int) sequence & (oldHashes.length - 1);
+      linkChange(sequence, oldHashes[oldSlot], oldOwners[oldSlot]);
+    }
+  }
+
+  private int getSlot(long number) {
+    return (int) number & (hashes.length - 1);
+  }
+
+  private StateKey copyKey(long sequence) {
+    BlockChanges owner = owners[getSlot(sequence)];
+    return new StateKey(owner.batch.copyKey(owner.getIndex(sequence)));
+  }
+
+  private static int hashKey(KeyBatch keys, int index) {
+    return KeyedHash.hashBytes(keys.getKeyBuffer(), keys.getKeyOffset(index), keys.getKeyLength(index));
+  }
+
+  private static boolean areKeysEqual(KeyBatch left, int leftIndex, KeyBatch right, int rightIndex) {
+    int leftOffset = left.getKeyOffset(leftIndex);
+    int rightOffset = right.getKeyOffset(rightIndex);
+    return Arrays.equals(
+        left.getKeyBuffer(), leftOffset, leftOffset + left.getKeyLength(leftIndex),
+        right.getKeyBuffer(), rightOffset, rightOffset + right.getKeyLength(rightIndex));
   }
 
   /**
@@ -150,16 +248,16 @@ final class StateOverlay {
       int rowLimit) {
     int pageRowLimit = Math.min(rowLimit, StateSnapshot.PAGE_ROWS);
     ByteString scanEndKey = selectLowerKey(endKey, cache.findNextStart(startKey));
-    List<StateRow> page = snapshot.scan(startKey, scanEndKey, pageRowLimit);
+    var page = new ProbeBatch(); snapshot.scanMetadata(startKey, scanEndKey, pageRowLimit, page);
     ByteString pageEndKey =
         page.size() < pageRowLimit
             ? scanEndKey
-            : StateKeys.createSuccessor(page.getLast().stateKey());
+            : StateKeys.createSuccessor(page.copyKey(page.size() - 1));
     cache.addInterval(startKey, pageEndKey);
-    page.forEach(row -> cache.putRow(new StateKey(row.stateKey()), row.entry()));
-    getSortedChanges()
+    for (int i = 0; i < page.size(); i++) { cache.putRow(page, i); }
+getSequenceByKey()
         .subMap(new StateKey(startKey), new StateKey(pageEndKey))
-        .forEach((key, change) -> cache.putRow(key, change.entry()));
+        .values().forEach(sequence -> { BlockChanges owner = owners[getSlot(sequence)]; cache.putRow(owner.batch, owner.getIndex(sequence)); });
     return pageEndKey;
   }
 
@@ -167,13 +265,13 @@ final class StateOverlay {
     return otherKey != null && StateKeys.compare(otherKey, key) < 0 ? otherKey : key;
   }
 
-  private NavigableMap<StateKey, StateChange> getSortedChanges() {
-    if (sortedChanges == null) {
-      sortedChanges = new TreeMap<>();
-      for (Version version : versionByKey.values()) {
-        sortedChanges.put(version.change.key(), version.change);
-      }
-    }
-    return sortedChanges;
+  private NavigableMap<StateKey, Long> getSequenceByKey() {
+if (sequenceByKey == null) {
+sequenceByKey = new TreeMap<>();
+for (long sequence = floorSequence; sequence < current.getEndSequence(); sequence++) {
+sequenceByKey.put(copyKey(sequence), sequence);
+}
+}
+return sequenceByKey;
   }
 }

@@ -1,133 +1,107 @@
 package org.wuhollow.peer.validate;
 
-import java.util.ArrayList;
+import org.wuhollow.core.transaction.Delta;
+import org.wuhollow.core.crypto.Hash;
 import java.util.HashMap;
-import java.util.List;
+import org.wuhollow.protocol.Limits;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.OrganizationSet;
-import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.core.transaction.Change;
-import org.wuhollow.core.transaction.Delta;
-import org.wuhollow.core.transaction.IntegerValues;
-import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.peer.state.ProbeBatch;
 import org.wuhollow.core.transaction.RangeRead;
 import org.wuhollow.core.transaction.ReadBudget;
-import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.ResultView;
 import org.wuhollow.core.transaction.StateKeys;
-import org.wuhollow.core.transaction.TransactionResult;
-import org.wuhollow.core.transaction.Versions;
-import org.wuhollow.peer.state.StateChange;
-import org.wuhollow.peer.state.StateEntry;
-import org.wuhollow.peer.state.StateKey;
 import org.wuhollow.peer.state.StateSnapshot;
-import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.ValidityFlag;
-
-/** The checks of stage 2 of docs/validity.md that read the state, for one block, in block order. */
+import org.wuhollow.core.transaction.Versions;
+/** The checks of stage 2 of docs/validity.md, for one block, in block order. */
 final class StatefulValidator {
   private final StateOverlay overlay;
   private final StateSnapshot snapshot;
-  private final Limits limits;
-  private final VerifiedBlock block;
   private final DuplicateIndex duplicateIndex;
+  private final Limits limits;
+  private final boolean isVersion1;
+  private final long timeMs;
   private final Map<Integer, ReadBudget> budgetByOrganizationId = new HashMap<>();
 
-  /** The current entries of the transaction's key table, followed by its identity record. */
-  private final List<@Nullable StateEntry> entries = new ArrayList<>();
-
-  private final List<StateChange> changes = new ArrayList<>();
-
-  /** {@code snapshot} serves range reads, and must be at or above the overlay's floor. */
+  /** {@code snapshot} must be at or above the overlay's floor. */
   StatefulValidator(
-      StateOverlay overlay,
-      StateSnapshot snapshot,
-      VerifiedBlock block,
-      DuplicateIndex duplicateIndex) {
-    this.block = block;
-    this.duplicateIndex = duplicateIndex;
-    limits = block.configuration().getLimits();
+      StateOverlay overlay, StateSnapshot snapshot, VerifiedBlock block, DuplicateIndex duplicateIndex) {
     this.overlay = overlay;
     this.snapshot = snapshot;
+    this.duplicateIndex = duplicateIndex;
+    limits = block.configuration().getLimits();
+    isVersion1 = block.configuration().getRulesVersion() == 1;
+    timeMs = block.timeMs();
   }
 
-  /** Returns the changes of the last transaction if it was valid, until the next call. */
-  List<StateChange> getChanges() {
-    return changes;
-  }
-
-  /** Applies the transaction's changes to the overlay, at {@code version}, if it is valid. */
-  Verdict validateTransaction(Candidate candidate, long version) {
-    TransactionResult result = candidate.getResult();
+  /**
+   * If the verdict is {@code VALID}, the slice's keys then hold their current guards, and those
+   * with deltas their sums.
+   */
+  Verdict validateTransaction(Candidate candidate, Slice slice) {
+    if (duplicateIndex.find(candidate.id(), candidate.proposal().expiryHeight()) != null) {
+      return Verdict.of(ValidityFlag.DUPLICATE);
+    }
+    ResultView result = candidate.result();
     if (result == null) {
       return Verdict.of(ValidityFlag.CANCELLED);
     }
-    int identityIndex = result.keys().size();
-    int referenceIndex = identityIndex + 1;
     ReadBudget budget =
         budgetByOrganizationId.computeIfAbsent(
-            candidate.getProposal().organizationId(), _ -> ReadBudget.forBlock(limits));
+            candidate.proposal().organizationId(), _ -> ReadBudget.forBlock(limits));
     if (budget.isExhausted()) {
       return Verdict.of(ValidityFlag.READ_BUDGET_EXCEEDED);
     }
-    boolean isVersion1 = block.configuration().getRulesVersion() == 1;
     ReadBudget allowance = isVersion1 ? budget.copyRemainder() : ReadBudget.forBlock(limits);
-    readEntries(candidate, identityIndex + 1, allowance);
+    int identityIndex = candidate.firstKeyIndex() + result.keys().length;
+    readKeys(slice, candidate.firstKeyIndex(), identityIndex + (candidate.hasReferenceKey() ? 2 : 1));
+    ProbeBatch keys = slice.getKeys();
+    for (int i = candidate.firstKeyIndex(); i <= identityIndex; i++) {
+      allowance.chargeKey(keys.getValueLength(i));
+    }
     Verdict rangeFailure = checkRanges(candidate, result, allowance);
     budget.chargeUsageOf(allowance);
     if (allowance.isExceeded()) {
-      return Verdict.of(
-          isVersion1 ? ValidityFlag.READ_BUDGET_EXCEEDED : ValidityFlag.READ_LIMIT_EXCEEDED);
+      return Verdict.of(isVersion1 ? ValidityFlag.READ_BUDGET_EXCEEDED : ValidityFlag.READ_LIMIT_EXCEEDED);
     }
-    if (getVersion(entries.get(identityIndex)) != result.identityVersion()) {
+    Verdict failure = checkRequest(candidate, result, keys, identityIndex);
+    failure = failure != null ? failure : checkReads(candidate, result, keys);
+    failure = failure != null ? failure : rangeFailure;
+    failure = failure != null ? failure : checkGuards(candidate, result, keys);
+    failure = failure != null ? failure : sumDeltas(candidate, result, keys);
+    return failure != null ? failure : Verdict.VALID;
+  }
+
+  private void readKeys(Slice slice, int startIndex, int endIndex) {
+    slice.probeRemainingKeys(snapshot, startIndex, endIndex);
+    for (int i = startIndex; i < endIndex; i++) {
+      overlay.refreshKey(slice.getKeys(), i);
+    }
+  }
+
+  private @Nullable Verdict checkRequest(
+      Candidate candidate, ResultView result, ProbeBatch keys, int identityIndex) {
+    if (keys.getVersion(identityIndex) != result.identityVersion()) {
       return Verdict.of(ValidityFlag.IDENTITY_CHANGED);
     }
-    ReferenceId reference = ReferenceId.of(candidate.getProposal());
+    ReferenceId reference = candidate.reference();
     if (reference != null
-        && duplicateIndex.isTakenAbove(reference, candidate.getProposal().checkedHeight())) {
+        ? duplicateIndex.isTakenAbove(reference, candidate.proposal().checkedHeight())
+        : candidate.hasReferenceKey() && keys.getVersion(identityIndex + 1) != Versions.ABSENT) {
       return Verdict.of(ValidityFlag.REFERENCE_USED);
     }
-    boolean hasReference = reference == null && !candidate.getProposal().reference().isEmpty();
-    if (hasReference && readEntry(candidate, referenceIndex) != null) {
-      return Verdict.of(ValidityFlag.REFERENCE_USED);
-    }
-    if (result.kind() != ResultKind.EXECUTION) {
-      return Verdict.of(
-          result.kind() == ResultKind.REJECTION
-              ? ValidityFlag.REJECTED
-              : ValidityFlag.REFERENCE_CANCELLED);
-    }
-    if (!result.timeBounds().contains(block.timeMs())) {
-      return Verdict.of(ValidityFlag.OUTSIDE_TIME_BOUNDS);
-    }
-    Verdict failure = checkReads(result);
-    failure = failure != null ? failure : rangeFailure;
-    failure = failure != null ? failure : checkGuards(candidate, result);
-    failure = failure != null ? failure : computeChanges(candidate, result, version);
-    if (failure != null) {
-      return failure;
-    }
-    if (hasReference) {
-      var holder = new StateEntry(version, OrganizationSet.EMPTY, candidate.getId().toByteString());
-      changes.add(new StateChange(candidate.getKey(referenceIndex), holder));
-    }
-    changes.forEach(overlay::put);
-    return Verdict.VALID;
+    return switch (result.kind()) {
+      case REJECTION -> Verdict.of(ValidityFlag.REJECTED);
+      case REFERENCE_CANCELLATION -> Verdict.of(ValidityFlag.REFERENCE_CANCELLED);
+      case EXECUTION -> result.timeBounds().contains(timeMs) ? null : Verdict.of(ValidityFlag.OUTSIDE_TIME_BOUNDS);
+    };
   }
 
-  private void readEntries(Candidate candidate, int keyCount, ReadBudget budget) {
-    entries.clear();
-    for (int i = 0; i < keyCount && !budget.isExceeded(); i++) {
-      StateEntry entry = readEntry(candidate, i);
-      budget.chargeKey(entry == null ? 0 : entry.value().size());
-      entries.add(entry);
-    }
-  }
-
-  private @Nullable Verdict checkReads(TransactionResult result) {
-    for (int i = 0; i < result.keys().size(); i++) {
-      KeyEntry key = result.keys().get(i);
-      if (key.isRead() && getVersion(entries.get(i)) != key.readVersion()) {
+  private static @Nullable Verdict checkReads(Candidate candidate, ResultView result, ProbeBatch keys) {
+    for (int i = 0; i < result.keys().length; i++) {
+      if (result.keys()[i].conflictsWith(keys.getVersion(candidate.firstKeyIndex() + i))) {
         return new Verdict(ValidityFlag.READ_CONFLICT, i);
       }
     }
@@ -135,9 +109,8 @@ final class StatefulValidator {
   }
 
   /** Continues after a conflict, because every range is charged. */
-  private @Nullable Verdict checkRanges(
-      Candidate candidate, TransactionResult result, ReadBudget budget) {
-    int contractId = candidate.getProposal().contractId();
+  private @Nullable Verdict checkRanges(Candidate candidate, ResultView result, ReadBudget budget) {
+    int contractId = candidate.proposal().contractId();
     Verdict failure = null;
     for (int i = 0; i < result.ranges().size() && !budget.isExceeded(); i++) {
       RangeRead range = result.ranges().get(i);
@@ -155,68 +128,36 @@ final class StatefulValidator {
     return failure;
   }
 
-  private @Nullable Verdict checkGuards(Candidate candidate, TransactionResult result) {
-    for (int i = 0; i < result.keys().size(); i++) {
-      if (result.keys().get(i).change() != null
-          && (i == candidate.getMissingGuardIndex()
-              || !result.requiredOrganizations().containsAll(getStoredGuards(entries.get(i))))) {
+  private static @Nullable Verdict checkGuards(Candidate candidate, ResultView result, ProbeBatch keys) {
+    for (int i = 0; i < result.keys().length; i++) {
+      OrganizationSet storedGuards = keys.getGuards(candidate.firstKeyIndex() + i);
+      if (i == candidate.missingGuardIndex()
+          || (result.keys()[i].isChanged() && !result.requiredOrganizations().containsAll(storedGuards))) {
         return new Verdict(ValidityFlag.GUARD_MISSING, i);
       }
     }
     return null;
   }
 
-  private @Nullable Verdict computeChanges(
-      Candidate candidate, TransactionResult result, long version) {
-    changes.clear();
-    for (int i = 0; i < result.keys().size(); i++) {
-      Change change = result.keys().get(i).change();
-      StateEntry current = entries.get(i);
-      StateEntry next = null;
-      if (change instanceof Change.Write write) {
-        OrganizationSet guards = write.guards() != null ? write.guards() : getStoredGuards(current);
-        next = new StateEntry(version, guards, write.value());
-      } else if (change instanceof Change.Add add) {
-        if (current == null || !IntegerValues.isInteger(current.value())) {
-          return new Verdict(ValidityFlag.DELTA_NOT_INTEGER, i);
-        }
-        next = applyDeltas(current, add.deltas(), version);
-        if (next == null) {
+  /** Replaces the integer of each key with deltas by its sum. No other transaction reads it. */
+  private static @Nullable Verdict sumDeltas(Candidate candidate, ResultView result, ProbeBatch keys) {
+    for (int i = 0; i < result.keys().length; i++) {
+      if (!result.keys()[i].hasDeltas()) {
+        continue;
+      }
+      int keyIndex = candidate.firstKeyIndex() + i;
+      if (!keys.isInteger(keyIndex)) {
+        return new Verdict(ValidityFlag.DELTA_NOT_INTEGER, i);
+      }
+      long sum = keys.getInteger(keyIndex);
+      for (Delta delta : result.keys()[i].getDeltas()) {
+        if (!delta.isWithinBounds(sum)) {
           return new Verdict(ValidityFlag.DELTA_OUT_OF_BOUNDS, i);
         }
+        sum += delta.amount();
       }
-      if (change != null) {
-        changes.add(new StateChange(candidate.getKey(i), next));
-      }
+      keys.setPresent(keyIndex, keys.getVersion(keyIndex), keys.getGuards(keyIndex), Long.BYTES, sum);
     }
     return null;
-  }
-
-  /** Returns null if a sum is out of bounds. */
-  private static @Nullable StateEntry applyDeltas(
-      StateEntry current, List<Delta> deltas, long version) {
-    long value = IntegerValues.decode(current.value());
-    for (Delta delta : deltas) {
-      if (!delta.isWithinBounds(value)) {
-        return null;
-      }
-      value += delta.amount();
-    }
-    return new StateEntry(version, current.storedGuards(), IntegerValues.encode(value));
-  }
-
-  private @Nullable StateEntry readEntry(Candidate candidate, int keyIndex) {
-    StateKey key = candidate.getKey(keyIndex);
-    return candidate.isPrefetched(keyIndex)
-        ? overlay.get(key, candidate.getPrefetchedEntry(keyIndex))
-        : overlay.readEntry(key, snapshot);
-  }
-
-  private static long getVersion(@Nullable StateEntry entry) {
-    return entry == null ? Versions.ABSENT : entry.version();
-  }
-
-  private static OrganizationSet getStoredGuards(@Nullable StateEntry entry) {
-    return entry == null ? OrganizationSet.EMPTY : entry.storedGuards();
   }
 }

@@ -1,5 +1,10 @@
 package org.wuhollow.peer.validate;
 
+import org.wuhollow.core.transaction.KeyView;
+import org.wuhollow.core.transaction.ProposalView;
+import org.wuhollow.core.transaction.RangeRead;
+import org.wuhollow.core.transaction.ResultView;
+import org.wuhollow.core.transaction.SessionSignature;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -47,39 +52,57 @@ final class StatelessValidator {
     this.endorsementVerifier = endorsementVerifier;
   }
 
-  /** Returns one outcome for each transaction that the bundle declares. */
-  List<StatelessOutcome> validateBundle(ByteString bytes) {
+  /** Adds to {@code slice} one outcome for each transaction that the bundle declares. */
+  void validateBundle(ByteString bytes, Slice slice) {
     Bundle bundle = decodeBundle(bytes);
     if (bundle == null) {
-      return rejectBundle(bytes, ValidityFlag.MALFORMED);
+      rejectBundle(bytes, ValidityFlag.MALFORMED, slice);
+      return;
     }
     List<BundleEntry> entries = bundle.entries();
     Hash[] ids = new Hash[entries.size()];
-    List<Hash> leafHashes = new ArrayList<>(entries.size());
-    for (int i = 0; i < ids.length; i++) {
-      switch (entries.get(i)) {
-        case BundleEntry.BareHash(Hash leafHash) -> leafHashes.add(leafHash);
-        case BundleEntry.Transaction entry -> {
-          ids[i] = entry.computeId(configuration.getNetworkId());
-          leafHashes.add(
-              BundleEntry.computeLeafHash(ids[i], entry.authorization(), entry.result()));
-        }
-      }
+    if (!verifyEndorsements(bundle, ids)) {
+      rejectBundle(bytes, ValidityFlag.BAD_ENDORSEMENT, slice);
+      return;
     }
-    Hash sessionDigest = bundle.computeSessionDigest(configuration.getNetworkId());
     for (Endorsement endorsement : bundle.endorsements()) {
-      if (!endorsementVerifier.verify(configuration, endorsement, sessionDigest, leafHashes)) {
-        return rejectBundle(bytes, ValidityFlag.BAD_ENDORSEMENT);
+      if (endorsement.proof().leafIndex() == 0) {
+        slice.getRootSignerIds().add(endorsement.peerId());
       }
     }
     Endorsers endorsers = new Endorsers(bundle.endorsements());
-    List<StatelessOutcome> outcomes = new ArrayList<>(ids.length);
     for (int i = 0; i < ids.length; i++) {
       if (entries.get(i) instanceof BundleEntry.Transaction entry) {
-        outcomes.add(validateTransaction(ids[i], entry, endorsers.getOrganizations(i)));
+        slice.getOutcomes().add(validateTransaction(ids[i], entry, endorsers.getOrganizations(i), slice));
       }
     }
-    return outcomes;
+  }
+
+  /** Also stores the ID of each transaction in {@code ids}, at the index of its entry. */
+  private boolean verifyEndorsements(Bundle bundle, Hash[] ids) {
+    List<Hash> leafHashes = new ArrayList<>(ids.length);
+    List<Hash> delegatedIds = new ArrayList<>(ids.length);
+    for (int i = 0; i < ids.length; i++) {
+      switch (bundle.entries().get(i)) {
+        case BundleEntry.Transaction entry -> {
+          ids[i] = entry.computeId(configuration.getNetworkId());
+          leafHashes.add(BundleEntry.computeLeafHash(ids[i], entry.authorization(), entry.result()));
+          if (entry.authorization().isDelegated()) {
+            delegatedIds.add(ids[i]);
+          }
+        }
+        case BundleEntry.BareHash(Hash leafHash) -> leafHashes.add(leafHash);
+      }
+    }
+    SessionSignature session = bundle.session();
+    Hash sessionDigest =
+        session == null ? null : session.computeSessionDigest(session.computeIdsDigest(delegatedIds));
+    for (Endorsement endorsement : bundle.endorsements()) {
+      if (!endorsementVerifier.verify(configuration, endorsement, sessionDigest, leafHashes)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private @Nullable Bundle decodeBundle(ByteString bytes) {
@@ -97,55 +120,58 @@ final class StatelessValidator {
     }
   }
 
-  private static List<StatelessOutcome> rejectBundle(ByteString bytes, ValidityFlag flag) {
-    return Collections.nCopies(Bundle.readTransactionCount(bytes), Verdict.of(flag));
-  }
+  private static void rejectBundle(ByteString bytes, ValidityFlag flag, Slice slice) {
+slice.getOutcomes().addAll(Collections.nCopies(Bundle.readTransactionCount(bytes), Verdict.of(flag)));
+}
 
   private StatelessOutcome validateTransaction(
-      Hash id, BundleEntry.Transaction entry, OrganizationSet endorsers) {
+      Hash id, BundleEntry.Transaction entry, OrganizationSet endorsers, Slice slice) {
     if (entry.proposal().size() + entry.result().size() > limits.getMaxTransactionBytes()) {
       return Verdict.of(ValidityFlag.MALFORMED);
     }
-    Proposal proposal;
-    TransactionResult result;
+    ProposalView proposal; ResultView result;
     try {
-      proposal = Proposal.decode(entry.proposal(), configuration.getRulesVersion());
+      proposal = ProposalView.parse(entry.proposal(), configuration.getRulesVersion());
       result =
           entry.isCancellation()
               ? null
-              : TransactionResult.decode(proposal, entry.result(), configuration.getRulesVersion());
+              : ResultView.parse(proposal, entry.result(), configuration.getRulesVersion());
     } catch (MalformedDataException e) {
       return Verdict.of(ValidityFlag.MALFORMED);
     }
-    if (result != null && result.sumRowLimits() > limits.getMaxRangeRows()) {
+    if (result != null && RangeRead.sumRowLimits(result.ranges()) > limits.getMaxRangeRows()) {
       return Verdict.of(ValidityFlag.MALFORMED);
     }
+    Verdict failure = checkAge(proposal, /* isCancellation= */ result == null);
+    if (failure != null) {
+      return failure;
+    }
+    if (result != null && result.kind() == ResultKind.EXECUTION) {
+      return validateExecution(id, proposal, result, endorsers, slice);
+    }
+    return endorsers.contains(proposal.organizationId())
+        ? slice.createCandidate(id, proposal, result, Candidate.NO_MISSING_GUARD)
+        : new Verdict(ValidityFlag.ENDORSEMENT_MISSING, proposal.organizationId());
+  }
+
+  private @Nullable Verdict checkAge(ProposalView proposal, boolean isCancellation) {
     long remainingBlocks = proposal.expiryHeight() - height;
     if (remainingBlocks < 0 || remainingBlocks > limits.getExpiryWindowBlocks()) {
       return Verdict.of(ValidityFlag.OUTSIDE_WINDOW);
     }
-    if (result != null) {
-      return validateResult(id, proposal, result, endorsers);
+    if (isCancellation || configuration.getRulesVersion() == 1) {
+      return null;
     }
-    return endorsers.contains(proposal.organizationId())
-        ? new Candidate(id, proposal, null, Candidate.NO_MISSING_GUARD)
-        : new Verdict(ValidityFlag.ENDORSEMENT_MISSING, proposal.organizationId());
-  }
-
-  private StatelessOutcome validateResult(
-      Hash id, Proposal proposal, TransactionResult result, OrganizationSet endorsers) {
-    if (proposal.checkedHeight() != Proposal.UNCHECKED && proposal.checkedHeight() < horizon) {
+    if (proposal.hasReference() && proposal.checkedHeight() < horizon) {
       return Verdict.of(ValidityFlag.OUTSIDE_WINDOW);
     }
-    if (configuration.getRulesVersion() > 1
-        && Math.abs(proposal.timestampMs() - timeMs) > MAX_TIMESTAMP_DISTANCE_MS) {
-      return Verdict.of(ValidityFlag.TIMESTAMP_OUT_OF_RANGE);
-    }
-    if (result.kind() != ResultKind.EXECUTION) {
-      return endorsers.contains(proposal.organizationId())
-          ? new Candidate(id, proposal, result, Candidate.NO_MISSING_GUARD)
-          : new Verdict(ValidityFlag.ENDORSEMENT_MISSING, proposal.organizationId());
-    }
+    return Math.abs(proposal.timestampMs() - timeMs) > MAX_TIMESTAMP_DISTANCE_MS
+        ? Verdict.of(ValidityFlag.TIMESTAMP_OUT_OF_RANGE)
+        : null;
+  }
+
+  private StatelessOutcome validateExecution(
+      Hash id, ProposalView proposal, ResultView result, OrganizationSet endorsers, Slice slice) {
     ContractDefinition contract = configuration.findContract(proposal.contractId());
     if (contract == null || contract.getVersion() != result.contractVersion()) {
       return Verdict.of(ValidityFlag.CONTRACT_MISMATCH);
@@ -160,32 +186,30 @@ final class StatelessValidator {
     if (!configuration.isSatisfied(contract.getPolicy(), endorsers)) {
       return Verdict.of(ValidityFlag.POLICY_UNSATISFIED);
     }
-    return validateChangedKeys(id, proposal, result);
+    return validateChangedKeys(id, proposal, result, slice);
   }
 
   /** Also does the part of the guard check that needs no state, to shorten the sequential stage. */
   private StatelessOutcome validateChangedKeys(
-      Hash id, Proposal proposal, TransactionResult result) {
+      Hash id, ProposalView proposal, ResultView result, Slice slice) {
     GuardRules rules = configuration.getGuardRules(proposal.contractId());
     OrganizationSet required = result.requiredOrganizations();
     int missingGuardIndex = Candidate.NO_MISSING_GUARD;
-    for (int i = 0; i < result.keys().size(); i++) {
-      KeyEntry key = result.keys().get(i);
-      if (key.change() == null) {
+    for (int i = 0; i < result.keys().length; i++) { KeyView key = result.keys()[i]; if (!key.isChanged()) {
         continue;
       }
-      OrganizationSet derivedGuards = rules.deriveGuards(key.stateKey());
+      OrganizationSet derivedGuards = rules.deriveGuards(result.bytes(), key.getKeyOffset(), key.getKeyOffset() + key.getKeyLength());
       if (derivedGuards == null) {
         return new Verdict(ValidityFlag.KEY_UNWRITABLE, i);
       }
       OrganizationSet newGuards =
-          key.change() instanceof Change.Write write ? write.guards() : null;
+          key.getNewGuards();
       if (!required.containsAll(derivedGuards)
           || (newGuards != null && !required.containsAll(newGuards))) {
         missingGuardIndex = Math.min(missingGuardIndex, i);
       }
     }
-    return new Candidate(id, proposal, result, missingGuardIndex);
+    return slice.createCandidate(id, proposal, result, missingGuardIndex);
   }
 
   /** The organizations behind a bundle's verified endorsements. */

@@ -1,24 +1,22 @@
 package org.wuhollow.peer.validate;
 
-import java.util.List;
+import org.wuhollow.peer.state.ChangeBatch;
+import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.peer.ledger.CommittedTransaction;
-import org.wuhollow.peer.state.StateChange;
 import org.wuhollow.protocol.StoredBlock;
-
 /**
  * A block with its flags, ready to commit.
  *
- * @param transactions those that reached stage 2
- * @param changes the last change of each changed key
+ * @param committed what listeners get after the commit
+ * @param changes the last change of each changed key; reused after the block's commit
  */
 public record ValidatedBlock(
-    VerifiedBlock source,
-    StoredBlock storedBlock,
-    Hash commitHash,
-    List<CommittedTransaction> transactions,
-    List<StateChange> changes) {
+    VerifiedBlock source, CommittedBlock committed, Hash commitHash, ChangeBatch changes) {
   public long height() {
     return source.height();
+  }
+
+  public StoredBlock storedBlock() {
+    return committed.storedBlock();
   }
 }

@@ -1,11 +1,13 @@
 package org.wuhollow.peer.validate;
 
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
@@ -32,7 +34,7 @@ public final class ValidationPipeline implements AutoCloseable {
   private static final int SLICE_TRANSACTIONS = 128;
 
   /**
-   * A backlog waits encoded. Decoded, it is ten times as large, leaves the processor's caches, and
+   * A backlog waits encoded. Decoded, it is three times as large, leaves the processor's caches, and
    * is copied by every garbage collection.
    */
   private static final int STARTED_TRANSACTIONS_PER_THREAD = 1500;
@@ -44,15 +46,14 @@ public final class ValidationPipeline implements AutoCloseable {
   private record PendingBlock(
       VerifiedBlock block,
       long floorHeight,
-      int transactionCount,
-      List<Future<List<StatelessOutcome>>> slices) {}
+      List<Future<Slice>> slices) {}
 
   private final Supplier<StateSnapshot> snapshots;
-  private final DuplicateIndex duplicateIndex;
+  private final BlockValidator blockValidator;
   private final Consumer<ValidatedBlock> onValidated;
   private final EndorsementVerifier endorsementVerifier = new EndorsementVerifier();
   private final BlockingQueue<PendingBlock> pendingBlocks = new LinkedBlockingQueue<>();
-  private final StateOverlay overlay = new StateOverlay();
+  private final Deque<Slice> freeSlices = new ConcurrentLinkedDeque<>();
   private final ExecutorService pool;
   private final Thread sequentialThread;
   private final StageMetrics statelessMetrics;
@@ -70,7 +71,7 @@ public final class ValidationPipeline implements AutoCloseable {
   /** The horizon of the last started block. */
   private long horizon;
 
-  private Hash commitHash;
+  
 
   /**
    * Starts the threads.
@@ -88,11 +89,11 @@ public final class ValidationPipeline implements AutoCloseable {
       MeterRegistry meters,
       Consumer<ValidatedBlock> onValidated,
       Consumer<Throwable> onFatalError) {
-    this.commitHash = commitHash;
+    
     this.horizon = horizon;
     maxStartedTransactions = threadCount * STARTED_TRANSACTIONS_PER_THREAD;
     this.snapshots = snapshots;
-    this.duplicateIndex = duplicateIndex;
+    blockValidator = new BlockValidator(commitHash, duplicateIndex);
     this.onValidated = onValidated;
     statelessMetrics = new StageMetrics(meters, "stateless");
     prefetchMetrics = new StageMetrics(meters, "prefetch");
@@ -142,7 +143,7 @@ public final class ValidationPipeline implements AutoCloseable {
             configuration.getRulesVersion(),
             configuration.getLimits().getExpiryWindowBlocks());
     var validator = new StatelessValidator(block, horizon, endorsementVerifier);
-    List<Future<List<StatelessOutcome>>> slices = new ArrayList<>();
+    List<Future<Slice>> slices = new ArrayList<>();
     List<ByteString> bundles = block.bundles();
     int transactionCount = 0;
     int sliceStart = 0;
@@ -159,7 +160,7 @@ public final class ValidationPipeline implements AutoCloseable {
     }
     startedTransactionCounts.add(transactionCount);
     startedTransactionCount += transactionCount;
-    pendingBlocks.add(new PendingBlock(block, committedHeight, transactionCount, slices));
+    pendingBlocks.add(new PendingBlock(block, committedHeight, slices));
   }
 
   /** Abandons the blocks in flight. */
@@ -172,17 +173,17 @@ public final class ValidationPipeline implements AutoCloseable {
     pool.close();
   }
 
-  private List<StatelessOutcome> prepareSlice(
+  private Slice prepareSlice(
       StatelessValidator validator, List<ByteString> bundles) {
     long startNanos = System.nanoTime();
-    List<StatelessOutcome> outcomes = new ArrayList<>(2 * SLICE_TRANSACTIONS);
-    bundles.forEach(bundle -> outcomes.addAll(validator.validateBundle(bundle)));
+    Slice slice = Objects.requireNonNullElseGet(freeSlices.poll(), Slice::new);
+bundles.forEach(bundle -> validator.validateBundle(bundle, slice));
     startNanos = statelessMetrics.recordSince(startNanos);
     try (StateSnapshot snapshot = snapshots.get()) {
-      Candidate.prefetchEntries(outcomes, snapshot);
+      slice.prefetchKeys(snapshot);
     }
     prefetchMetrics.recordSince(startNanos);
-    return outcomes;
+    return slice;
   }
 
   private void validateBlocks() throws InterruptedException {
@@ -192,26 +193,22 @@ public final class ValidationPipeline implements AutoCloseable {
   }
 
   private ValidatedBlock validateBlock(PendingBlock pending) throws InterruptedException {
-    List<List<StatelessOutcome>> slices = new ArrayList<>();
+    List<Slice> slices = new ArrayList<>();
     // Last first: the pool runs slices in order, so this thread is usually woken only once.
-    for (Future<List<StatelessOutcome>> slice : pending.slices().reversed()) {
+    for (Future<Slice> slice : pending.slices().reversed()) {
       slices.add(awaitSlice(slice));
     }
     long startNanos = System.nanoTime();
-    overlay.raiseFloor(pending.floorHeight());
+    
     try (StateSnapshot snapshot = snapshots.get()) {
-      var validator =
-          new BlockValidator(
-              pending.block(), pending.transactionCount(), overlay, snapshot, duplicateIndex);
-      slices.reversed().forEach(slice -> slice.forEach(validator::addTransaction));
-      ValidatedBlock validated = validator.finish(commitHash);
-      commitHash = validated.commitHash();
+      ValidatedBlock validated = blockValidator.validateBlock(pending.block(), slices.reversed(), snapshot, pending.floorHeight());
+for (Slice slice : slices) { if (slice.clearForReuse()) { freeSlices.push(slice); } }
       statefulMetrics.recordSince(startNanos);
       return validated;
     }
   }
 
-  private static List<StatelessOutcome> awaitSlice(Future<List<StatelessOutcome>> slice)
+  private static Slice awaitSlice(Future<Slice> slice)
       throws InterruptedException {
     try {
       return slice.get();

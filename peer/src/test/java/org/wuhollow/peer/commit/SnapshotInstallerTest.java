@@ -42,19 +42,9 @@ class SnapshotInstallerTest {
     chain.appendEmptyBlocks(5);
     source.catchUp();
 
-    target.close();
     try (LedgerSnapshot snapshot = pin.get()) {
       assertThat(snapshot.getHeight()).isEqualTo(55);
-      SnapshotInstaller.installSnapshot(
-          target.createEnvironment(),
-          createManifest(snapshot),
-          source.get()::readBlock,
-          sink ->
-              snapshot
-                  .scan(ByteString.EMPTY, StateKeys.createUpperBound(0xff), 100)
-                  .forEach(row -> sink.addRow(row.stateKey(), row.entry())));
-    }
-    target.reopen();
+      target.installSnapshot(source.get(), snapshot); }
   }
 
   @AfterEach
@@ -64,20 +54,7 @@ class SnapshotInstallerTest {
     assertThat(target.getFatalErrors()).isEmpty();
   }
 
-  private SnapshotManifest createManifest(LedgerSnapshot snapshot) {
-    Ledger ledger = source.get();
-    long height = snapshot.getHeight();
-    var manifest =
-        SnapshotManifest.newBuilder()
-            .setHeight(height)
-            .setCommitHash(ledger.readBlock(height).getCommitHash())
-            .addAllConfigurationUpdates(
-                ledger.listOrderedUpdates(snapshot.getConfiguration().getNumber()));
-    for (long next = ledger.getFirstWindowHeight(height); next <= height; next++) {
-      manifest.addWindowBlocks(BlockSummaries.summarize(ledger.readBlock(next)));
-    }
-    return manifest.build();
-  }
+  
 
   @Test
   void resubmittedTransactionIsADuplicateAndKeepsItsStatus() throws Exception {

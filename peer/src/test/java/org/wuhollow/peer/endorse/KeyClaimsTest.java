@@ -1,5 +1,6 @@
 package org.wuhollow.peer.endorse;
 
+import org.wuhollow.core.transaction.ProposalView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -249,8 +250,8 @@ class KeyClaimsTest {
             null,
             List.of(
                 new CommittedTransaction(
-                    createId(id), 0, ValidityFlag.VALID, 0, createProposal("any"), null)),
-            StoredBlock.getDefaultInstance()));
+                    createId(id), 0, ValidityFlag.VALID, 0, ProposalView.parse(createProposal("any").encode()), null)),
+            StoredBlock.getDefaultInstance(), new int[0]));
   }
 
   private static Hash createId(int id) {

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.session;
 
+import org.wuhollow.core.transaction.ProposalView;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -441,8 +442,7 @@ class SessionServiceTest {
             7,
             ValidityFlag.READ_CONFLICT,
             0,
-            new Proposal(1, "clerk", 1, 0, List.of(), ByteString.EMPTY, 0, 1),
-            null));
+            ProposalView.parse(new Proposal(1, "clerk", 1, 0, List.of(), ByteString.EMPTY, 0, 1).encode()), null));
     assertThat(responses.take().getStatus().getStatusesList())
         .extracting(
             TransactionStatus::getTransactionId,

@@ -187,7 +187,9 @@ class DecoderFuzzTest {
                       configuration,
                       configuration);
               var validator = new StatelessValidator(verified, 0, new EndorsementVerifier());
-              assertThat(validator.validateBundle(updated.endorse(List.of(transaction)).encode()))
+              var slice = new Slice();
+validator.validateBundle(updated.endorse(List.of(transaction)).encode(), slice);
+assertThat(slice.getOutcomes())
                   .hasSize(1);
             },
             InvalidProtocolBufferException.class,

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.validate;
 
+import org.wuhollow.peer.state.ProbeBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -72,7 +73,11 @@ class LargeValueTest {
     StateOverlay overlay = new StateOverlay();
     List<StateRow> remainingRows = new ArrayList<>(rows);
     List<StateRow> deletedRows = remainingRows.subList(50, 200);
-    deletedRows.forEach(row -> overlay.put(new StateChange(new StateKey(row.stateKey()), null)));
+    var deletedKeys = new ProbeBatch();
+for (StateRow row : deletedRows) {
+int index = deletedKeys.addStateKey(row.stateKey().toByteArray(), 0, row.stateKey().size());
+overlay.finishChange(overlay.startChange(deletedKeys, index));
+}
     deletedRows.clear();
     for (int rowLimit : new int[] {1, 50, 51, 64, 128, 849, 850, 10_000}) {
       RangeHasher expected = new RangeHasher();

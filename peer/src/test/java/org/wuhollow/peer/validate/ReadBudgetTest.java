@@ -56,16 +56,7 @@ class ReadBudgetTest {
 
   @AfterEach
   void compareWithAudit() throws Exception {
-    var audit =
-        new SequentialValidator(
-            chain.getGenesis().getNetworkId().toByteString(),
-            chain.getGenesis().getMessage(),
-            ReplayState.createEmpty());
-    for (long height = 1; height <= chain.getHeight(); height++) {
-      assertThat(audit.validateBlock(chain.getBlock(height)).commitHash())
-          .isEqualTo(ledger.get().readBlock(height).getCommitHash());
-    }
-    ledger.close();
+    ledger.assertAuditAgrees(); ledger.close();
   }
 
   private TestTransaction createTransaction() {

@@ -1,5 +1,11 @@
 package org.wuhollow.peer.validate;
 
+import org.wuhollow.core.transaction.Authorization;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.TimeBounds;
+import java.util.UUID;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -43,14 +49,17 @@ class ValidatorFuzzTest {
   private static final int BUNDLES_PER_BLOCK = 6;
   private static final int TRANSACTIONS_PER_BUNDLE = 50;
 
-  private final Random random = new Random(1);
+  private static final ByteString ARGUMENT = ByteString.copyFromUtf8("exactly 16 bytes");
+
+private final Random random = new Random(1);
   private final ByteMutator mutator = new ByteMutator(random);
 
-  @Test
-  void peerAndAuditAgreeOnMutatedTransactions() throws Exception {
+  @ParameterizedTest
+@ValueSource(ints = {1, 2})
+void peerAndAuditAgreeOnMutatedTransactions(int rulesVersion) throws Exception {
     Set<ValidityFlag> flags = EnumSet.noneOf(ValidityFlag.class);
     for (int i = ByteMutator.scaleIterationCount(1); i > 0; i--) {
-      compareOnNewChain(flags);
+      compareOnChain(TestChain.createWithRulesVersion(rulesVersion), flags);
     }
     assertThat(flags)
         .contains(
@@ -63,13 +72,7 @@ class ValidatorFuzzTest {
             ValidityFlag.DELTA_OUT_OF_BOUNDS);
   }
 
-  private void compareOnNewChain(Set<ValidityFlag> flags) throws Exception {
-    TestChain chain = new TestChain();
-    var audit =
-        new SequentialValidator(
-            chain.getGenesis().getNetworkId().toByteString(),
-            chain.getGenesis().getMessage(),
-            ReplayState.createEmpty());
+  private void compareOnChain(TestChain chain, Set<ValidityFlag> flags) throws Exception {
     try (TestLedger ledger = TestLedger.openInMemory(chain)) {
       for (long height = 1; height <= 80; height++) {
         List<ByteString> bundles = new ArrayList<>();
@@ -77,17 +80,10 @@ class ValidatorFuzzTest {
           bundles.add(createBundle(chain, TRANSACTIONS_PER_BUNDLE));
           bundles.add(mutateBundle(createBundle(chain, 1 + random.nextInt(2))));
         }
-        Block block = chain.appendBundles(bundles);
+        chain.appendBundles(bundles);
         ledger.catchUp();
-        BlockVerdict expected = audit.validateBlock(block);
-        StoredBlock actual = ledger.get().readBlock(height);
-        assertThat(actual.getFlags().toByteArray())
-            .as("flags of block %d", height)
-            .isEqualTo(expected.flags().toByteArray());
-        assertThat(actual.getFlagSubjectsList()).isEqualTo(expected.flagSubjects());
-        assertThat(actual.getCommitHash()).isEqualTo(expected.commitHash());
-        flags.addAll(ledger.getFlags(height));
-      }
+        flags.addAll(ledger.getFlags(height)); }
+ledger.assertAuditAgrees();
     }
   }
 
@@ -112,7 +108,7 @@ class ValidatorFuzzTest {
           new BundleEntry.Transaction(
               new Hash(random.nextLong(), 0, 0, 0).toByteString().substring(0, Proposal.SALT_BYTES),
               target < 2 ? mutator.mutateBytes(proposal) : proposal,
-              ByteString.copyFrom(new byte[64]),
+              chain.getConfiguration().getRulesVersion() > 1 && random.nextBoolean() ? new Authorization.RecordedDelegation(i) : new Authorization.Direct(ByteString.copyFrom(new byte[64])),
               target > 2 ? mutator.mutateBytes(result) : result));
     }
     return chain.endorseEntries(entries, _ -> new int[] {1, 2}).encode();
@@ -121,16 +117,17 @@ class ValidatorFuzzTest {
   private ByteString createProposal(int contractId, long height) {
     ByteString reference =
         random.nextInt(4) == 0
-            ? ByteString.copyFromUtf8("r" + random.nextInt(500))
+            ? ByteString.copyFromUtf8(random.nextBoolean() ? "r" + random.nextInt(500) : new UUID(-1, random.nextInt(500)).toString())
             : ByteString.EMPTY;
-    List<Optional<ByteString>> arguments = List.of(Optional.empty(), Optional.of(reference));
+    List<Optional<ByteString>> arguments = List.of(Optional.empty(), Optional.of(reference), Optional.of(ARGUMENT));
     return new Proposal(
-            1, "user", contractId, 0, arguments, reference, 1, height + random.nextInt(21))
+            1, "user", contractId, 0, arguments, reference, 1, height + random.nextInt(21), reference.isEmpty() || random.nextBoolean() ? Proposal.UNCHECKED : Math.max(0, height - random.nextInt(24)))
         .encode();
   }
 
   private ByteString createResult(int contractId) {
-    List<KeyEntry> keys = new ArrayList<>();
+    if (random.nextInt(10) == 0) { return TransactionResult.createRecord(ResultKind.REJECTION, 1, 0, "no").encode(); }
+List<KeyEntry> keys = new ArrayList<>();
     for (String prefix :
         contractId == 0 ? List.of("client/1/", "client/2/") : List.of("open/", "owned/2/")) {
       ByteString key = StateKeys.create(contractId, prefix + random.nextInt(10));
@@ -145,17 +142,16 @@ class ValidatorFuzzTest {
             OrganizationSet.of(1, 2),
             keys,
             random.nextInt(4) == 0 ? List.of(range) : List.of(),
-            List.of(new Event(startKey, endKey)),
-            endKey)
-        .encode();
+            List.of(new Event(startKey, endKey)), endKey, ResultKind.EXECUTION, random.nextInt(8) == 0 ? new TimeBounds(20, 60) : TimeBounds.UNBOUNDED).encode(List.of(Optional.empty(), Optional.empty(), Optional.of(ARGUMENT)));
   }
 
   private Change drawChange() {
-    return switch (random.nextInt(6)) {
+    return switch (random.nextInt(7)) {
       case 0 -> new Change.Delete();
       case 1 -> new Change.Write(IntegerValues.encode(5), OrganizationSet.of(2));
       case 2, 3 -> new Change.Add(List.of(new Delta(-3, 0, Long.MAX_VALUE), new Delta(1, -9, 9)));
-      default -> new Change.Write(IntegerValues.encode(random.nextInt(10)), null);
+      case 4 -> new Change.Write(ARGUMENT.concat(IntegerValues.encode(1)), null);
+default -> new Change.Write(IntegerValues.encode(random.nextInt(10)), null);
     };
   }
 }

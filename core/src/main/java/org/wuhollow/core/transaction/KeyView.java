@@ -1,0 +1,123 @@
+package org.wuhollow.core.transaction;
+
+import java.util.Arrays;
+import org.wuhollow.core.codec.ByteReader;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.OrganizationSet;
+import com.google.protobuf.UnsafeByteOperations;
+/** A row of the key table of a {@link ResultView}, as offsets into the result's array. */
+public final class KeyView {
+  private final int keyOffset;
+  private final int keyLength;
+  private final int changeKind;
+  private final long readVersion;
+  private byte[] valueBytes;
+  private int valueOffset;
+  private int valueLength;
+  private @Nullable OrganizationSet newGuards;
+  private List<Delta> deltas = List.of();
+
+  KeyView(ByteReader reader, ArgumentPointers pointers) {
+    keyLength = reader.readInt("key length", 1, StateKeys.MAX_KEY_BYTES);
+    keyOffset = reader.skipRaw(keyLength);
+    int operation = reader.readByte();
+    if (operation == KeyEntry.NONE) {
+      throw new MalformedDataException("a key entry has neither a read nor a change");
+    }
+    readVersion = (operation & KeyEntry.READ_BIT) != 0 ? reader.readUvarint() : KeyEntry.NOT_READ;
+    changeKind = operation & ~KeyEntry.READ_BIT;
+    valueBytes = reader.getArray();
+    readChange(reader, pointers);
+  }
+
+  /** Returns the offset of the key, without its contract ID, in {@link ResultView#bytes}. */
+  public int getKeyOffset() {
+    return keyOffset;
+  }
+
+  public int getKeyLength() {
+    return keyLength;
+  }
+
+  public boolean conflictsWith(long currentVersion) {
+    return readVersion != KeyEntry.NOT_READ && readVersion != currentVersion;
+  }
+
+  public boolean isChanged() {
+    return changeKind != KeyEntry.NONE;
+  }
+
+  public boolean isDeleted() {
+    return changeKind == KeyEntry.DELETE;
+  }
+
+  public boolean hasDeltas() {
+    return changeKind == KeyEntry.ADD;
+  }
+
+  public List<Delta> getDeltas() {
+    return deltas;
+  }
+
+  /** Returns null unless a write replaces the stored guards. */
+  public @Nullable OrganizationSet getNewGuards() {
+    return newGuards;
+  }
+
+  /** Returns the array that holds a written value. It must not be modified. */
+  public byte[] getValueBytes() {
+    return valueBytes;
+  }
+
+  public int getValueOffset() {
+    return valueOffset;
+  }
+
+  public int getValueLength() {
+    return valueLength;
+  }
+
+  int compareKeys(byte[] bytes, KeyView other) {
+    return Arrays.compareUnsigned(
+        bytes, keyOffset, keyOffset + keyLength, bytes, other.keyOffset, other.keyOffset + other.keyLength);
+  }
+
+  KeyEntry toEntry(int contractId, byte[] bytes) {
+    Change change =
+        switch (changeKind) {
+          case KeyEntry.NONE -> null;
+          case KeyEntry.DELETE -> new Change.Delete();
+          case KeyEntry.ADD -> new Change.Add(deltas);
+          default -> new Change.Write(ByteString.copyFrom(valueBytes, valueOffset, valueLength), newGuards);
+        };
+    ByteString key = UnsafeByteOperations.unsafeWrap(bytes, keyOffset, keyLength);
+    return new KeyEntry(StateKeys.create(contractId, key), readVersion, change);
+  }
+
+  private void readChange(ByteReader reader, ArgumentPointers pointers) {
+    if (changeKind == KeyEntry.WRITE_WITH_GUARDS || changeKind == KeyEntry.WRITE_WITH_GUARDS + KeyEntry.POINTER) {
+      newGuards = OrganizationSet.decode(reader);
+    }
+    switch (changeKind) {
+      case KeyEntry.NONE, KeyEntry.DELETE -> {}
+      case KeyEntry.WRITE, KeyEntry.WRITE_WITH_GUARDS -> {
+        valueLength = reader.readInt();
+        valueOffset = reader.skipRaw(valueLength);
+      }
+      case KeyEntry.WRITE + KeyEntry.POINTER, KeyEntry.WRITE_WITH_GUARDS + KeyEntry.POINTER -> {
+        valueBytes = pointers.decodeValue(reader);
+        valueLength = valueBytes.length;
+      }
+      case KeyEntry.ADD -> {
+        deltas = reader.readList(Delta::decode);
+        if (deltas.isEmpty()) {
+          throw new MalformedDataException("a key entry has an empty list of deltas");
+        }
+      }
+      default -> throw new MalformedDataException("unknown change kind " + changeKind);
+    }
+  }
+}
