@@ -6,7 +6,10 @@ import org.wuhollow.protocol.Configuration;
 
 /** A check that follows the replay. All methods are called on one thread, in ledger order. */
 public interface AuditObserver {
-  /** Called first, at height 0. Both arguments stay usable in the later callbacks. */
+  /**
+   * Called first, at height 0 or at a checkpoint. Both arguments stay usable in the later
+   * callbacks.
+   */
   void onStart(StateView state, Findings findings);
 
   /** Called with the genesis configuration, and with each update before its block's end. */
@@ -15,7 +18,7 @@ public interface AuditObserver {
   /** Called for every transaction, valid or not, with the state right after it. */
   default void onTransaction(ValidatedTransaction transaction) {}
 
-  /** Called with the state at {@code height}, starting at 0. */
+  /** Called with the state at {@code height}, starting at 0 or at a checkpoint. */
   default void onBlockEnd(long height) {}
 
   /** Called last, with the state at the highest validated height. */

@@ -7,12 +7,14 @@ import java.util.StringJoiner;
 /**
  * The outcome of an audit.
  *
+ * @param checkpointHeight the block of the checkpoint that the audit continued from, or 0
  * @param height the last block that was re-validated
  * @param commitHash the commit hash at that height, in hexadecimal
  * @param flagCounts the number of transactions by flag name
  * @param peerHeights by peer name, the last block that was found equal to the re-validated one
  */
 public record AuditReport(
+    long checkpointHeight,
     long height,
     String commitHash,
     SortedMap<String, Long> flagCounts,
@@ -26,7 +28,13 @@ public record AuditReport(
 
   public String formatText() {
     StringJoiner lines = new StringJoiner("\n");
-    lines.add("Re-validated " + height + " blocks; commit hash " + commitHash);
+    lines.add(
+        "Re-validated "
+            + (height - checkpointHeight)
+            + " blocks"
+            + (checkpointHeight == 0 ? "" : " after the checkpoint at block " + checkpointHeight)
+            + "; commit hash "
+            + commitHash);
     lines.add(
         "Transactions: "
             + flagCounts.values().stream().mapToLong(Long::longValue).sum()

@@ -8,12 +8,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.SignatureVerifier;
@@ -60,6 +63,7 @@ public final class Auditor {
     } catch (BadDataException e) {
       return new AuditReport(
           0,
+          0,
           LedgerSummary.formatHash(auditor.networkId),
           new TreeMap<>(),
           new TreeMap<>(),
@@ -89,27 +93,74 @@ public final class Auditor {
     }
     Genesis genesis = parseGenesis();
     compareGenesisCopies();
-    Epoch genesisEpoch = new Epoch(genesis.getConfiguration(), networkId);
-    List<AuditObserver> observers =
-        new ArrayList<>(
-            List.of(
-                new ClientSignatureChecker(verifier, executor, findings), new GrainInvariants()));
-    observers.addAll(options.observers());
-    Replay replay =
-        new Replay(genesisEpoch, loadInitialState(genesis), verifier, observers, findings);
-    List<Replay.ExpectedBlock> expectedBlocks;
-    try (ChainReader chain = new ChainReader(peers, genesisEpoch, verifier, findings, executor)) {
-      expectedBlocks = replay.validateChain(chain, executor, options.progress());
+    Path checkpointDirectory = options.checkpointDirectory();
+    Checkpoint checkpoint =
+        checkpointDirectory == null ? null : new Checkpoint(checkpointDirectory, networkId);
+    Replay replay = startReplay(genesis, checkpoint, executor);
+    long startHeight = replay.getPosition().height();
+    var comparison =
+        new PeerComparison(peers, remotePeers, startHeight, verifier, findings, executor);
+    validateChain(replay, comparison, executor);
+    ChainPosition end = replay.getPosition();
+    SortedMap<String, Long> peerHeights = comparison.finishComparison(end.height());
+    if (checkpoint != null && findings.getFailures().isEmpty() && end.height() > startHeight) {
+      options.progress().accept("writing the checkpoint");
+      checkpoint.saveReplay(replay);
     }
-    SortedMap<String, Long> peerHeights =
-        comparePeers(new PeerComparison(expectedBlocks, verifier, findings, executor), remotePeers);
     return new AuditReport(
-        expectedBlocks.size() - 1,
-        LedgerSummary.formatHash(expectedBlocks.getLast().verdict().commitHash()),
+        startHeight,
+        end.height(),
+        LedgerSummary.formatHash(end.verdict().commitHash()),
         replay.getFlagCounts(),
         peerHeights,
         findings.getFailures(),
         findings.getWarnings());
+  }
+
+  private Replay startReplay(Genesis genesis, @Nullable Checkpoint checkpoint, Executor executor)
+      throws IOException {
+    List<AuditObserver> observers = new ArrayList<>(List.of(new GrainInvariants()));
+    observers.addAll(options.observers());
+    BiFunction<ChainPosition, ReplayState, Replay> replayFactory =
+        (start, state) -> new Replay(start, state, verifier, observers, findings, executor);
+    if (checkpoint == null || !checkpoint.exists()) {
+      return replayFactory.apply(
+          ChainPosition.atGenesis(new Epoch(genesis.getConfiguration(), networkId)),
+          loadInitialState(genesis));
+    }
+    if (!options.observers().isEmpty()) {
+      throw new IOException("a history is checked from the genesis; omit the checkpoint");
+    }
+    options.progress().accept("checking the checkpoint");
+    return checkpoint.loadReplay(replayFactory);
+  }
+
+  private void validateChain(Replay replay, PeerComparison comparison, Executor executor)
+      throws IOException {
+    ChainPosition start = replay.getPosition();
+    Path scratchDirectory =
+        Objects.requireNonNullElse(
+            options.checkpointDirectory(), Path.of(System.getProperty("java.io.tmpdir")));
+    try (ChainReader chain = new ChainReader(peers, start, verifier, findings, executor)) {
+      if (chain.getLastHeight() < start.height()) {
+        findings.addFailure(
+            null,
+            start.height(),
+            "the checkpoint covers it, but the ledger here ends at block " + chain.getLastHeight());
+      }
+      while (true) {
+        List<ChainPosition> positions =
+            replay.validatePass(chain, options.maxPassHeapBytes(), options.progress());
+        options
+            .progress()
+            .accept("comparing the peers up to block " + positions.getLast().height());
+        comparison.compareBlocks(positions);
+        if (replay.hasChainEnded()) {
+          return;
+        }
+        replay.getState().mergeChanges(scratchDirectory);
+      }
+    }
   }
 
   private Genesis parseGenesis() {
@@ -154,18 +205,5 @@ public final class Auditor {
     } catch (BadDataException e) {
       throw new BadDataException(file + " is damaged: " + e.getMessage());
     }
-  }
-
-  private SortedMap<String, Long> comparePeers(
-      PeerComparison comparison, List<LedgerSummary.Peer> remotePeers) {
-    options.progress().accept("comparing " + (peers.size() + remotePeers.size()) + " peers");
-    // Not on the executor, because each comparison waits for tasks of its own there.
-    List<Long> heights = peers.parallelStream().map(comparison::comparePeer).toList();
-    SortedMap<String, Long> peerHeights = new TreeMap<>();
-    remotePeers.forEach(peer -> peerHeights.put(peer.name(), comparison.compareSummary(peer)));
-    for (int i = 0; i < peers.size(); i++) {
-      peerHeights.put(peers.get(i).name(), heights.get(i));
-    }
-    return peerHeights;
   }
 }

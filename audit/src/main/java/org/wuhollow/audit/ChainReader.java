@@ -45,7 +45,7 @@ final class ChainReader implements AutoCloseable {
 
   ChainReader(
       List<PeerLedger> peers,
-      Epoch genesisEpoch,
+      ChainPosition start,
       SignatureVerifier verifier,
       Findings findings,
       Executor executor) {
@@ -56,8 +56,10 @@ final class ChainReader implements AutoCloseable {
     this.findings = findings;
     this.executor = executor;
     this.lastHeight = peers.stream().mapToLong(PeerLedger::getHeight).max().orElse(0);
-    this.epoch = genesisEpoch;
-    this.blockHash = genesisEpoch.getHash();
+    epoch = start.epoch();
+    height = start.height();
+    horizon = start.horizon();
+    blockHash = start.verdict().blockHash();
   }
 
   long getLastHeight() {

@@ -2,6 +2,9 @@ package org.wuhollow.audit;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +16,7 @@ import org.wuhollow.audit.format.Authorization;
 import org.wuhollow.audit.format.Bundle;
 import org.wuhollow.audit.format.FieldWriter;
 import org.wuhollow.audit.format.Proposal;
+import org.wuhollow.audit.format.RecordStream;
 import org.wuhollow.audit.format.SignatureVerifier;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
@@ -115,6 +119,42 @@ final class ClientSignatureChecker implements AuditObserver {
   @Override
   public void onFinish(long height) {
     checks.awaitChecks();
+  }
+
+  /** Writes the keys and delegations that later blocks depend on. */
+  void saveCredentials(DataOutputStream output) throws IOException {
+    RecordStream.writeEntries(
+        output,
+        adminKeysByOrganization,
+        (organizationId, keys) -> {
+          FieldWriter entry =
+              new FieldWriter().writeUvarint(organizationId).writeUvarint(keys.size());
+          keys.forEach(entry::writeBytes);
+          return entry;
+        });
+    RecordStream.writeEntries(
+        output,
+        delegationByPosition,
+        (position, delegation) ->
+            new FieldWriter()
+                .writeUvarint(position)
+                .writeUvarint(delegation.expiryMs())
+                .writeBytes(delegation.signature()));
+  }
+
+  void loadCredentials(DataInputStream input) throws IOException {
+    RecordStream.readEntries(
+        input,
+        entry ->
+            adminKeysByOrganization.put(
+                entry.readInt(), entry.readList(key -> ByteString.copyFrom(key.readBytes()))));
+    RecordStream.readEntries(
+        input,
+        entry ->
+            delegationByPosition.put(
+                entry.readUvarint(),
+                new Authorization.InlineDelegation(
+                    entry.readUvarint(), ByteString.copyFrom(entry.readBytes()))));
   }
 
   private List<ByteString> findKeys(Proposal proposal, @Nullable StateValue identity) {

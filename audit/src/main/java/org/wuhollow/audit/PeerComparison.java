@@ -5,9 +5,13 @@ import static org.wuhollow.audit.format.BadDataException.require;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Header;
@@ -18,84 +22,134 @@ import org.wuhollow.audit.validate.BlockVerdict;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
 
-/** Compares what peers have stored with the re-validated chain. Thread-safe. */
+/** Compares what peers have stored with the re-validated chain, a span of blocks at a time. */
 final class PeerComparison {
-  private final List<Replay.ExpectedBlock> expectedBlocks;
+  /** How far one peer's copy has been found equal. It ends at the first bad block. */
+  private static final class Progress {
+    long equalHeight;
+    boolean hasFailed;
+  }
+
+  private final Map<PeerLedger, Progress> localPeers = new LinkedHashMap<>();
+  private final Map<LedgerSummary.Peer, Progress> remotePeers = new LinkedHashMap<>();
+  private final long checkpointHeight;
   private final SignatureVerifier verifier;
   private final Findings findings;
   private final Executor executor;
 
   PeerComparison(
-      List<Replay.ExpectedBlock> expectedBlocks,
+      List<PeerLedger> peers,
+      List<LedgerSummary.Peer> summaries,
+      long checkpointHeight,
       SignatureVerifier verifier,
       Findings findings,
       Executor executor) {
-    this.expectedBlocks = expectedBlocks;
+    peers.forEach(peer -> localPeers.put(peer, new Progress()));
+    summaries.forEach(peer -> remotePeers.put(peer, new Progress()));
+    this.checkpointHeight = checkpointHeight;
     this.verifier = verifier;
     this.findings = findings;
     this.executor = executor;
   }
 
-  /** Reports the peer's first bad block, and returns the last height that was found equal. */
-  long comparePeer(PeerLedger peer) {
-    long equalHeight = 0;
+  /** {@code positions} are consecutive, and start at the last one of the previous call. */
+  void compareBlocks(List<ChainPosition> positions) {
+    // Not on the executor, because each comparison waits for tasks of its own there.
+    List.copyOf(localPeers.entrySet()).parallelStream()
+        .forEach(peer -> comparePeer(peer.getKey(), peer.getValue(), positions));
+    remotePeers.forEach((peer, progress) -> compareSummary(peer, progress, positions));
+  }
+
+  /** Returns, by peer name, the last height that was found equal. */
+  SortedMap<String, Long> finishComparison(long lastHeight) {
+    SortedMap<String, Long> heights = new TreeMap<>();
+    remotePeers.forEach(
+        (peer, progress) -> {
+          heights.put(peer.name(), progress.equalHeight);
+          peer.failures()
+              .forEach(
+                  failure -> findings.addFailure(peer.name(), failure.height(), failure.message()));
+          if (!progress.hasFailed
+              && peer.runs().stream().anyMatch(run -> run.computeEndHeight() > lastHeight + 1)) {
+            findings.addWarning(
+                peer.name(),
+                "blocks from "
+                    + (lastHeight + 1)
+                    + " on were not compared: no ledger here holds them");
+          }
+        });
+    localPeers.forEach((peer, progress) -> heights.put(peer.name(), progress.equalHeight));
+    return heights;
+  }
+
+  private void comparePeer(PeerLedger peer, Progress progress, List<ChainPosition> positions) {
+    long startHeight = positions.getFirst().height();
+    long lastHeight = positions.getLast().height();
     for (BlockLog log : peer.logs()) {
-      long height = log.getFirstHeight();
-      if (height > equalHeight + 1) {
+      long height = Math.max(log.getFirstHeight(), startHeight);
+      if (progress.hasFailed || height > Math.min(log.lastHeight(), lastHeight)) {
+        continue;
+      }
+      long expectedHeight = Math.max(progress.equalHeight, checkpointHeight) + 1;
+      if (height > expectedHeight) {
         findings.addWarning(
-            peer.name(), "holds no copy of blocks " + (equalHeight + 1) + " to " + (height - 1));
+            peer.name(), "holds no copy of blocks " + expectedHeight + " to " + (height - 1));
       }
       try (ParallelBlockReader<Header> reader =
           new ParallelBlockReader<>(
-              log, height, expectedBlocks.size() - 1L, this::compareBlock, executor)) {
+              log,
+              height,
+              lastHeight,
+              (blockHeight, stored) -> compareBlock(blockHeight, stored, positions),
+              executor)) {
         for (; reader.takeResult() != null; height++) {
-          equalHeight = Math.max(equalHeight, height);
+          progress.equalHeight = Math.max(progress.equalHeight, height);
         }
       } catch (BadDataException | IOException e) {
+        progress.hasFailed = true;
         findings.addFailure(
             peer.name(),
             height,
             e instanceof IOException ? "cannot be read: " + e : String.valueOf(e.getMessage()));
-        break;
       }
     }
-    return equalHeight;
   }
 
-  /** Like {@link #comparePeer}, for a peer on another host. */
-  long compareSummary(LedgerSummary.Peer peer) {
-    peer.failures()
-        .forEach(failure -> findings.addFailure(peer.name(), failure.height(), failure.message()));
-    long equalHeight = 0;
+  private void compareSummary(
+      LedgerSummary.Peer peer, Progress progress, List<ChainPosition> positions) {
     for (LedgerSummary.Run run : peer.runs()) {
-      for (long height = run.firstHeight(); height < run.computeEndHeight(); height++) {
-        if (height >= expectedBlocks.size()) {
-          findings.addWarning(
-              peer.name(),
-              "blocks from " + height + " on were not compared: no ledger here holds them");
-          return equalHeight;
+      for (ChainPosition position : positions) {
+        long height = position.height();
+        if (progress.hasFailed || height < run.firstHeight() || height >= run.computeEndHeight()) {
+          continue;
         }
-        if (!run.getDigest(height)
-            .equals(LedgerSummary.computeDigest(expectedBlocks.get((int) height).verdict()))) {
+        if (run.getDigest(height).equals(LedgerSummary.computeDigest(position.verdict()))) {
+          progress.equalHeight = Math.max(progress.equalHeight, height);
+        } else {
+          progress.hasFailed = true;
           findings.addFailure(
               peer.name(),
               height,
               "the block, its flags or its commit hash differ from the re-validated ones");
-          return equalHeight;
         }
-        equalHeight = Math.max(equalHeight, height);
       }
     }
-    return equalHeight;
   }
 
-  private Header compareBlock(long height, StoredBlock stored) {
-    Replay.ExpectedBlock expected = expectedBlocks.get((int) height);
-    BlockVerdict verdict = expected.verdict();
-    ByteString previousBlockHash = expectedBlocks.get((int) height - 1).verdict().blockHash();
+  private Header compareBlock(long height, StoredBlock stored, List<ChainPosition> positions) {
+    int index = Math.toIntExact(height - positions.getFirst().height());
+    BlockVerdict verdict = positions.get(index).verdict();
     Header header = Header.decode(stored.getBlock());
-    ChainReader.authenticateBlock(
-        header, stored.getBlock(), height, previousBlockHash, expected.epoch(), verifier);
+    if (index > 0) {
+      ChainPosition previous = positions.get(index - 1);
+      ChainReader.authenticateBlock(
+          header,
+          stored.getBlock(),
+          height,
+          previous.verdict().blockHash(),
+          previous.epoch(),
+          verifier);
+    }
     require(
         header.blockHash().equals(verdict.blockHash()),
         "the chain forks: orderers signed this block and a different one that another peer holds");

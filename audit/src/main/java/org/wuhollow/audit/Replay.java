@@ -1,99 +1,155 @@
 package org.wuhollow.audit;
 
 import com.google.protobuf.ByteString;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.FieldWriter;
 import org.wuhollow.audit.format.Header;
+import org.wuhollow.audit.format.RecordStream;
 import org.wuhollow.audit.format.SignatureVerifier;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.validate.BlockContext;
 import org.wuhollow.audit.validate.BlockVerdict;
 import org.wuhollow.audit.validate.Candidate;
-import org.wuhollow.audit.validate.Epoch;
 import org.wuhollow.audit.validate.StatefulValidator;
 import org.wuhollow.audit.validate.StatelessValidator;
 import org.wuhollow.audit.validate.ValidatedTransaction;
-import org.wuhollow.protocol.ValidityFlag;
 
-/** Re-validates the chain: stage 1 ahead on an executor, and stage 2 on the calling thread. */
+/**
+ * Re-validates the chain: stage 1 ahead on an executor, and stage 2 on the calling thread. It works
+ * in passes, each of which fits a share of the heap.
+ */
 final class Replay {
   private static final long PROGRESS_INTERVAL_NS = Duration.ofSeconds(5).toNanos();
-
-  /** What every peer must have stored at a height, and the epoch whose orderers sign it. */
-  record ExpectedBlock(BlockVerdict verdict, Epoch epoch) {}
+  private static final int POSITION_HEAP_BYTES = 300;
+  private static final int SUBJECT_HEAP_BYTES = 40;
 
   /** A block after stage 1. */
   private record PreparedBlock(
       ChainReader.ChainBlock block, List<StatefulValidator.LocatedCandidate> candidates) {}
 
+  private final ReplayState state;
   private final StatelessValidator statelessValidator;
   private final StatefulValidator statefulValidator;
-  private final List<AuditObserver> observers;
+  private final ClientSignatureChecker signatureChecker;
+  private final List<AuditObserver> observers = new ArrayList<>();
   private final Findings findings;
-  private final List<ExpectedBlock> expectedBlocks = new ArrayList<>();
-  private final Map<ValidityFlag, Long> flagCounts = new EnumMap<>(ValidityFlag.class);
+  private final Executor executor;
+  private final SortedMap<String, Long> flagCounts = new TreeMap<>();
+  private ChainPosition position;
+  private long lastProgressNs = System.nanoTime();
+  private boolean hasChainEnded;
 
-  /** Starts {@code observers} at height 0. */
+  /** The blocks of the current pass that have been read, and the heap of their positions. */
+  private int passBlockCount;
+
+  private long passHeapBytes;
+
+  /** Starts {@code otherObservers} at {@code start}, which {@code state} must match. */
   Replay(
-      Epoch genesisEpoch,
+      ChainPosition start,
       ReplayState state,
       SignatureVerifier verifier,
-      List<AuditObserver> observers,
-      Findings findings) {
-    ByteString networkId = genesisEpoch.getHash();
-    this.statelessValidator = new StatelessValidator(networkId, verifier);
-    this.statefulValidator = new StatefulValidator(networkId, state);
-    this.observers = observers;
+      List<AuditObserver> otherObservers,
+      Findings findings,
+      Executor executor) {
+    this.position = start;
+    this.state = state;
     this.findings = findings;
-    expectedBlocks.add(
-        new ExpectedBlock(
-            new BlockVerdict(networkId, ByteString.EMPTY, List.of(), networkId), genesisEpoch));
+    this.executor = executor;
+    statelessValidator = new StatelessValidator(verifier.getNetworkId(), verifier);
+    statefulValidator = new StatefulValidator(start.verdict().commitHash(), state);
+    signatureChecker = new ClientSignatureChecker(verifier, executor, findings);
+    observers.add(signatureChecker);
+    observers.addAll(otherObservers);
     for (AuditObserver observer : observers) {
       observer.onStart(state, findings);
-      observer.onConfiguration(genesisEpoch.getConfiguration());
-      observer.onBlockEnd(0);
+      observer.onConfiguration(start.epoch().getConfiguration());
+      observer.onBlockEnd(start.height());
     }
   }
 
-  /** Returns the expected blocks, indexed by height. */
-  List<ExpectedBlock> validateChain(ChainReader chain, Executor executor, Consumer<String> progress)
+  ChainPosition getPosition() {
+    return position;
+  }
+
+  ReplayState getState() {
+    return state;
+  }
+
+  /** Returns the counts since the genesis, by flag name. */
+  SortedMap<String, Long> getFlagCounts() {
+    return flagCounts;
+  }
+
+  boolean hasChainEnded() {
+    return hasChainEnded;
+  }
+
+  /**
+   * Validates blocks until the chain ends, or they take about {@code maxHeapBytes}. Returns the
+   * position before the pass, followed by those of its blocks.
+   */
+  List<ChainPosition> validatePass(ChainReader chain, long maxHeapBytes, Consumer<String> progress)
       throws IOException {
-    long lastProgressNs = System.nanoTime();
-    ReadAhead<PreparedBlock> blocks = new ReadAhead<>(() -> readTask(chain), executor);
+    passBlockCount = 0;
+    passHeapBytes = 0;
+    List<ChainPosition> positions = new ArrayList<>(List.of(position));
+    ReadAhead<PreparedBlock> blocks =
+        new ReadAhead<>(() -> readTask(chain, maxHeapBytes), executor);
     for (PreparedBlock block = takeBlock(blocks); block != null; block = takeBlock(blocks)) {
       commitBlock(block);
+      positions.add(position);
       if (System.nanoTime() - lastProgressNs > PROGRESS_INTERVAL_NS) {
         lastProgressNs = System.nanoTime();
-        progress.accept(
-            "re-validated block " + (expectedBlocks.size() - 1) + " of " + chain.getLastHeight());
+        progress.accept("re-validated block " + position.height() + " of " + chain.getLastHeight());
       }
     }
-    observers.forEach(observer -> observer.onFinish(expectedBlocks.size() - 1));
-    return expectedBlocks;
+    if (hasChainEnded) {
+      observers.forEach(observer -> observer.onFinish(position.height()));
+    }
+    return positions;
   }
 
-  SortedMap<String, Long> getFlagCounts() {
-    SortedMap<String, Long> countsByName = new TreeMap<>();
-    flagCounts.forEach((flag, count) -> countsByName.put(flag.name(), count));
-    return countsByName;
+  /** Writes what a replay needs besides its position and its state. */
+  void saveTo(DataOutputStream output) throws IOException {
+    RecordStream.writeEntries(
+        output,
+        flagCounts,
+        (name, count) ->
+            new FieldWriter().writeBytes(ByteString.copyFromUtf8(name)).writeUvarint(count));
+    statefulValidator.saveWindow(output);
+    signatureChecker.saveCredentials(output);
   }
 
-  private ReadAhead.@Nullable Task<PreparedBlock> readTask(ChainReader chain) throws IOException {
+  void loadFrom(DataInputStream input) throws IOException {
+    RecordStream.readEntries(input, entry -> flagCounts.put(entry.readText(), entry.readUvarint()));
+    statefulValidator.loadWindow(input);
+    signatureChecker.loadCredentials(input);
+  }
+
+  private ReadAhead.@Nullable Task<PreparedBlock> readTask(ChainReader chain, long maxHeapBytes)
+      throws IOException {
+    if (passBlockCount++ > 0 && passHeapBytes + state.estimateHeapBytes() >= maxHeapBytes) {
+      return null;
+    }
     ChainReader.ChainBlock block = chain.readBlock();
-    return block == null
-        ? null
-        : new ReadAhead.Task<>(
-            block.payloads().stream().mapToLong(ByteString::size).sum(), () -> prepareBlock(block));
+    if (block == null) {
+      hasChainEnded = true;
+      return null;
+    }
+    return new ReadAhead.Task<>(
+        block.payloads().stream().mapToLong(ByteString::size).sum(), () -> prepareBlock(block));
   }
 
   private PreparedBlock prepareBlock(ChainReader.ChainBlock block) {
@@ -102,15 +158,14 @@ final class Replay {
     return new PreparedBlock(block, statefulValidator.locateKeys(candidates));
   }
 
-  /** Returns null at the chain's end, or at a block that cannot be validated. */
+  /** Returns null at the end of the pass, or at a block that cannot be validated. */
   private @Nullable PreparedBlock takeBlock(ReadAhead<PreparedBlock> blocks) throws IOException {
     try {
       return blocks.takeResult();
     } catch (BadDataException e) {
       findings.addFailure(
-          null,
-          (long) expectedBlocks.size(),
-          "the orderers signed a malformed batch: " + e.getMessage());
+          null, position.height() + 1, "the orderers signed a malformed batch: " + e.getMessage());
+      hasChainEnded = true;
       return null;
     }
   }
@@ -118,20 +173,24 @@ final class Replay {
   private void commitBlock(PreparedBlock prepared) {
     BlockContext context = prepared.block.context();
     Header header = context.header();
-    expectedBlocks.add(
-        new ExpectedBlock(
-            statefulValidator.commitBlock(context, prepared.candidates, this::publishTransaction),
-            context.epoch()));
+    BlockVerdict verdict =
+        statefulValidator.commitBlock(context, prepared.candidates, this::publishTransaction);
+    position =
+        new ChainPosition(header.height(), verdict, prepared.block.nextEpoch(), context.horizon());
+    passHeapBytes +=
+        (long) SUBJECT_HEAP_BYTES * verdict.flagSubjects().size()
+            + verdict.flags().size()
+            + POSITION_HEAP_BYTES;
     for (AuditObserver observer : observers) {
       if (header.isConfiguration()) {
-        observer.onConfiguration(prepared.block.nextEpoch().getConfiguration());
+        observer.onConfiguration(position.epoch().getConfiguration());
       }
       observer.onBlockEnd(header.height());
     }
   }
 
   private void publishTransaction(ValidatedTransaction transaction) {
-    flagCounts.merge(transaction.verdict().flag(), 1L, Long::sum);
+    flagCounts.merge(transaction.verdict().flag().name(), 1L, Long::sum);
     observers.forEach(observer -> observer.onTransaction(transaction));
   }
 }

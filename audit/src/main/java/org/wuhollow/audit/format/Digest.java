@@ -29,6 +29,9 @@ public final class Digest {
   /** Used only in the audit's own summary files. */
   public static final int AUDIT_SUMMARY = 0xff;
 
+  /** Used only in the audit's own checkpoints. */
+  public static final int AUDIT_CHECKPOINT = 0xfe;
+
   private final MessageDigest sha256;
 
   public Digest(int domain) {

@@ -43,6 +43,10 @@ public final class SignatureVerifier {
     this.networkId = networkId;
   }
 
+  public ByteString getNetworkId() {
+    return networkId;
+  }
+
   /** Like {@link #verify}, for signatures that recur: those of roots, headers and sessions. */
   public boolean verifyCached(
       ByteString publicKey, int domain, ByteString payload, ByteString signature) {

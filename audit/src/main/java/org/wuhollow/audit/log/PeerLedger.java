@@ -17,8 +17,15 @@ public record PeerLedger(String name, Path directory, List<BlockLog> logs) {
   private static final String SETTINGS_FILE = "node.yaml";
   private static final int ATOMIC_FILE_HEADER_BYTES = 12;
 
-  /** Finds the peers of a cluster's directory, or the one peer whose directory this is. */
+  /**
+   * Finds the peers of a cluster's directory, or the one peer whose directory or backup this is.
+   */
   public static List<PeerLedger> findAll(Path directory) throws IOException {
+    Path dataDirectory = directory.resolve("data");
+    if (!Files.exists(directory.resolve(SETTINGS_FILE))
+        && Files.isDirectory(dataDirectory.resolve("blocks"))) {
+      return List.of(new PeerLedger("backup", directory, findLogs(dataDirectory)));
+    }
     List<Path> nodeDirectories =
         Files.exists(directory.resolve(SETTINGS_FILE))
             ? List.of(directory)

@@ -2,7 +2,12 @@ package org.wuhollow.audit.state;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -13,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +38,7 @@ public final class ReplayState implements StateView {
     volatile @Nullable StateValue value;
   }
 
-  /** The result of a search for a key. It stays valid across all changes of the state. */
+  /** The result of a search for a key. It stays valid until {@link #mergeChanges}. */
   public final class Location {
     private final byte[] stateKey;
     private final int pageIndex;
@@ -63,20 +69,36 @@ public final class ReplayState implements StateView {
     /** Deletes the key if {@code value} is null. */
     public void setValue(@Nullable StateValue value) {
       Cell current = cell == null ? findOrAddCell(pageIndex, stateKey) : cell;
-      current.value = value == null ? DELETED : value;
+      StateValue next = value == null ? DELETED : value;
+      heapBytes.add(
+          (long) next.value().length
+              - Objects.requireNonNullElse(current.value, DELETED).value().length);
+      current.value = next;
     }
   }
 
-  private final StateFile initialState;
+  /** Of a cell, its map entry and its value, without the bytes of the key and the value. */
+  private static final int CELL_HEAP_BYTES = 160;
+
+  private final LongAdder heapBytes = new LongAdder();
+
+  /** The state at the start of the replay, or at the last merge. */
+  private StateFile initialState;
 
   /** Page 0 is empty and covers the keys below the file's first. */
   private final List<StateFile.Page> pages = new ArrayList<>();
 
-  private final byte[][] firstKeys;
-  private final AtomicReferenceArray<@Nullable NavigableMap<byte[], Cell>> cellsByPage;
+  private byte[][] firstKeys;
+  private AtomicReferenceArray<@Nullable NavigableMap<byte[], Cell>> cellsByPage;
 
   private ReplayState(StateFile initialState) {
-    this.initialState = initialState;
+    startFromFile(initialState);
+  }
+
+  private void startFromFile(StateFile file) {
+    initialState = file;
+    heapBytes.reset();
+    pages.clear();
     pages.add(new StateFile.Page(new byte[0], 0, 0));
     pages.addAll(initialState.getPages());
     firstKeys = pages.stream().map(StateFile.Page::firstKey).toArray(byte[][]::new);
@@ -93,7 +115,51 @@ public final class ReplayState implements StateView {
    * @throws BadDataException if the file is malformed or does not have {@code expectedHash}
    */
   public static ReplayState open(Path stateFile, ByteString expectedHash) throws IOException {
-    return new ReplayState(StateFile.open(stateFile, expectedHash));
+    return new ReplayState(StateFile.open(stateFile, expectedHash, /* isInitial= */ true));
+  }
+
+  /** Like {@link #open}, for a file of {@link #writeFile}. */
+  public static ReplayState openCheckpoint(Path stateFile, ByteString expectedHash)
+      throws IOException {
+    return new ReplayState(StateFile.open(stateFile, expectedHash, /* isInitial= */ false));
+  }
+
+  /** Estimates the heap that {@link #mergeChanges} would free. */
+  public long estimateHeapBytes() {
+    return heapBytes.sum();
+  }
+
+  /** Writes the whole state durably to a new file, and returns its hash. */
+  public ByteString writeFile(Path file) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      var output = new StateFileOutput(Channels.newOutputStream(channel));
+      for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
+        scanPage(pageIndex, new byte[0], output);
+      }
+      ByteString hash = output.finishFile();
+      channel.force(/* metaData= */ true);
+      return hash;
+    } catch (UncheckedIOException e) {
+      throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Moves the changes from the heap into a mapped file, which is unlinked at once. No other thread
+   * may use the state meanwhile.
+   */
+  public void mergeChanges(Path scratchDirectory) throws IOException {
+    Path directory = Files.createTempDirectory(scratchDirectory, "audit-");
+    Path file = directory.resolve("state.tmp");
+    try {
+      StateFile merged = StateFile.open(file, writeFile(file), /* isInitial= */ false);
+      initialState.unmapFile();
+      startFromFile(merged);
+    } finally {
+      Files.deleteIfExists(file);
+      Files.delete(directory);
+    }
   }
 
   public static byte[] buildStateKey(int contractId, byte[] key) {
@@ -128,7 +194,12 @@ public final class ReplayState implements StateView {
           pageIndex, null, new ConcurrentSkipListMap<>(Arrays::compareUnsigned));
     }
     return Objects.requireNonNull(cellsByPage.get(pageIndex))
-        .computeIfAbsent(stateKey, _ -> new Cell());
+        .computeIfAbsent(
+            stateKey,
+            _ -> {
+              heapBytes.add((long) CELL_HEAP_BYTES + stateKey.length);
+              return new Cell();
+            });
   }
 
   private @Nullable StateValue findInitialValue(int pageIndex, byte[] stateKey) {

@@ -13,12 +13,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.Decoder;
 import org.wuhollow.audit.format.Digest;
 
 /** A memory-mapped state file, divided into small pages that are found by their first keys. */
 final class StateFile {
-  private static final long FILE_HEADER = 0x57485354_00000001L;
+  static final long FILE_HEADER = 0x57485354_00000001L;
   private static final int MAX_CHUNK_BYTES = 16 << 20;
 
   /** A lookup decodes half a page on average, and the index costs about 80 bytes per page. */
@@ -31,26 +32,32 @@ final class StateFile {
   @SuppressWarnings("ArrayRecordComponent")
   private record Chunk(ByteString hash, List<Page> pages, byte[] lastKey) {}
 
+  private final @Nullable Arena arena;
   private final MemorySegment file;
   private final List<Page> pages;
 
-  private StateFile(MemorySegment file, List<Page> pages) {
+  private StateFile(@Nullable Arena arena, MemorySegment file, List<Page> pages) {
+    this.arena = arena;
     this.file = file;
     this.pages = pages;
   }
 
   static StateFile createEmpty() {
-    return new StateFile(MemorySegment.ofArray(new byte[0]), List.of());
+    return new StateFile(null, MemorySegment.ofArray(new byte[0]), List.of());
   }
 
   /** Maps a file and checks its format, its key order and its hash. */
-  static StateFile open(Path path, ByteString expectedHash) throws IOException {
+  @SuppressWarnings("MustBeClosedChecker") // unmapFile closes the arena.
+  static StateFile open(Path path, ByteString expectedHash, boolean isInitial) throws IOException {
+    Arena arena = Arena.ofShared();
     MemorySegment file;
     try (FileChannel channel = FileChannel.open(path)) {
-      file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+      file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
     }
     List<Chunk> chunks =
-        findChunkOffsets(file).parallelStream().map(offset -> indexChunk(file, offset)).toList();
+        findChunkOffsets(file).parallelStream()
+            .map(offset -> indexChunk(file, offset, isInitial))
+            .toList();
     Digest fileHash = new Digest(Digest.STATE_FILE);
     List<Page> pages = new ArrayList<>();
     byte[] lastKey = new byte[0];
@@ -62,8 +69,17 @@ final class StateFile {
       pages.addAll(chunk.pages);
       lastKey = chunk.lastKey;
     }
-    require(fileHash.finish().equals(expectedHash), "its hash is not the one in the genesis");
-    return new StateFile(file, pages);
+    require(
+        fileHash.finish().equals(expectedHash),
+        "its hash is not the one in the " + (isInitial ? "genesis" : "checkpoint"));
+    return new StateFile(arena, file, pages);
+  }
+
+  /** No thread may read a page from now on. */
+  void unmapFile() {
+    if (arena != null) {
+      arena.close();
+    }
   }
 
   List<Page> getPages() {
@@ -102,9 +118,10 @@ final class StateFile {
     return offsets;
   }
 
-  private static Chunk indexChunk(MemorySegment file, long chunkOffset) {
+  private static Chunk indexChunk(MemorySegment file, long chunkOffset, boolean isInitial) {
     long recordsOffset = chunkOffset + Integer.BYTES;
     byte[] records = copyBytes(file, recordsOffset, readChunkLength(file, chunkOffset));
+
     Decoder decoder = new Decoder(records);
     List<Page> pages = new ArrayList<>();
     byte[] lastKey = new byte[0];
@@ -115,7 +132,7 @@ final class StateFile {
         byte[] key = decoder.readBytes();
         require(Arrays.compareUnsigned(lastKey, key) < 0, "keys are not strictly ascending");
         require(
-            readValue(decoder).version() == 1,
+            readValue(decoder).version() == 1 || !isInitial,
             "a key of the initial state does not have version 1");
         firstKey = i == 0 ? key : firstKey;
         lastKey = key;

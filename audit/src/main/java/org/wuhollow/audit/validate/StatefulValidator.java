@@ -3,6 +3,9 @@ package org.wuhollow.audit.validate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -47,9 +50,21 @@ public final class StatefulValidator {
 
   private ByteString commitHash;
 
-  public StatefulValidator(ByteString networkId, ReplayState state) {
+  /** {@code commitHash} is the one before the first block to validate. */
+  public StatefulValidator(ByteString commitHash, ReplayState state) {
     this.state = state;
-    this.commitHash = networkId;
+    this.commitHash = commitHash;
+  }
+
+  /** Writes the IDs and references that later blocks depend on. */
+  public void saveWindow(DataOutputStream output) throws IOException {
+    usedIds.saveTo(output);
+    takenReferences.saveTo(output);
+  }
+
+  public void loadWindow(DataInputStream input) throws IOException {
+    usedIds.loadFrom(input);
+    takenReferences.loadFrom(input);
   }
 
   /** Searches the state for the keys of a later block. Any thread may call this. */

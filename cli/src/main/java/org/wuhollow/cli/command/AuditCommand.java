@@ -25,7 +25,7 @@ final class AuditCommand implements Callable<Integer> {
       names = "--dir",
       required = true,
       paramLabel = "D",
-      description = "Directory of a cluster or of one peer, running or stopped.")
+      description = "Directory of a cluster or of one peer, running or stopped, or a backup.")
   private Path directory;
 
   @Option(
@@ -47,14 +47,21 @@ final class AuditCommand implements Callable<Integer> {
       description = "Also check what clients saw, as bench --history recorded it. Repeatable.")
   private List<Path> historyFiles = new ArrayList<>();
 
+  @Option(
+      names = "--checkpoint",
+      paramLabel = "C",
+      description =
+          "Continue from the checkpoint in this directory, if it has one, and write a new one if the audit passes.")
+  private @Nullable Path checkpointDirectory;
+
   @Mixin private Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
     if (summaryOutputFile != null) {
-      if (!summaryFiles.isEmpty() || !historyFiles.isEmpty()) {
+      if (!summaryFiles.isEmpty() || !historyFiles.isEmpty() || checkpointDirectory != null) {
         throw new IllegalArgumentException(
-            "--write-summary audits nothing; omit --summary and --history");
+            "--write-summary audits nothing; omit --checkpoint, --summary and --history");
       }
       Auditor.writeSummary(directory, summaryOutputFile);
       output.printResult(
@@ -66,6 +73,7 @@ final class AuditCommand implements Callable<Integer> {
         Auditor.audit(
             AuditOptions.of(directory)
                 .withSummaryFiles(summaryFiles)
+                .withCheckpointDirectory(checkpointDirectory)
                 .withObservers(loadHistories())
                 .withProgress(output::printProgress));
     output.printResult(report, report.formatText());

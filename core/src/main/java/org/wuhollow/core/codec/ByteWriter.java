@@ -1,19 +1,20 @@
 package org.wuhollow.core.codec;
 
-import java.nio.ByteOrder;
+import com.google.protobuf.ByteString;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 
 /** Encodes the compact encoding into a growing buffer. */
 public final class ByteWriter {
-  private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-private byte[] buffer;
+  private byte[] buffer;
   private int size;
 
   public ByteWriter() {
@@ -57,7 +58,7 @@ private byte[] buffer;
     return this;
   }
 
-public ByteWriter writeRaw(ByteString bytes) {
+  public ByteWriter writeRaw(ByteString bytes) {
     reserve(bytes.size());
     bytes.copyTo(buffer, size);
     size += bytes.size();

@@ -1,13 +1,14 @@
 package org.wuhollow.core.config;
 
-import org.wuhollow.core.codec.ArrayView;
 import com.google.protobuf.ByteString;
-import org.wuhollow.protocol.GuardRule;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import java.nio.charset.StandardCharsets;
+import org.wuhollow.core.codec.ArrayView;
+import org.wuhollow.protocol.GuardRule;
+
 /** Derives a key's guards from its segments. */
 public final class GuardRules {
   private static final byte SEPARATOR = '/';
@@ -51,12 +52,15 @@ public final class GuardRules {
   public int findArbiter(ByteString stateKey) {
     byte[] key = ArrayView.of(stateKey).toExactArray();
     int[] segments = findSegments(key, 1, key.length);
-    return segments == null || segments.length == 0 ? 0 : parseOrganizationId(key, 1, key.length, segments[0]);
+    return segments == null || segments.length == 0
+        ? 0
+        : parseOrganizationId(key, 1, key.length, segments[0]);
   }
 
   private int @Nullable [] findSegments(byte[] bytes, int start, int end) {
     return segmentsByKeyType.get(
-        new String(bytes, start, findSegmentEnd(bytes, start, end) - start, StandardCharsets.ISO_8859_1));
+        new String(
+            bytes, start, findSegmentEnd(bytes, start, end) - start, StandardCharsets.ISO_8859_1));
   }
 
   /** Returns 0 if the segment is missing or is no canonical organization ID. */

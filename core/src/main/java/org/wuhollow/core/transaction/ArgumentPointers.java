@@ -1,10 +1,10 @@
 package org.wuhollow.core.transaction;
 
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
@@ -26,8 +26,8 @@ final class ArgumentPointers {
   private long usedArguments;
 
   ArgumentPointers(Supplier<List<Optional<ByteString>>> argumentSource) {
-this.argumentSource = argumentSource;
-}
+    this.argumentSource = argumentSource;
+  }
 
   /** Returns {@code value} encoded around its longest available argument, or null without one. */
   @Nullable ByteString encodeValue(ByteString value) {
@@ -67,15 +67,18 @@ this.argumentSource = argumentSource;
     return new ByteWriter()
         .writeRaw(prefix)
         .writeRaw(argument)
-        .writeRaw(reader.readBytes()).toByteArray();
+        .writeRaw(reader.readBytes())
+        .toByteArray();
   }
 
   private List<Optional<ByteString>> getArguments() {
-if (arguments == null) { arguments = argumentSource.get(); }
-return arguments;
-}
+    if (arguments == null) {
+      arguments = argumentSource.get();
+    }
+    return arguments;
+  }
 
-private @Nullable ByteString findAvailableArgument(int index) {
+  private @Nullable ByteString findAvailableArgument(int index) {
     ByteString argument = getArguments().get(index).orElse(ByteString.EMPTY);
     return argument.size() >= MIN_ARGUMENT_BYTES && (usedArguments & (1L << index)) == 0
         ? argument

@@ -1,12 +1,8 @@
 package org.wuhollow.core.transaction;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
-import org.wuhollow.core.codec.MalformedDataException;
-import org.wuhollow.core.config.OrganizationSet;
 
 /**
  * A row of a result's key table. Decoded keys and values are copies, so a cache can keep them.

@@ -1,13 +1,14 @@
 package org.wuhollow.core.transaction;
 
-import java.util.Arrays;
-import org.wuhollow.core.codec.ByteReader;
 import com.google.protobuf.ByteString;
-import java.util.List;
-import org.wuhollow.core.codec.MalformedDataException;
-import org.jspecify.annotations.Nullable;
-import org.wuhollow.core.config.OrganizationSet;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.OrganizationSet;
+
 /** A row of the key table of a {@link ResultView}, as offsets into the result's array. */
 public final class KeyView {
   private final int keyOffset;
@@ -82,7 +83,12 @@ public final class KeyView {
 
   int compareKeys(byte[] bytes, KeyView other) {
     return Arrays.compareUnsigned(
-        bytes, keyOffset, keyOffset + keyLength, bytes, other.keyOffset, other.keyOffset + other.keyLength);
+        bytes,
+        keyOffset,
+        keyOffset + keyLength,
+        bytes,
+        other.keyOffset,
+        other.keyOffset + other.keyLength);
   }
 
   KeyEntry toEntry(int contractId, byte[] bytes) {
@@ -91,14 +97,17 @@ public final class KeyView {
           case KeyEntry.NONE -> null;
           case KeyEntry.DELETE -> new Change.Delete();
           case KeyEntry.ADD -> new Change.Add(deltas);
-          default -> new Change.Write(ByteString.copyFrom(valueBytes, valueOffset, valueLength), newGuards);
+          default ->
+              new Change.Write(
+                  ByteString.copyFrom(valueBytes, valueOffset, valueLength), newGuards);
         };
     ByteString key = UnsafeByteOperations.unsafeWrap(bytes, keyOffset, keyLength);
     return new KeyEntry(StateKeys.create(contractId, key), readVersion, change);
   }
 
   private void readChange(ByteReader reader, ArgumentPointers pointers) {
-    if (changeKind == KeyEntry.WRITE_WITH_GUARDS || changeKind == KeyEntry.WRITE_WITH_GUARDS + KeyEntry.POINTER) {
+    if (changeKind == KeyEntry.WRITE_WITH_GUARDS
+        || changeKind == KeyEntry.WRITE_WITH_GUARDS + KeyEntry.POINTER) {
       newGuards = OrganizationSet.decode(reader);
     }
     switch (changeKind) {

@@ -32,7 +32,9 @@ public record Proposal(
     ByteString reference,
     long timestampMs,
     long expiryHeight,
-    long checkedHeight) implements ProposalFields { public static final long UNCHECKED = -1;
+    long checkedHeight)
+    implements ProposalFields {
+  public static final long UNCHECKED = -1;
   public static final String ADMIN_IDENTITY = "admin";
   public static final int SALT_BYTES = 16;
   public static final int MAX_ARGUMENTS = 64;
@@ -42,7 +44,8 @@ public record Proposal(
   /** Stands for the length of a reference that is a packed UUID. */
   static final int PACKED_REFERENCE = MAX_REFERENCE_BYTES + 1;
 
-  static final String IDENTITY_RULE = "an identity name has 1 to 64 characters of A-Z a-z 0-9 . _ @ -";
+  static final String IDENTITY_RULE =
+      "an identity name has 1 to 64 characters of A-Z a-z 0-9 . _ @ -";
 
   /** Creates a proposal without a checked height. */
   public Proposal(
@@ -78,8 +81,7 @@ public record Proposal(
       throw new MalformedDataException("organization_id is below 1: " + organizationId);
     }
     if (!isIdentityName(identity)) {
-      throw new MalformedDataException(
-          IDENTITY_RULE);
+      throw new MalformedDataException(IDENTITY_RULE);
     }
     if (arguments.size() > MAX_ARGUMENTS) {
       throw new MalformedDataException(
@@ -112,9 +114,13 @@ public record Proposal(
   }
 
   @Override
-public boolean hasReference() { return !reference.isEmpty(); }
+  public boolean hasReference() {
+    return !reference.isEmpty();
+  }
 
-public boolean isReferenceCall() { return ProposalFields.isReferenceCall(this); }
+  public boolean isReferenceCall() {
+    return ProposalFields.isReferenceCall(this);
+  }
 
   /** Returns a hash that all repeats of one request share, whichever identity sends them. */
   public Hash computeRequestHash() {
@@ -140,10 +146,16 @@ public boolean isReferenceCall() { return ProposalFields.isReferenceCall(this); 
   }
 
   static boolean isIdentityCharacter(int c) {
-return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9') || c == '-' || c == '.' || c == '_' || c == '@';
-}
+    return (c >= 'a' && c <= 'z')
+        || (c >= 'A' && c <= 'Z')
+        || (c >= '0' && c <= '9')
+        || c == '-'
+        || c == '.'
+        || c == '_'
+        || c == '@';
+  }
 
-public static Hash computeNonce(ByteString salt) {
+  public static Hash computeNonce(ByteString salt) {
     return Hash.compute(HashDomain.NONCE, salt);
   }
 
@@ -157,15 +169,15 @@ public static Hash computeNonce(ByteString salt) {
 
   /** Decodes a proposal of any rules version. */
   public static Proposal decode(ByteString bytes) {
-return ProposalView.parse(bytes).toProposal();
-}
+    return ProposalView.parse(bytes).toProposal();
+  }
 
   /** Decodes a proposal that is well formed under {@code rulesVersion}. */
   public static Proposal decode(ByteString bytes, int rulesVersion) {
-return ProposalView.parse(bytes, rulesVersion).toProposal();
-}
+    return ProposalView.parse(bytes, rulesVersion).toProposal();
+  }
 
-/** Decodes only as far as the contract ID. */
+  /** Decodes only as far as the contract ID. */
   public static int decodeContractId(ByteString bytes) {
     ByteReader reader = new ByteReader(bytes);
     reader.readInt();
@@ -214,8 +226,6 @@ return ProposalView.parse(bytes, rulesVersion).toProposal();
     }
     return named;
   }
-
-  
 
   private static void encodeArgument(Optional<ByteString> argument, ByteWriter writer) {
     argument.ifPresentOrElse(

@@ -3,6 +3,7 @@ package org.wuhollow.core.transaction;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
+
 /** What the encoding of a result depends on in its proposal. */
 interface ProposalFields {
   int REFERENCE_FUNCTION_ID = Integer.MAX_VALUE;

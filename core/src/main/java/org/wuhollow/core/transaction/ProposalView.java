@@ -1,13 +1,14 @@
 package org.wuhollow.core.transaction;
 
-import org.wuhollow.core.codec.ByteReader;
 import com.google.protobuf.ByteString;
-import java.util.List;
-import org.wuhollow.core.codec.MalformedDataException;
-import java.util.Optional;
-import java.nio.charset.StandardCharsets;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.protocol.ValidityFlag;
+
 /**
  * A well-formed proposal as offsets into {@code bytes}, which it keeps reachable. This is the only
  * decoder of a {@link Proposal}, and it copies nothing.
@@ -57,8 +58,19 @@ public record ProposalView(
     reader.requireEnd();
     var view =
         new ProposalView(
-            reader.getArray(), organizationId, identityOffset, identityLength, contractId, functionId,
-            argumentsOffset, referenceOffset, referenceLength, isPacked, timestampMs, expiryHeight, checkedHeight);
+            reader.getArray(),
+            organizationId,
+            identityOffset,
+            identityLength,
+            contractId,
+            functionId,
+            argumentsOffset,
+            referenceOffset,
+            referenceLength,
+            isPacked,
+            timestampMs,
+            expiryHeight,
+            checkedHeight);
     view.checkIdentity();
     view.checkPacking();
     return view;
@@ -91,7 +103,8 @@ public record ProposalView(
 
   @Override
   public List<Optional<ByteString>> arguments() {
-    return new ByteReader(bytes, argumentsOffset, referenceOffset).readList(ProposalView::readArgument);
+    return new ByteReader(bytes, argumentsOffset, referenceOffset)
+        .readList(ProposalView::readArgument);
   }
 
   public Proposal toProposal() {
@@ -101,7 +114,9 @@ public record ProposalView(
         contractId,
         functionId,
         arguments(),
-        isReferencePacked ? ReferenceCodec.unpackUuid(getEncodedReference()) : getEncodedReference(),
+        isReferencePacked
+            ? ReferenceCodec.unpackUuid(getEncodedReference())
+            : getEncodedReference(),
         timestampMs,
         expiryHeight,
         checkedHeight);

@@ -1,7 +1,7 @@
 package org.wuhollow.core.transaction;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.crypto.Hash;
@@ -27,7 +27,7 @@ public record RangeRead(ByteString startKey, ByteString endKey, int rowLimit, Ha
     return sum;
   }
 
-static RangeRead decode(ByteReader reader) {
+  static RangeRead decode(ByteReader reader) {
     return new RangeRead(
         StateKeys.readKey(reader, 0),
         StateKeys.readKey(reader, 0),

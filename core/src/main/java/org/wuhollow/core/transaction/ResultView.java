@@ -1,16 +1,17 @@
 package org.wuhollow.core.transaction;
 
-import java.util.ArrayList;
-import org.wuhollow.core.codec.ByteReader;
+import static org.wuhollow.core.transaction.TransactionResult.CANCELLATION_TRAILER;
+import static org.wuhollow.core.transaction.TransactionResult.NOT_AFTER_BIT;
+import static org.wuhollow.core.transaction.TransactionResult.NOT_BEFORE_BIT;
+import static org.wuhollow.core.transaction.TransactionResult.NO_TRAILER;
+import static org.wuhollow.core.transaction.TransactionResult.REJECTION_TRAILER;
+
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
+import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.OrganizationSet;
-import static org.wuhollow.core.transaction.TransactionResult.NO_TRAILER;
-import static org.wuhollow.core.transaction.TransactionResult.NOT_BEFORE_BIT;
-import static org.wuhollow.core.transaction.TransactionResult.NOT_AFTER_BIT;
-import static org.wuhollow.core.transaction.TransactionResult.REJECTION_TRAILER;
-import static org.wuhollow.core.transaction.TransactionResult.CANCELLATION_TRAILER;
 
 /**
  * A well-formed result as offsets into {@code bytes}, which it keeps reachable. This is the only
@@ -40,7 +41,8 @@ public record ResultView(
     int contractVersion = reader.readInt();
     long identityVersion = reader.readUvarint();
     OrganizationSet required = OrganizationSet.decode(reader);
-    KeyView[] keys = readKeys(reader, new ArgumentPointers(rulesVersion == 1 ? List::of : proposal::arguments));
+    KeyView[] keys =
+        readKeys(reader, new ArgumentPointers(rulesVersion == 1 ? List::of : proposal::arguments));
     List<RangeRead> ranges = reader.readList(RangeRead::decode);
     int eventsOffset = reader.getArrayOffset();
     int eventCount = reader.readCount();
@@ -58,12 +60,21 @@ public record ResultView(
     if (kind != ResultKind.EXECUTION
         && (!proposal.hasReference()
             || keys.length + ranges.size() + eventCount > 0
-            || (kind == ResultKind.REFERENCE_CANCELLATION) != ProposalFields.isReferenceCall(proposal))) {
+            || (kind == ResultKind.REFERENCE_CANCELLATION)
+                != ProposalFields.isReferenceCall(proposal))) {
       throw new MalformedDataException(
           "a result of kind " + kind + " has effects or does not fit its proposal");
     }
     return new ResultView(
-        reader.getArray(), contractVersion, identityVersion, required, keys, ranges, eventsOffset, kind, timeBounds);
+        reader.getArray(),
+        contractVersion,
+        identityVersion,
+        required,
+        keys,
+        ranges,
+        eventsOffset,
+        kind,
+        timeBounds);
   }
 
   public TransactionResult toResult(int contractId) {
@@ -73,8 +84,15 @@ public record ResultView(
     }
     ByteReader reader = new ByteReader(bytes, eventsOffset, bytes.length);
     return new TransactionResult(
-        contractVersion, identityVersion, requiredOrganizations, entries, ranges,
-        reader.readList(Event::decode), reader.readBytes(), kind, timeBounds);
+        contractVersion,
+        identityVersion,
+        requiredOrganizations,
+        entries,
+        ranges,
+        reader.readList(Event::decode),
+        reader.readBytes(),
+        kind,
+        timeBounds);
   }
 
   private static KeyView[] readKeys(ByteReader reader, ArgumentPointers pointers) {
@@ -113,5 +131,4 @@ public record ResultView(
     }
     return bounds;
   }
-
 }

@@ -3,7 +3,6 @@ package org.wuhollow.core.transaction;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
-import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -74,9 +73,9 @@ public record TransactionResult(
   /** Decodes a result that is well formed under {@code rulesVersion}. */
   public static TransactionResult decode(Proposal proposal, ByteString bytes, int rulesVersion) {
     return ResultView.parseFields(proposal, bytes, rulesVersion).toResult(proposal.contractId());
-}
+  }
 
-static int computeBits(TimeBounds bounds) {
+  static int computeBits(TimeBounds bounds) {
     return (bounds.notBeforeMs() == 0 ? 0 : NOT_BEFORE_BIT)
         | (bounds.notAfterMs() == Long.MAX_VALUE ? 0 : NOT_AFTER_BIT);
   }
@@ -116,6 +115,7 @@ static int computeBits(TimeBounds bounds) {
   }
 
   /** Returns the sum that {@code max_range_rows} limits. */
-  public long sumRowLimits() { return RangeRead.sumRowLimits(ranges);
+  public long sumRowLimits() {
+    return RangeRead.sumRowLimits(ranges);
   }
 }

@@ -1,33 +1,34 @@
 package org.wuhollow.microbenchmarks.ledger;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.wuhollow.core.transaction.Authorization;
 import java.util.BitSet;
-import org.wuhollow.core.transaction.Bundle;
-import org.wuhollow.core.transaction.BundleEntry;
-import com.google.protobuf.ByteString;
-import org.wuhollow.core.config.ConfigurationDefaults;
-import org.wuhollow.core.transaction.Endorsement;
-import org.wuhollow.core.crypto.Hash;
 import java.util.HashMap;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import org.wuhollow.core.crypto.MerkleTree;
-import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.protocol.NodeDefinition;
 import java.util.Objects;
 import java.util.Optional;
-import org.wuhollow.core.transaction.Proposal;
-import org.wuhollow.core.transaction.SessionSignature;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.wuhollow.core.config.ConfigurationDefaults;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.MerkleTree;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
-import java.util.SplittableRandom;
+import org.wuhollow.core.transaction.Authorization;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Endorsement;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.SessionSignature;
 import org.wuhollow.core.transaction.TransactionResult;
-import java.util.UUID;
 import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.protocol.NodeDefinition;
+
 /**
  * Builds a block's bundles as SDKs and endorsers would. Each transaction has a random UUID as its
  * reference and names a delegation, and each peer signs one root per block. No such delegation
@@ -37,7 +38,8 @@ final class BundleFactory {
   static final long TIME_MS = 1_800_000_000_000L;
 
   /** A transaction without its position. All of its required organizations endorse it. */
-  record Request(int organizationId, String identity, List<String> arguments, TransactionResult result) {}
+  record Request(
+      int organizationId, String identity, List<String> arguments, TransactionResult result) {}
 
   private record UnsignedBundle(
       List<BundleEntry> entries, SessionSignature session, Map<Integer, Subset> subsetByPeerId) {}
@@ -68,7 +70,9 @@ final class BundleFactory {
             request.identity,
             GeneratedLedger.CONTRACT_ID,
             0,
-            request.arguments.stream().map(text -> Optional.of(ByteString.copyFromUtf8(text))).toList(),
+            request.arguments.stream()
+                .map(text -> Optional.of(ByteString.copyFromUtf8(text)))
+                .toList(),
             ByteString.copyFromUtf8(new UUID(random.nextLong(), random.nextLong()).toString()),
             TIME_MS,
             getExpiryHeight(height),
@@ -86,17 +90,24 @@ final class BundleFactory {
     List<UnsignedBundle> bundles =
         IntStream.range(0, endIndexes.length)
             .parallel()
-            .mapToObj(i -> createBundle(height, i == 0 ? 0 : endIndexes[i - 1], i, requestsByBundle.get(i)))
+            .mapToObj(
+                i ->
+                    createBundle(
+                        height, i == 0 ? 0 : endIndexes[i - 1], i, requestsByBundle.get(i)))
             .toList();
     List<List<Endorsement>> endorsements = new ArrayList<>();
     bundles.forEach(_ -> endorsements.add(new ArrayList<>()));
     configuration.getPeers().forEach(peer -> signRoot(peer.getId(), bundles, endorsements));
     return IntStream.range(0, bundles.size())
-        .mapToObj(i -> new Bundle(bundles.get(i).entries, endorsements.get(i), bundles.get(i).session).encode())
+        .mapToObj(
+            i ->
+                new Bundle(bundles.get(i).entries, endorsements.get(i), bundles.get(i).session)
+                    .encode())
         .toList();
   }
 
-  private UnsignedBundle createBundle(long height, int firstIndex, int bundleIndex, List<Request> requests) {
+  private UnsignedBundle createBundle(
+      long height, int firstIndex, int bundleIndex, List<Request> requests) {
     List<BundleEntry> entries = new ArrayList<>();
     List<Hash> ids = new ArrayList<>();
     List<Hash> leafHashes = new ArrayList<>();
@@ -111,7 +122,8 @@ final class BundleFactory {
       BundleEntry.Transaction entry = createEntry(height, firstIndex + entries.size(), request);
       entries.add(entry);
       ids.add(entry.computeId(configuration.getNetworkId()));
-      leafHashes.add(BundleEntry.computeLeafHash(ids.getLast(), entry.authorization(), entry.result()));
+      leafHashes.add(
+          BundleEntry.computeLeafHash(ids.getLast(), entry.authorization(), entry.result()));
     }
     var session = SessionSignature.sign(sessionKey, configuration.getNetworkId(), ids);
     Hash sessionDigest = session.computeSessionDigest(session.computeIdsDigest(ids));
@@ -119,25 +131,35 @@ final class BundleFactory {
     entriesByPeerId.forEach(
         (peerId, subset) -> {
           List<Hash> covered = subset.stream().mapToObj(leafHashes::get).toList();
-          subsetByPeerId.put(peerId, new Subset(subset, Endorsement.computeSubsetDigest(sessionDigest, covered)));
+          subsetByPeerId.put(
+              peerId, new Subset(subset, Endorsement.computeSubsetDigest(sessionDigest, covered)));
         });
     return new UnsignedBundle(entries, session, subsetByPeerId);
   }
 
-  private void signRoot(int peerId, List<UnsignedBundle> bundles, List<List<Endorsement>> endorsements) {
+  private void signRoot(
+      int peerId, List<UnsignedBundle> bundles, List<List<Endorsement>> endorsements) {
     List<Hash> digests =
-        bundles.stream().map(bundle -> bundle.subsetByPeerId.get(peerId)).filter(Objects::nonNull).map(Subset::digest).toList();
+        bundles.stream()
+            .map(bundle -> bundle.subsetByPeerId.get(peerId))
+            .filter(Objects::nonNull)
+            .map(Subset::digest)
+            .toList();
     if (digests.isEmpty()) {
       return;
     }
     MerkleTree tree = new MerkleTree(digests);
     ByteString signature =
-        nodeKeys.apply(peerId).sign(SignatureDomain.ENDORSEMENT_ROOT, configuration.getNetworkId(), tree.getRoot());
+        nodeKeys
+            .apply(peerId)
+            .sign(SignatureDomain.ENDORSEMENT_ROOT, configuration.getNetworkId(), tree.getRoot());
     int leafIndex = 0;
     for (int i = 0; i < bundles.size(); i++) {
       Subset subset = bundles.get(i).subsetByPeerId.get(peerId);
       if (subset != null) {
-        endorsements.get(i).add(new Endorsement(peerId, subset.entries, tree.createProof(leafIndex++), signature));
+        endorsements
+            .get(i)
+            .add(new Endorsement(peerId, subset.entries, tree.createProof(leafIndex++), signature));
       }
     }
   }

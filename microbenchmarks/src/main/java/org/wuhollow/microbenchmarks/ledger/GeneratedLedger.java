@@ -3,10 +3,7 @@ package org.wuhollow.microbenchmarks.ledger;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,19 +12,12 @@ import java.util.stream.Gatherers;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.block.BlockVerifier;
-import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.Policies;
 import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.core.crypto.MerkleTree;
-import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
-import org.wuhollow.core.transaction.Bundle;
-import org.wuhollow.core.transaction.BundleEntry;
-import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.KeyEntry;
-import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.RangeRead;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.node.ClusterDirectory;
@@ -45,7 +35,6 @@ import org.wuhollow.peer.validate.VerifiedBlock;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.GuardRule;
-import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.storage.LocalFileSystem;
 
@@ -57,12 +46,11 @@ final class GeneratedLedger implements AutoCloseable {
   static final int CONTRACT_ID = 1;
 
   private static final int BUNDLE_TRANSACTIONS = 100;
-  
 
   private final NetworkConfiguration genesis;
   private final Map<Integer, SigningKey> keyByNodeId = new HashMap<>();
   private final BundleFactory bundleFactory;
-private final Ledger ledger;
+  private final Ledger ledger;
   private final ChainVerifier verifier;
   private Hash blockHash;
 
@@ -71,7 +59,8 @@ private final Ledger ledger;
       NodeDirectory node = cluster.getNode(name);
       keyByNodeId.put(node.loadSettings().nodeId(), node.loadSigningKey());
     }
-    genesis = cluster.loadGenesisConfiguration(); bundleFactory = new BundleFactory(genesis, this::getKey);
+    genesis = cluster.loadGenesisConfiguration();
+    bundleFactory = new BundleFactory(genesis, this::getKey);
     ledger =
         Ledger.open(createEnvironment(cluster.getNode(genesis.getPeers().getFirst().getName())));
     verifier = ledger.createChainVerifier();
@@ -97,11 +86,11 @@ private final Ledger ledger;
             .setContracts(List.of(contract.build())));
   }
 
-  
-
   /** Returns the ID of the transaction at a position, whether or not the ledger has reached it. */
   static Hash computeId(Hash networkId, long height, int index) {
-    return BundleFactory.createEntry(height, index, createRequest(createResult(List.of(), List.of()))).computeId(networkId);
+    return BundleFactory.createEntry(
+            height, index, createRequest(createResult(List.of(), List.of())))
+        .computeId(networkId);
   }
 
   static TransactionResult createResult(List<KeyEntry> keys, List<RangeRead> ranges) {
@@ -121,18 +110,29 @@ private final Ledger ledger;
 
   /** Returns the next block, which the caller must submit. */
   VerifiedBlock createBlock(List<TransactionResult> results) throws InvalidBlockException {
-    int bundleSize = Math.clamp(genesis.getLimits().getMaxBundleBytes() / 2 / results.getFirst().encode().size(), 1, BUNDLE_TRANSACTIONS);
-return createBlockOfBundles(results.stream().map(GeneratedLedger::createRequest).gather(Gatherers.windowFixed(bundleSize)).toList());
-}
+    int bundleSize =
+        Math.clamp(
+            genesis.getLimits().getMaxBundleBytes() / 2 / results.getFirst().encode().size(),
+            1,
+            BUNDLE_TRANSACTIONS);
+    return createBlockOfBundles(
+        results.stream()
+            .map(GeneratedLedger::createRequest)
+            .gather(Gatherers.windowFixed(bundleSize))
+            .toList());
+  }
 
-VerifiedBlock createBlockOfBundles(List<List<BundleFactory.Request>> bundles) throws InvalidBlockException {
-long height = verifier.getHeight() + 1;
-ByteString batch = Batches.encode(bundleFactory.createBundles(height, bundles));
+  VerifiedBlock createBlockOfBundles(List<List<BundleFactory.Request>> bundles)
+      throws InvalidBlockException {
+    long height = verifier.getHeight() + 1;
+    ByteString batch = Batches.encode(bundleFactory.createBundles(height, bundles));
     ByteString header =
         new BlockHeader(
                 BlockHeader.Kind.BATCHES,
                 height,
-                0, BundleFactory.TIME_MS, blockHash,
+                0,
+                BundleFactory.TIME_MS,
+                blockHash,
                 List.of(BlockHeader.computePayloadDigest(batch)),
                 ByteString.EMPTY)
             .encode();
@@ -154,10 +154,10 @@ ByteString batch = Batches.encode(bundleFactory.createBundles(height, bundles));
   }
 
   private static BundleFactory.Request createRequest(TransactionResult result) {
-return new BundleFactory.Request(1, "generator", List.of(), result);
-}
+    return new BundleFactory.Request(1, "generator", List.of(), result);
+  }
 
-private SigningKey getKey(int nodeId) {
+  private SigningKey getKey(int nodeId) {
     return Objects.requireNonNull(keyByNodeId.get(nodeId));
   }
 

@@ -1,32 +1,33 @@
 package org.wuhollow.microbenchmarks.ledger;
 
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import com.google.protobuf.ByteString;
-import org.wuhollow.core.transaction.Change;
-import org.wuhollow.node.ClusterDirectory;
-import org.wuhollow.protocol.ContractDefinition;
-import org.wuhollow.core.transaction.Delta;
-import org.wuhollow.protocol.GuardRule;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.config.Policies;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.IntegerValues;
 import org.wuhollow.core.transaction.KeyEntry;
-import java.util.List;
-import org.wuhollow.storage.LocalFileSystem;
-import java.util.Map;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
-import org.wuhollow.core.config.OrganizationSet;
-import java.nio.file.Path;
-import org.wuhollow.core.config.Policies;
-import java.util.SplittableRandom;
-import org.wuhollow.storage.StateFileWriter;
-import org.wuhollow.core.transaction.StateKeys;
-import org.wuhollow.storage.StateRecord;
-import org.wuhollow.core.transaction.TransactionResult;
-import java.util.TreeMap;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.GuardRule;
 import org.wuhollow.protocol.ValidityFlag;
-import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.storage.StateFileWriter;
+import org.wuhollow.storage.StateRecord;
+
 /**
  * Generates input for {@code bench validate}: blocks as 14 organizations of 4 peers produce them at
  * 100,000 transactions a second, with keys, values and a mix shaped like those of
@@ -72,7 +73,10 @@ public final class PeakLedgerGenerator {
             .setVersion(1)
             .setPolicy(Policies.requireAny(3))
             .addGuardRules(GuardRule.newBuilder().setKeyType("receipt").addOrganizationSegments(1))
-            .addGuardRules(GuardRule.newBuilder().setKeyType("account").addAllOrganizationSegments(List.of(1, 2)));
+            .addGuardRules(
+                GuardRule.newBuilder()
+                    .setKeyType("account")
+                    .addAllOrganizationSegments(List.of(1, 2)));
     ClusterDirectory cluster =
         NetworkGenerator.generate(
             Path.of(arguments[0]),
@@ -82,16 +86,21 @@ public final class PeakLedgerGenerator {
                 .setOrdererCount(1)
                 .setBasePort(Integer.parseInt(arguments[3]))
                 .setContracts(List.of(contract.build()))
-                .setInitialStateWriter((_, target) -> generator.writeInitialState(target.getInitialStateFile())));
+                .setInitialStateWriter(
+                    (_, target) -> generator.writeInitialState(target.getInitialStateFile())));
     try (var generated = new GeneratedLedger(cluster)) {
-      long blockCount = Math.ceilDiv(Long.parseLong(arguments[2]), BLOCK_BUNDLES * BUNDLE_TRANSACTIONS);
+      long blockCount =
+          Math.ceilDiv(Long.parseLong(arguments[2]), BLOCK_BUNDLES * BUNDLE_TRANSACTIONS);
       for (long height = 1; height <= blockCount; height++) {
-        generated.getLedger().submitBlock(generated.createBlockOfBundles(generator.drawBundles(height)));
+        generated
+            .getLedger()
+            .submitBlock(generated.createBlockOfBundles(generator.drawBundles(height)));
       }
       generated.getLedger().awaitCommit();
       for (byte flag : generated.getLedger().readBlock(blockCount).getFlags()) {
         if (flag != ValidityFlag.VALID_VALUE) {
-          throw new IllegalStateException("a generated transaction is " + ValidityFlag.forNumber(flag));
+          throw new IllegalStateException(
+              "a generated transaction is " + ValidityFlag.forNumber(flag));
         }
       }
     }
@@ -102,17 +111,24 @@ public final class PeakLedgerGenerator {
       Map<ByteString, ByteString> valueByKey = new TreeMap<>(StateKeys::compare);
       for (int number = 0; number < ORGANIZATION_COUNT * IDENTITIES_PER_ORGANIZATION; number++) {
         valueByKey.put(
-            StateKeys.createIdentityKey(1 + number % ORGANIZATION_COUNT, "bench-" + number / ORGANIZATION_COUNT),
+            StateKeys.createIdentityKey(
+                1 + number % ORGANIZATION_COUNT, "bench-" + number / ORGANIZATION_COUNT),
             drawValue(60));
       }
       for (int number = 0; number < ACCOUNT_COUNT; number++) {
         valueByKey.put(createAccountKey(number), IntegerValues.encode(1L << 50));
       }
-      valueByKey.forEach((key, value) -> writer.add(new StateRecord(key, Versions.INITIAL, OrganizationSet.EMPTY, value)));
+      valueByKey.forEach(
+          (key, value) ->
+              writer.add(new StateRecord(key, Versions.INITIAL, OrganizationSet.EMPTY, value)));
       for (int first = 0; first < WAREHOUSE_COUNT; first++) {
         for (int number = first; number < versions.length; number += WAREHOUSE_COUNT) {
           writer.add(
-              new StateRecord(createReceiptKey(number), Versions.INITIAL, OrganizationSet.of(holderIds[number]), drawValue(RECEIPT_BYTES)));
+              new StateRecord(
+                  createReceiptKey(number),
+                  Versions.INITIAL,
+                  OrganizationSet.of(holderIds[number]),
+                  drawValue(RECEIPT_BYTES)));
         }
       }
       return writer.finish();
@@ -147,7 +163,8 @@ public final class PeakLedgerGenerator {
     int kind = random.nextInt(13);
     for (int ownerId : List.of(creatorId, holderId)) {
       if (kind < 3) {
-        int account = random.nextInt(ACCOUNT_COUNT / ORGANIZATION_COUNT) * ORGANIZATION_COUNT + ownerId - 1;
+        int account =
+            random.nextInt(ACCOUNT_COUNT / ORGANIZATION_COUNT) * ORGANIZATION_COUNT + ownerId - 1;
         var delta = new Delta(random.nextInt(-10_000_000, 10_000_000), 0, Long.MAX_VALUE);
         ByteString key = createAccountKey(account);
         keys.put(key, new KeyEntry(key, KeyEntry.NOT_READ, new Change.Add(List.of(delta))));
@@ -163,13 +180,29 @@ public final class PeakLedgerGenerator {
     return new BundleFactory.Request(
         creatorId,
         "bench-" + random.nextInt(IDENTITIES_PER_ORGANIZATION),
-        List.of("elevator" + getWarehouseId(number), Integer.toString(number / WAREHOUSE_COUNT), "trader" + holderId),
-        new TransactionResult(1, Versions.INITIAL, required, List.copyOf(keys.values()), List.of(), List.of(), ByteString.EMPTY));
+        List.of(
+            "elevator" + getWarehouseId(number),
+            Integer.toString(number / WAREHOUSE_COUNT),
+            "trader" + holderId),
+        new TransactionResult(
+            1,
+            Versions.INITIAL,
+            required,
+            List.copyOf(keys.values()),
+            List.of(),
+            List.of(),
+            ByteString.EMPTY));
   }
 
-  private void addReceiptWrite(Map<ByteString, KeyEntry> keys, int number, long readVersion, int holderId) {
+  private void addReceiptWrite(
+      Map<ByteString, KeyEntry> keys, int number, long readVersion, int holderId) {
     ByteString key = createReceiptKey(number);
-    keys.put(key, new KeyEntry(key, readVersion, new Change.Write(drawValue(RECEIPT_BYTES), OrganizationSet.of(holderId))));
+    keys.put(
+        key,
+        new KeyEntry(
+            key,
+            readVersion,
+            new Change.Write(drawValue(RECEIPT_BYTES), OrganizationSet.of(holderId))));
   }
 
   private int drawOrganizationId() {
@@ -188,11 +221,13 @@ public final class PeakLedgerGenerator {
 
   private static ByteString createReceiptKey(int number) {
     String serial = Long.toString(SERIAL_PADDING + number / WAREHOUSE_COUNT).substring(1);
-    return StateKeys.create(GeneratedLedger.CONTRACT_ID, "receipt/" + getWarehouseId(number) + "/" + serial);
+    return StateKeys.create(
+        GeneratedLedger.CONTRACT_ID, "receipt/" + getWarehouseId(number) + "/" + serial);
   }
 
   private static ByteString createAccountKey(int number) {
     int ownerId = 1 + number % ORGANIZATION_COUNT;
-    return StateKeys.create(GeneratedLedger.CONTRACT_ID, "account/" + BANK_ID + "/" + ownerId + "/USD/a" + number);
+    return StateKeys.create(
+        GeneratedLedger.CONTRACT_ID, "account/" + BANK_ID + "/" + ownerId + "/USD/a" + number);
   }
 }

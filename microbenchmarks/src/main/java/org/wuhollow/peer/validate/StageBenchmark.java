@@ -109,19 +109,21 @@ public class StageBenchmark {
   }
 
   /**
-   * Includes the prefetch, whose results stage 2 overwrites. Nothing is committed, so the overlay grows larger than it does in a peer.
+   * Includes the prefetch, whose results stage 2 overwrites. Nothing is committed, so the overlay
+   * grows larger than it does in a peer.
    */
   @Benchmark
   @OperationsPerInvocation(TRANSACTION_COUNT)
   public void runPrefetchAndStage2(Blackhole blackhole) throws IOException {
-    
+
     try (var index =
         new DuplicateIndex(
             LocalFileSystem.INSTANCE, scratchDirectory.resolve("index"), Integer.MAX_VALUE, 0)) {
       var validator = new BlockValidator(genesis.getNetworkId(), index);
-for (Input input : inputs) {
-input.slice().prefetchKeys(snapshot);
-blackhole.consume(validator.validateBlock(input.block(), List.of(input.slice()), snapshot, 0));
+      for (Input input : inputs) {
+        input.slice().prefetchKeys(snapshot);
+        blackhole.consume(
+            validator.validateBlock(input.block(), List.of(input.slice()), snapshot, 0));
       }
     }
   }
@@ -130,7 +132,9 @@ blackhole.consume(validator.validateBlock(input.block(), List.of(input.slice()),
   private void readBlocks(Path blockDirectory) throws IOException, InvalidBlockException {
     var verifier = new ChainVerifier(0, genesis.getNetworkId(), genesis);
     try (var reader = new LogReader(LocalFileSystem.INSTANCE, blockDirectory, 1)) {
-      for (int count = 0; count < TRANSACTION_COUNT; count += inputs.getLast().slice().getOutcomes().size()) {
+      for (int count = 0;
+          count < TRANSACTION_COUNT;
+          count += inputs.getLast().slice().getOutcomes().size()) {
         byte[] record = reader.readNext();
         if (record == null) {
           throw new IOException(
@@ -143,15 +147,15 @@ blackhole.consume(validator.validateBlock(input.block(), List.of(input.slice()),
         }
         VerifiedBlock block = verifier.verifyNextBlock(StoredBlock.parseFrom(record).getBlock());
         inputs.add(new Input(block, validateBundles(block, new EndorsementVerifier())));
-        
       }
     }
   }
 
-  private static Slice validateBundles(
-      VerifiedBlock block, EndorsementVerifier verifier) {
+  private static Slice validateBundles(VerifiedBlock block, EndorsementVerifier verifier) {
     var validator = new StatelessValidator(block, 0, verifier);
-    var slice = new Slice(); block.bundles().forEach(bundle -> validator.validateBundle(bundle, slice)); return slice;
+    var slice = new Slice();
+    block.bundles().forEach(bundle -> validator.validateBundle(bundle, slice));
+    return slice;
   }
 
   private static void readInitialState(NodeDirectory peer, StateStoreFactory.RowSink sink)

@@ -16,7 +16,6 @@ import org.wuhollow.peer.concurrent.StageMetrics;
 import org.wuhollow.peer.ledger.CommitListener;
 import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.CommittedTransaction;
-import org.wuhollow.peer.state.ChangeBatch;
 import org.wuhollow.peer.state.StateDamagedException;
 import org.wuhollow.peer.validate.ValidatedBlock;
 import org.wuhollow.peer.validate.VerifiedBlock;
@@ -128,9 +127,7 @@ final class Committer {
                 source.blockHash(),
                 block.commitHash(),
                 source.nextConfiguration());
-        storage
-            .stateStore()
-            .apply(block.changes(), Savepoint.of(head).encode());
+        storage.stateStore().apply(block.changes(), Savepoint.of(head).encode());
         unflushedBytes += PipelineBudget.getChargedBytes(source.block());
       }
       published.publish(head, storage.stateStore().createSnapshot());

@@ -1,6 +1,5 @@
 package org.wuhollow.peer.commit;
 
-import org.wuhollow.peer.state.ProbeBatch;
 import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.peer.state.ProbeBatch;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateKey;
 import org.wuhollow.peer.state.StateRow;
@@ -143,7 +143,8 @@ final class PublishedState {
     }
 
     @Override
-    public void scanMetadata(ByteString startKey, ByteString endKey, int rowLimit, ProbeBatch rows) {
+    public void scanMetadata(
+        ByteString startKey, ByteString endKey, int rowLimit, ProbeBatch rows) {
       try {
         getSnapshot().scanMetadata(startKey, endKey, rowLimit, rows);
       } catch (UncheckedIOException e) {
@@ -151,7 +152,7 @@ final class PublishedState {
       }
     }
 
-@Override
+    @Override
     public List<StateRow> scan(ByteString startKey, ByteString endKey, int rowLimit) {
       ByteString nonEmptyStartKey =
           startKey.isEmpty() ? ByteString.copyFrom(new byte[1]) : startKey;

@@ -1,6 +1,5 @@
 package org.wuhollow.peer.commit;
 
-import org.wuhollow.core.transaction.ProposalView;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,7 +10,7 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
-import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ProposalView;
 import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.peer.validate.Decision;
 import org.wuhollow.peer.validate.ReferenceId;

@@ -1,12 +1,7 @@
 package org.wuhollow.peer.ledger;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.wuhollow.core.block.Batches;
-import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.protocol.StoredBlock;
 
 /**
@@ -22,4 +17,5 @@ public record CommittedBlock(
     long height,
     NetworkConfiguration configuration,
     List<CommittedTransaction> transactions,
-    StoredBlock storedBlock, int[] rootSignerIds) {}
+    StoredBlock storedBlock,
+    int[] rootSignerIds) {}

@@ -1,12 +1,11 @@
 package org.wuhollow.peer.ledger;
 
-import org.wuhollow.core.transaction.ProposalView;
-import org.wuhollow.core.transaction.ResultView;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ProposalView;
+import org.wuhollow.core.transaction.ResultView;
 import org.wuhollow.core.transaction.TransactionResult;
-import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.protocol.ValidityFlag;
 
 /**
@@ -21,7 +20,8 @@ public record CommittedTransaction(
     int index,
     ValidityFlag flag,
     int subject,
-    ProposalView proposalView, @Nullable ResultView resultView) {
+    ProposalView proposalView,
+    @Nullable ResultView resultView) {
   public int organizationId() {
     return proposalView.organizationId();
   }

@@ -1,28 +1,30 @@
 package org.wuhollow.peer.validate;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.wuhollow.core.codec.ByteWriter;
-import org.wuhollow.peer.state.ChangeBatch;
-import org.wuhollow.peer.ledger.CommittedBlock;
-import org.wuhollow.peer.ledger.CommittedTransaction;
-import org.wuhollow.protocol.FlagSubject;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.Hasher;
-import java.util.stream.IntStream;
 import org.wuhollow.core.transaction.KeyView;
-import java.util.List;
-import java.util.Objects;
-import org.wuhollow.core.config.OrganizationSet;
-import org.wuhollow.peer.state.ProbeBatch;
 import org.wuhollow.core.transaction.ProposalView;
-import org.wuhollow.peer.state.StateSnapshot;
-import org.wuhollow.protocol.StoredBlock;
-import com.google.protobuf.UnsafeByteOperations;
-import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.core.transaction.Versions;
-import static java.util.Objects.requireNonNull;
+import org.wuhollow.peer.ledger.CommittedBlock;
+import org.wuhollow.peer.ledger.CommittedTransaction;
+import org.wuhollow.peer.state.ChangeBatch;
+import org.wuhollow.peer.state.ProbeBatch;
+import org.wuhollow.peer.state.StateSnapshot;
+import org.wuhollow.protocol.FlagSubject;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.protocol.ValidityFlag;
+
 /** Runs stage 2 over consecutive blocks, and collects their flags, changes and commit hashes. */
 final class BlockValidator {
   private final StateOverlay overlay = new StateOverlay();
@@ -59,10 +61,12 @@ final class BlockValidator {
       for (StatelessOutcome outcome : slice.getOutcomes()) {
         Verdict verdict =
             outcome instanceof Candidate candidate
-                ? commitCandidate(candidate, slice, validator, Versions.of(block.height(), index), transactions)
+                ? commitCandidate(
+                    candidate, slice, validator, Versions.of(block.height(), index), transactions)
                 : (Verdict) outcome;
         if (ValidityFlags.hasSubject(verdict.flag())) {
-          stored.addFlagSubjects(FlagSubject.newBuilder().setTransactionIndex(index).setSubject(verdict.subject()));
+          stored.addFlagSubjects(
+              FlagSubject.newBuilder().setTransactionIndex(index).setSubject(verdict.subject()));
         }
         flags[index++] = (byte) verdict.flag().getNumber();
       }
@@ -75,15 +79,25 @@ final class BlockValidator {
             .update(new ByteWriter(flags.length + 8).writeBytes(flags))
             .update(encodedChanges)
             .finish();
-    stored.setFlags(UnsafeByteOperations.unsafeWrap(flags)).setCommitHash(commitHash.toByteString());
+    stored
+        .setFlags(UnsafeByteOperations.unsafeWrap(flags))
+        .setCommitHash(commitHash.toByteString());
     var committed =
         new CommittedBlock(
-            block.height(), block.nextConfiguration(), transactions, stored.build(), rootSignerIds.build().toArray());
+            block.height(),
+            block.nextConfiguration(),
+            transactions,
+            stored.build(),
+            rootSignerIds.build().toArray());
     return new ValidatedBlock(block, committed, commitHash, overlay.finishBlock(block.height()));
   }
 
   private Verdict commitCandidate(
-      Candidate candidate, Slice slice, StatefulValidator validator, long version, List<CommittedTransaction> transactions) {
+      Candidate candidate,
+      Slice slice,
+      StatefulValidator validator,
+      long version,
+      List<CommittedTransaction> transactions) {
     Verdict verdict = validator.validateTransaction(candidate, slice);
     ValidityFlag flag = verdict.flag();
     ProposalView proposal = candidate.proposal();
@@ -91,7 +105,13 @@ final class BlockValidator {
     if (ValidityFlags.isFinal(flag)) {
       ReferenceId takenReference = proposal.takesReference(flag) ? candidate.reference() : null;
       duplicateIndex.add(
-          new Decision(candidate.id(), Versions.getHeight(version), index, flag, verdict.subject(), takenReference),
+          new Decision(
+              candidate.id(),
+              Versions.getHeight(version),
+              index,
+              flag,
+              verdict.subject(),
+              takenReference),
           proposal.expiryHeight());
     }
     if (flag == ValidityFlag.VALID) {
@@ -99,7 +119,8 @@ final class BlockValidator {
     }
     if (flag != ValidityFlag.READ_BUDGET_EXCEEDED) {
       transactions.add(
-          new CommittedTransaction(candidate.id(), index, flag, verdict.subject(), proposal, candidate.result()));
+          new CommittedTransaction(
+              candidate.id(), index, flag, verdict.subject(), proposal, candidate.result()));
     }
     return verdict;
   }
@@ -114,7 +135,15 @@ final class BlockValidator {
     }
     if (candidate.hasReferenceKey()) {
       int changeIndex = overlay.startChange(keys, keyIndex + 1);
-      overlay.getChanges().setValue(changeIndex, version, OrganizationSet.EMPTY, candidate.id().toByteArray(), 0, Hash.BYTES);
+      overlay
+          .getChanges()
+          .setValue(
+              changeIndex,
+              version,
+              OrganizationSet.EMPTY,
+              candidate.id().toByteArray(),
+              0,
+              Hash.BYTES);
       finishChange(changeIndex, version);
     }
   }
@@ -122,13 +151,20 @@ final class BlockValidator {
   private void applyChange(KeyView key, ProbeBatch keys, int keyIndex, long version) {
     ChangeBatch changes = overlay.getChanges();
     int changeIndex = overlay.startChange(keys, keyIndex);
-    OrganizationSet guards = Objects.requireNonNullElse(key.getNewGuards(), keys.getGuards(keyIndex));
+    OrganizationSet guards =
+        Objects.requireNonNullElse(key.getNewGuards(), keys.getGuards(keyIndex));
     if (key.isDeleted()) {
       changes.setDeleted(changeIndex);
     } else if (key.hasDeltas()) {
       changes.setInteger(changeIndex, version, guards, keys.getInteger(keyIndex));
     } else {
-      changes.setValue(changeIndex, version, guards, key.getValueBytes(), key.getValueOffset(), key.getValueLength());
+      changes.setValue(
+          changeIndex,
+          version,
+          guards,
+          key.getValueBytes(),
+          key.getValueOffset(),
+          key.getValueLength());
     }
     finishChange(changeIndex, version);
   }
@@ -151,7 +187,8 @@ final class BlockValidator {
     if (changes.isInteger(changeIndex)) {
       encodedChanges.writeLong(changes.getInteger(changeIndex));
     } else {
-      encodedChanges.writeRaw(changes.getValueBuffer(changeIndex), changes.getValueOffset(changeIndex), valueLength);
+      encodedChanges.writeRaw(
+          changes.getValueBuffer(changeIndex), changes.getValueOffset(changeIndex), valueLength);
     }
   }
 }

@@ -1,9 +1,10 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.core.crypto.Hash;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.ProposalView;
 import org.wuhollow.core.transaction.ResultView;
+
 /**
  * A transaction that passed stage 1.
  *

@@ -1,7 +1,5 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.peer.state.KeyBatch;
-import org.wuhollow.core.transaction.Versions;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -10,7 +8,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.transaction.StateKeys;
-import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.state.KeyBatch;
 import org.wuhollow.peer.state.StateKey;
 
 /**
@@ -46,7 +45,9 @@ final class RangeCache {
         Objects.requireNonNullElse(endKeyByStartKey.remove(endKey), endKey));
   }
 
-  void putRow(KeyBatch keys, int index) { var key = new StateKey(keys.copyKey(index)); if (keys.getVersion(index) == Versions.ABSENT) {
+  void putRow(KeyBatch keys, int index) {
+    var key = new StateKey(keys.copyKey(index));
+    if (keys.getVersion(index) == Versions.ABSENT) {
       rows.remove(key);
     } else {
       rows.put(key, new Row(keys.getVersion(index), keys.getValueLength(index)));

@@ -1,14 +1,12 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.core.transaction.ProposalView;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.Hasher;
-import org.wuhollow.core.transaction.Proposal;
-import org.wuhollow.core.transaction.ReferenceCodec;
+import org.wuhollow.core.transaction.ProposalView;
 
 /**
  * Identifies one organization's reference within this process. A UUID is held exactly. Any other
@@ -24,7 +22,8 @@ public record ReferenceId(int scope, long high, long low) {
     if (!proposal.hasCheckedHeight()) {
       return null;
     }
-    ByteBuffer reference = ByteBuffer.wrap(proposal.bytes(), proposal.referenceOffset(), proposal.referenceLength());
+    ByteBuffer reference =
+        ByteBuffer.wrap(proposal.bytes(), proposal.referenceOffset(), proposal.referenceLength());
     if (proposal.isReferencePacked()) {
       return new ReferenceId(proposal.organizationId(), reference.getLong(), reference.getLong());
     }

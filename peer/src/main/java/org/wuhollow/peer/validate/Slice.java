@@ -1,17 +1,18 @@
 package org.wuhollow.peer.validate;
 
-import java.util.Arrays;
-import org.wuhollow.core.transaction.Proposal;
-import org.wuhollow.core.transaction.StateKeys;
 import java.util.ArrayList;
-import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.core.transaction.KeyView;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.peer.state.ProbeBatch;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.KeyView;
+import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ProposalView;
 import org.wuhollow.core.transaction.ResultView;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.state.ProbeBatch;
 import org.wuhollow.peer.state.StateSnapshot;
+
 /**
  * The outcomes of stage 1 for consecutive bundles, with every key that stage 2 will look up. One
  * thread fills it, and then another reads and clears it.
@@ -49,7 +50,8 @@ final class Slice {
   Candidate createCandidate(
       Hash id, ProposalView proposal, @Nullable ResultView result, int missingGuardIndex) {
     var candidate =
-        new Candidate(id, proposal, result, ReferenceId.of(proposal), missingGuardIndex, keys.size());
+        new Candidate(
+            id, proposal, result, ReferenceId.of(proposal), missingGuardIndex, keys.size());
     if (result != null) {
       for (KeyView key : result.keys()) {
         keys.addKey(proposal.contractId(), result.bytes(), key.getKeyOffset(), key.getKeyLength());
@@ -91,7 +93,12 @@ final class Slice {
       identityKey = Arrays.copyOf(prefix, prefix.length + Proposal.MAX_IDENTITY_LENGTH);
     }
     int prefixLength = identityKey.length - Proposal.MAX_IDENTITY_LENGTH;
-    System.arraycopy(proposal.bytes(), proposal.identityOffset(), identityKey, prefixLength, proposal.identityLength());
+    System.arraycopy(
+        proposal.bytes(),
+        proposal.identityOffset(),
+        identityKey,
+        prefixLength,
+        proposal.identityLength());
     keys.addStateKey(identityKey, 0, prefixLength + proposal.identityLength());
   }
 }

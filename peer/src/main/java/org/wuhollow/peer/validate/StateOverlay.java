@@ -1,16 +1,10 @@
 package org.wuhollow.peer.validate;
 
-import java.util.Arrays;
-import org.wuhollow.peer.state.ChangeBatch;
-import org.wuhollow.peer.state.KeyBatch;
-import org.wuhollow.peer.state.ProbeBatch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -19,10 +13,10 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.RangeHasher;
 import org.wuhollow.core.transaction.ReadBudget;
 import org.wuhollow.core.transaction.StateKeys;
-import org.wuhollow.peer.state.StateChange;
-import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.ChangeBatch;
+import org.wuhollow.peer.state.KeyBatch;
+import org.wuhollow.peer.state.ProbeBatch;
 import org.wuhollow.peer.state.StateKey;
-import org.wuhollow.peer.state.StateRow;
 import org.wuhollow.peer.state.StateSnapshot;
 
 /**
@@ -81,7 +75,11 @@ final class StateOverlay {
         keys.setAbsent(keyIndex);
       } else {
         keys.setPresent(
-            keyIndex, batch.getVersion(index), batch.getGuards(index), batch.getValueLength(index), batch.getInteger(index));
+            keyIndex,
+            batch.getVersion(index),
+            batch.getGuards(index),
+            batch.getValueLength(index),
+            batch.getInteger(index));
       }
     }
   }
@@ -123,7 +121,9 @@ final class StateOverlay {
     BlockChanges finished = current;
     finishedBlocks.addLast(new FinishedBlock(height, finished));
     current =
-        new BlockChanges(finished.getEndSequence(), freeBatches.isEmpty() ? new ChangeBatch() : freeBatches.pop());
+        new BlockChanges(
+            finished.getEndSequence(),
+            freeBatches.isEmpty() ? new ChangeBatch() : freeBatches.pop());
     if (rangeCache == null) {
       sequenceByKey = null;
     }
@@ -152,7 +152,8 @@ final class StateOverlay {
         sequence >= floorSequence;
         sequence = olderSequences[getSlot(sequence)]) {
       int slot = getSlot(sequence);
-      if (hashes[slot] == hash && areKeysEqual(keys, keyIndex, owners[slot].batch, owners[slot].getIndex(sequence))) {
+      if (hashes[slot] == hash
+          && areKeysEqual(keys, keyIndex, owners[slot].batch, owners[slot].getIndex(sequence))) {
         return sequence;
       }
     }
@@ -191,15 +192,21 @@ final class StateOverlay {
   }
 
   private static int hashKey(KeyBatch keys, int index) {
-    return KeyedHash.hashBytes(keys.getKeyBuffer(), keys.getKeyOffset(index), keys.getKeyLength(index));
+    return KeyedHash.hashBytes(
+        keys.getKeyBuffer(), keys.getKeyOffset(index), keys.getKeyLength(index));
   }
 
-  private static boolean areKeysEqual(KeyBatch left, int leftIndex, KeyBatch right, int rightIndex) {
+  private static boolean areKeysEqual(
+      KeyBatch left, int leftIndex, KeyBatch right, int rightIndex) {
     int leftOffset = left.getKeyOffset(leftIndex);
     int rightOffset = right.getKeyOffset(rightIndex);
     return Arrays.equals(
-        left.getKeyBuffer(), leftOffset, leftOffset + left.getKeyLength(leftIndex),
-        right.getKeyBuffer(), rightOffset, rightOffset + right.getKeyLength(rightIndex));
+        left.getKeyBuffer(),
+        leftOffset,
+        leftOffset + left.getKeyLength(leftIndex),
+        right.getKeyBuffer(),
+        rightOffset,
+        rightOffset + right.getKeyLength(rightIndex));
   }
 
   /**
@@ -248,16 +255,24 @@ final class StateOverlay {
       int rowLimit) {
     int pageRowLimit = Math.min(rowLimit, StateSnapshot.PAGE_ROWS);
     ByteString scanEndKey = selectLowerKey(endKey, cache.findNextStart(startKey));
-    var page = new ProbeBatch(); snapshot.scanMetadata(startKey, scanEndKey, pageRowLimit, page);
+    var page = new ProbeBatch();
+    snapshot.scanMetadata(startKey, scanEndKey, pageRowLimit, page);
     ByteString pageEndKey =
         page.size() < pageRowLimit
             ? scanEndKey
             : StateKeys.createSuccessor(page.copyKey(page.size() - 1));
     cache.addInterval(startKey, pageEndKey);
-    for (int i = 0; i < page.size(); i++) { cache.putRow(page, i); }
-getSequenceByKey()
+    for (int i = 0; i < page.size(); i++) {
+      cache.putRow(page, i);
+    }
+    getSequenceByKey()
         .subMap(new StateKey(startKey), new StateKey(pageEndKey))
-        .values().forEach(sequence -> { BlockChanges owner = owners[getSlot(sequence)]; cache.putRow(owner.batch, owner.getIndex(sequence)); });
+        .values()
+        .forEach(
+            sequence -> {
+              BlockChanges owner = owners[getSlot(sequence)];
+              cache.putRow(owner.batch, owner.getIndex(sequence));
+            });
     return pageEndKey;
   }
 
@@ -266,12 +281,12 @@ getSequenceByKey()
   }
 
   private NavigableMap<StateKey, Long> getSequenceByKey() {
-if (sequenceByKey == null) {
-sequenceByKey = new TreeMap<>();
-for (long sequence = floorSequence; sequence < current.getEndSequence(); sequence++) {
-sequenceByKey.put(copyKey(sequence), sequence);
-}
-}
-return sequenceByKey;
+    if (sequenceByKey == null) {
+      sequenceByKey = new TreeMap<>();
+      for (long sequence = floorSequence; sequence < current.getEndSequence(); sequence++) {
+        sequenceByKey.put(copyKey(sequence), sequence);
+      }
+    }
+    return sequenceByKey;
   }
 }

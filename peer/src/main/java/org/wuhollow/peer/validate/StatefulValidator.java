@@ -1,20 +1,21 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.core.transaction.Delta;
-import org.wuhollow.core.crypto.Hash;
 import java.util.HashMap;
-import org.wuhollow.protocol.Limits;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.OrganizationSet;
-import org.wuhollow.peer.state.ProbeBatch;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.RangeRead;
 import org.wuhollow.core.transaction.ReadBudget;
 import org.wuhollow.core.transaction.ResultView;
 import org.wuhollow.core.transaction.StateKeys;
-import org.wuhollow.peer.state.StateSnapshot;
-import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.state.ProbeBatch;
+import org.wuhollow.peer.state.StateSnapshot;
+import org.wuhollow.protocol.Limits;
+import org.wuhollow.protocol.ValidityFlag;
+
 /** The checks of stage 2 of docs/validity.md, for one block, in block order. */
 final class StatefulValidator {
   private final StateOverlay overlay;
@@ -27,7 +28,10 @@ final class StatefulValidator {
 
   /** {@code snapshot} must be at or above the overlay's floor. */
   StatefulValidator(
-      StateOverlay overlay, StateSnapshot snapshot, VerifiedBlock block, DuplicateIndex duplicateIndex) {
+      StateOverlay overlay,
+      StateSnapshot snapshot,
+      VerifiedBlock block,
+      DuplicateIndex duplicateIndex) {
     this.overlay = overlay;
     this.snapshot = snapshot;
     this.duplicateIndex = duplicateIndex;
@@ -56,7 +60,8 @@ final class StatefulValidator {
     }
     ReadBudget allowance = isVersion1 ? budget.copyRemainder() : ReadBudget.forBlock(limits);
     int identityIndex = candidate.firstKeyIndex() + result.keys().length;
-    readKeys(slice, candidate.firstKeyIndex(), identityIndex + (candidate.hasReferenceKey() ? 2 : 1));
+    readKeys(
+        slice, candidate.firstKeyIndex(), identityIndex + (candidate.hasReferenceKey() ? 2 : 1));
     ProbeBatch keys = slice.getKeys();
     for (int i = candidate.firstKeyIndex(); i <= identityIndex; i++) {
       allowance.chargeKey(keys.getValueLength(i));
@@ -64,7 +69,8 @@ final class StatefulValidator {
     Verdict rangeFailure = checkRanges(candidate, result, allowance);
     budget.chargeUsageOf(allowance);
     if (allowance.isExceeded()) {
-      return Verdict.of(isVersion1 ? ValidityFlag.READ_BUDGET_EXCEEDED : ValidityFlag.READ_LIMIT_EXCEEDED);
+      return Verdict.of(
+          isVersion1 ? ValidityFlag.READ_BUDGET_EXCEEDED : ValidityFlag.READ_LIMIT_EXCEEDED);
     }
     Verdict failure = checkRequest(candidate, result, keys, identityIndex);
     failure = failure != null ? failure : checkReads(candidate, result, keys);
@@ -95,11 +101,15 @@ final class StatefulValidator {
     return switch (result.kind()) {
       case REJECTION -> Verdict.of(ValidityFlag.REJECTED);
       case REFERENCE_CANCELLATION -> Verdict.of(ValidityFlag.REFERENCE_CANCELLED);
-      case EXECUTION -> result.timeBounds().contains(timeMs) ? null : Verdict.of(ValidityFlag.OUTSIDE_TIME_BOUNDS);
+      case EXECUTION ->
+          result.timeBounds().contains(timeMs)
+              ? null
+              : Verdict.of(ValidityFlag.OUTSIDE_TIME_BOUNDS);
     };
   }
 
-  private static @Nullable Verdict checkReads(Candidate candidate, ResultView result, ProbeBatch keys) {
+  private static @Nullable Verdict checkReads(
+      Candidate candidate, ResultView result, ProbeBatch keys) {
     for (int i = 0; i < result.keys().length; i++) {
       if (result.keys()[i].conflictsWith(keys.getVersion(candidate.firstKeyIndex() + i))) {
         return new Verdict(ValidityFlag.READ_CONFLICT, i);
@@ -128,11 +138,13 @@ final class StatefulValidator {
     return failure;
   }
 
-  private static @Nullable Verdict checkGuards(Candidate candidate, ResultView result, ProbeBatch keys) {
+  private static @Nullable Verdict checkGuards(
+      Candidate candidate, ResultView result, ProbeBatch keys) {
     for (int i = 0; i < result.keys().length; i++) {
       OrganizationSet storedGuards = keys.getGuards(candidate.firstKeyIndex() + i);
       if (i == candidate.missingGuardIndex()
-          || (result.keys()[i].isChanged() && !result.requiredOrganizations().containsAll(storedGuards))) {
+          || (result.keys()[i].isChanged()
+              && !result.requiredOrganizations().containsAll(storedGuards))) {
         return new Verdict(ValidityFlag.GUARD_MISSING, i);
       }
     }
@@ -140,7 +152,8 @@ final class StatefulValidator {
   }
 
   /** Replaces the integer of each key with deltas by its sum. No other transaction reads it. */
-  private static @Nullable Verdict sumDeltas(Candidate candidate, ResultView result, ProbeBatch keys) {
+  private static @Nullable Verdict sumDeltas(
+      Candidate candidate, ResultView result, ProbeBatch keys) {
     for (int i = 0; i < result.keys().length; i++) {
       if (!result.keys()[i].hasDeltas()) {
         continue;
@@ -156,7 +169,8 @@ final class StatefulValidator {
         }
         sum += delta.amount();
       }
-      keys.setPresent(keyIndex, keys.getVersion(keyIndex), keys.getGuards(keyIndex), Long.BYTES, sum);
+      keys.setPresent(
+          keyIndex, keys.getVersion(keyIndex), keys.getGuards(keyIndex), Long.BYTES, sum);
     }
     return null;
   }

@@ -1,10 +1,5 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.core.transaction.KeyView;
-import org.wuhollow.core.transaction.ProposalView;
-import org.wuhollow.core.transaction.RangeRead;
-import org.wuhollow.core.transaction.ResultView;
-import org.wuhollow.core.transaction.SessionSignature;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -21,13 +16,14 @@ import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
-import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.EndorsementVerifier;
-import org.wuhollow.core.transaction.KeyEntry;
-import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.KeyView;
+import org.wuhollow.core.transaction.ProposalView;
+import org.wuhollow.core.transaction.RangeRead;
 import org.wuhollow.core.transaction.ResultKind;
-import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.core.transaction.ResultView;
+import org.wuhollow.core.transaction.SessionSignature;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.ValidityFlag;
@@ -73,7 +69,9 @@ final class StatelessValidator {
     Endorsers endorsers = new Endorsers(bundle.endorsements());
     for (int i = 0; i < ids.length; i++) {
       if (entries.get(i) instanceof BundleEntry.Transaction entry) {
-        slice.getOutcomes().add(validateTransaction(ids[i], entry, endorsers.getOrganizations(i), slice));
+        slice
+            .getOutcomes()
+            .add(validateTransaction(ids[i], entry, endorsers.getOrganizations(i), slice));
       }
     }
   }
@@ -86,7 +84,8 @@ final class StatelessValidator {
       switch (bundle.entries().get(i)) {
         case BundleEntry.Transaction entry -> {
           ids[i] = entry.computeId(configuration.getNetworkId());
-          leafHashes.add(BundleEntry.computeLeafHash(ids[i], entry.authorization(), entry.result()));
+          leafHashes.add(
+              BundleEntry.computeLeafHash(ids[i], entry.authorization(), entry.result()));
           if (entry.authorization().isDelegated()) {
             delegatedIds.add(ids[i]);
           }
@@ -96,7 +95,9 @@ final class StatelessValidator {
     }
     SessionSignature session = bundle.session();
     Hash sessionDigest =
-        session == null ? null : session.computeSessionDigest(session.computeIdsDigest(delegatedIds));
+        session == null
+            ? null
+            : session.computeSessionDigest(session.computeIdsDigest(delegatedIds));
     for (Endorsement endorsement : bundle.endorsements()) {
       if (!endorsementVerifier.verify(configuration, endorsement, sessionDigest, leafHashes)) {
         return false;
@@ -121,15 +122,18 @@ final class StatelessValidator {
   }
 
   private static void rejectBundle(ByteString bytes, ValidityFlag flag, Slice slice) {
-slice.getOutcomes().addAll(Collections.nCopies(Bundle.readTransactionCount(bytes), Verdict.of(flag)));
-}
+    slice
+        .getOutcomes()
+        .addAll(Collections.nCopies(Bundle.readTransactionCount(bytes), Verdict.of(flag)));
+  }
 
   private StatelessOutcome validateTransaction(
       Hash id, BundleEntry.Transaction entry, OrganizationSet endorsers, Slice slice) {
     if (entry.proposal().size() + entry.result().size() > limits.getMaxTransactionBytes()) {
       return Verdict.of(ValidityFlag.MALFORMED);
     }
-    ProposalView proposal; ResultView result;
+    ProposalView proposal;
+    ResultView result;
     try {
       proposal = ProposalView.parse(entry.proposal(), configuration.getRulesVersion());
       result =
@@ -195,15 +199,18 @@ slice.getOutcomes().addAll(Collections.nCopies(Bundle.readTransactionCount(bytes
     GuardRules rules = configuration.getGuardRules(proposal.contractId());
     OrganizationSet required = result.requiredOrganizations();
     int missingGuardIndex = Candidate.NO_MISSING_GUARD;
-    for (int i = 0; i < result.keys().length; i++) { KeyView key = result.keys()[i]; if (!key.isChanged()) {
+    for (int i = 0; i < result.keys().length; i++) {
+      KeyView key = result.keys()[i];
+      if (!key.isChanged()) {
         continue;
       }
-      OrganizationSet derivedGuards = rules.deriveGuards(result.bytes(), key.getKeyOffset(), key.getKeyOffset() + key.getKeyLength());
+      OrganizationSet derivedGuards =
+          rules.deriveGuards(
+              result.bytes(), key.getKeyOffset(), key.getKeyOffset() + key.getKeyLength());
       if (derivedGuards == null) {
         return new Verdict(ValidityFlag.KEY_UNWRITABLE, i);
       }
-      OrganizationSet newGuards =
-          key.getNewGuards();
+      OrganizationSet newGuards = key.getNewGuards();
       if (!required.containsAll(derivedGuards)
           || (newGuards != null && !required.containsAll(newGuards))) {
         missingGuardIndex = Math.min(missingGuardIndex, i);

@@ -1,9 +1,10 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.peer.state.ChangeBatch;
-import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.ledger.CommittedBlock;
+import org.wuhollow.peer.state.ChangeBatch;
 import org.wuhollow.protocol.StoredBlock;
+
 /**
  * A block with its flags, ready to commit.
  *

@@ -1,15 +1,15 @@
 package org.wuhollow.peer.validate;
 
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -34,8 +34,8 @@ public final class ValidationPipeline implements AutoCloseable {
   private static final int SLICE_TRANSACTIONS = 128;
 
   /**
-   * A backlog waits encoded. Decoded, it is three times as large, leaves the processor's caches, and
-   * is copied by every garbage collection.
+   * A backlog waits encoded. Decoded, it is three times as large, leaves the processor's caches,
+   * and is copied by every garbage collection.
    */
   private static final int STARTED_TRANSACTIONS_PER_THREAD = 1500;
 
@@ -43,10 +43,7 @@ public final class ValidationPipeline implements AutoCloseable {
   private static final int MIN_STARTED_BLOCKS = 3;
 
   /** {@code floorHeight} is at most the height of any snapshot that the slices read. */
-  private record PendingBlock(
-      VerifiedBlock block,
-      long floorHeight,
-      List<Future<Slice>> slices) {}
+  private record PendingBlock(VerifiedBlock block, long floorHeight, List<Future<Slice>> slices) {}
 
   private final Supplier<StateSnapshot> snapshots;
   private final BlockValidator blockValidator;
@@ -71,8 +68,6 @@ public final class ValidationPipeline implements AutoCloseable {
   /** The horizon of the last started block. */
   private long horizon;
 
-  
-
   /**
    * Starts the threads.
    *
@@ -89,7 +84,7 @@ public final class ValidationPipeline implements AutoCloseable {
       MeterRegistry meters,
       Consumer<ValidatedBlock> onValidated,
       Consumer<Throwable> onFatalError) {
-    
+
     this.horizon = horizon;
     maxStartedTransactions = threadCount * STARTED_TRANSACTIONS_PER_THREAD;
     this.snapshots = snapshots;
@@ -173,11 +168,10 @@ public final class ValidationPipeline implements AutoCloseable {
     pool.close();
   }
 
-  private Slice prepareSlice(
-      StatelessValidator validator, List<ByteString> bundles) {
+  private Slice prepareSlice(StatelessValidator validator, List<ByteString> bundles) {
     long startNanos = System.nanoTime();
     Slice slice = Objects.requireNonNullElseGet(freeSlices.poll(), Slice::new);
-bundles.forEach(bundle -> validator.validateBundle(bundle, slice));
+    bundles.forEach(bundle -> validator.validateBundle(bundle, slice));
     startNanos = statelessMetrics.recordSince(startNanos);
     try (StateSnapshot snapshot = snapshots.get()) {
       slice.prefetchKeys(snapshot);
@@ -199,17 +193,22 @@ bundles.forEach(bundle -> validator.validateBundle(bundle, slice));
       slices.add(awaitSlice(slice));
     }
     long startNanos = System.nanoTime();
-    
+
     try (StateSnapshot snapshot = snapshots.get()) {
-      ValidatedBlock validated = blockValidator.validateBlock(pending.block(), slices.reversed(), snapshot, pending.floorHeight());
-for (Slice slice : slices) { if (slice.clearForReuse()) { freeSlices.push(slice); } }
+      ValidatedBlock validated =
+          blockValidator.validateBlock(
+              pending.block(), slices.reversed(), snapshot, pending.floorHeight());
+      for (Slice slice : slices) {
+        if (slice.clearForReuse()) {
+          freeSlices.push(slice);
+        }
+      }
       statefulMetrics.recordSince(startNanos);
       return validated;
     }
   }
 
-  private static Slice awaitSlice(Future<Slice> slice)
-      throws InterruptedException {
+  private static Slice awaitSlice(Future<Slice> slice) throws InterruptedException {
     try {
       return slice.get();
     } catch (ExecutionException e) {

@@ -3,18 +3,14 @@ package org.wuhollow.peer.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
-import org.wuhollow.peer.snapshot.BlockSummaries;
-import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.TransactionStatus.State;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.SegmentWriter;
@@ -44,7 +40,8 @@ class SnapshotInstallerTest {
 
     try (LedgerSnapshot snapshot = pin.get()) {
       assertThat(snapshot.getHeight()).isEqualTo(55);
-      target.installSnapshot(source.get(), snapshot); }
+      target.installSnapshot(source.get(), snapshot);
+    }
   }
 
   @AfterEach
@@ -53,8 +50,6 @@ class SnapshotInstallerTest {
     target.close();
     assertThat(target.getFatalErrors()).isEmpty();
   }
-
-  
 
   @Test
   void resubmittedTransactionIsADuplicateAndKeepsItsStatus() throws Exception {

@@ -1,6 +1,5 @@
 package org.wuhollow.peer.endorse;
 
-import org.wuhollow.core.transaction.ProposalView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -17,6 +16,7 @@ import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ProposalView;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.CommittedTransaction;
@@ -250,8 +250,14 @@ class KeyClaimsTest {
             null,
             List.of(
                 new CommittedTransaction(
-                    createId(id), 0, ValidityFlag.VALID, 0, ProposalView.parse(createProposal("any").encode()), null)),
-            StoredBlock.getDefaultInstance(), new int[0]));
+                    createId(id),
+                    0,
+                    ValidityFlag.VALID,
+                    0,
+                    ProposalView.parse(createProposal("any").encode()),
+                    null)),
+            StoredBlock.getDefaultInstance(),
+            new int[0]));
   }
 
   private static Hash createId(int id) {

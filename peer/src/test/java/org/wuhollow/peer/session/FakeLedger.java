@@ -45,7 +45,11 @@ final class FakeLedger implements LedgerView, LedgerSnapshot {
   void announceBlock(long blockHeight, CommittedTransaction... transactions) {
     listener.onBlockCommitted(
         new CommittedBlock(
-            blockHeight, configuration, List.of(transactions), StoredBlock.getDefaultInstance(), new int[0]));
+            blockHeight,
+            configuration,
+            List.of(transactions),
+            StoredBlock.getDefaultInstance(),
+            new int[0]));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.wuhollow.peer.session;
 
-import org.wuhollow.core.transaction.ProposalView;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -32,6 +31,7 @@ import org.wuhollow.core.transaction.Delegation;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.EndorsementVerifier;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ProposalView;
 import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.SessionSignature;
 import org.wuhollow.core.transaction.StateKeys;
@@ -442,7 +442,9 @@ class SessionServiceTest {
             7,
             ValidityFlag.READ_CONFLICT,
             0,
-            ProposalView.parse(new Proposal(1, "clerk", 1, 0, List.of(), ByteString.EMPTY, 0, 1).encode()), null));
+            ProposalView.parse(
+                new Proposal(1, "clerk", 1, 0, List.of(), ByteString.EMPTY, 0, 1).encode()),
+            null));
     assertThat(responses.take().getStatus().getStatusesList())
         .extracting(
             TransactionStatus::getTransactionId,

@@ -188,9 +188,8 @@ class DecoderFuzzTest {
                       configuration);
               var validator = new StatelessValidator(verified, 0, new EndorsementVerifier());
               var slice = new Slice();
-validator.validateBundle(updated.endorse(List.of(transaction)).encode(), slice);
-assertThat(slice.getOutcomes())
-                  .hasSize(1);
+              validator.validateBundle(updated.endorse(List.of(transaction)).encode(), slice);
+              assertThat(slice.getOutcomes()).hasSize(1);
             },
             InvalidProtocolBufferException.class,
             ConfigurationException.class,

@@ -1,6 +1,5 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.peer.state.ProbeBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -19,7 +18,7 @@ import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
-import org.wuhollow.peer.state.StateChange;
+import org.wuhollow.peer.state.ProbeBatch;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateKey;
 import org.wuhollow.peer.state.StateRow;
@@ -74,10 +73,10 @@ class LargeValueTest {
     List<StateRow> remainingRows = new ArrayList<>(rows);
     List<StateRow> deletedRows = remainingRows.subList(50, 200);
     var deletedKeys = new ProbeBatch();
-for (StateRow row : deletedRows) {
-int index = deletedKeys.addStateKey(row.stateKey().toByteArray(), 0, row.stateKey().size());
-overlay.finishChange(overlay.startChange(deletedKeys, index));
-}
+    for (StateRow row : deletedRows) {
+      int index = deletedKeys.addStateKey(row.stateKey().toByteArray(), 0, row.stateKey().size());
+      overlay.finishChange(overlay.startChange(deletedKeys, index));
+    }
     deletedRows.clear();
     for (int rowLimit : new int[] {1, 50, 51, 64, 128, 849, 850, 10_000}) {
       RangeHasher expected = new RangeHasher();

@@ -1,21 +1,18 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.peer.ledger.LedgerSnapshot;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.wuhollow.audit.state.ReplayState;
-import org.wuhollow.audit.validate.BlockVerdict;
-import org.wuhollow.audit.validate.SequentialValidator;
 import org.wuhollow.peer.fixture.RandomBlockGenerator;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
 
@@ -42,7 +39,8 @@ class PipelineEquivalenceTest {
           }
           generator.appendBlocks(1 + random.nextInt(4), restarting);
           installing.catchUp();
-          assertThat(installing.get().getHead().commitHash()).isEqualTo(restarting.get().getHead().commitHash());
+          assertThat(installing.get().getHead().commitHash())
+              .isEqualTo(restarting.get().getHead().commitHash());
         }
       }
       restarting.assertAuditAgrees();
@@ -54,7 +52,7 @@ class PipelineEquivalenceTest {
   void randomBlocksGetTheSequentialFlagsAndCommitHashes(long seed, @TempDir Path directory)
       throws Exception {
     TestChain chain = TestChain.createWithRulesVersion(1);
-    
+
     // ReadBudgetTest compares the two validators on the read budget.
     Set<ValidityFlag> missingFlags =
         EnumSet.complementOf(
@@ -70,12 +68,13 @@ class PipelineEquivalenceTest {
       chain.appendUpdate(next -> next.setRulesVersion(2));
       generator.appendBlocks(250, stepwise);
 
-      pipelined.catchUp(); pipelined.assertAuditAgrees();
+      pipelined.catchUp();
+      pipelined.assertAuditAgrees();
 
       for (long height = 1; height <= chain.getHeight(); height++) {
-        
+
         StoredBlock actual = pipelined.get().readBlock(height);
-        
+
         assertThat(stepwise.get().readBlock(height)).isEqualTo(actual);
 
         missingFlags.removeAll(pipelined.getFlags(height));

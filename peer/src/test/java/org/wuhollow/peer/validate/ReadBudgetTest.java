@@ -15,8 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.wuhollow.audit.state.ReplayState;
-import org.wuhollow.audit.validate.SequentialValidator;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
@@ -56,7 +54,8 @@ class ReadBudgetTest {
 
   @AfterEach
   void compareWithAudit() throws Exception {
-    ledger.assertAuditAgrees(); ledger.close();
+    ledger.assertAuditAgrees();
+    ledger.close();
   }
 
   private TestTransaction createTransaction() {

@@ -1,11 +1,5 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.core.transaction.Authorization;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.wuhollow.core.transaction.ResultKind;
-import org.wuhollow.core.transaction.TimeBounds;
-import java.util.UUID;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -15,13 +9,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
-import org.wuhollow.audit.state.ReplayState;
-import org.wuhollow.audit.validate.BlockVerdict;
-import org.wuhollow.audit.validate.SequentialValidator;
+import java.util.UUID;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Change;
@@ -32,12 +26,12 @@ import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.RangeHasher;
 import org.wuhollow.core.transaction.RangeRead;
+import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TimeBounds;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
-import org.wuhollow.protocol.Block;
-import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.testsupport.ByteMutator;
 
@@ -51,12 +45,12 @@ class ValidatorFuzzTest {
 
   private static final ByteString ARGUMENT = ByteString.copyFromUtf8("exactly 16 bytes");
 
-private final Random random = new Random(1);
+  private final Random random = new Random(1);
   private final ByteMutator mutator = new ByteMutator(random);
 
   @ParameterizedTest
-@ValueSource(ints = {1, 2})
-void peerAndAuditAgreeOnMutatedTransactions(int rulesVersion) throws Exception {
+  @ValueSource(ints = {1, 2})
+  void peerAndAuditAgreeOnMutatedTransactions(int rulesVersion) throws Exception {
     Set<ValidityFlag> flags = EnumSet.noneOf(ValidityFlag.class);
     for (int i = ByteMutator.scaleIterationCount(1); i > 0; i--) {
       compareOnChain(TestChain.createWithRulesVersion(rulesVersion), flags);
@@ -82,8 +76,9 @@ void peerAndAuditAgreeOnMutatedTransactions(int rulesVersion) throws Exception {
         }
         chain.appendBundles(bundles);
         ledger.catchUp();
-        flags.addAll(ledger.getFlags(height)); }
-ledger.assertAuditAgrees();
+        flags.addAll(ledger.getFlags(height));
+      }
+      ledger.assertAuditAgrees();
     }
   }
 
@@ -108,7 +103,9 @@ ledger.assertAuditAgrees();
           new BundleEntry.Transaction(
               new Hash(random.nextLong(), 0, 0, 0).toByteString().substring(0, Proposal.SALT_BYTES),
               target < 2 ? mutator.mutateBytes(proposal) : proposal,
-              chain.getConfiguration().getRulesVersion() > 1 && random.nextBoolean() ? new Authorization.RecordedDelegation(i) : new Authorization.Direct(ByteString.copyFrom(new byte[64])),
+              chain.getConfiguration().getRulesVersion() > 1 && random.nextBoolean()
+                  ? new Authorization.RecordedDelegation(i)
+                  : new Authorization.Direct(ByteString.copyFrom(new byte[64])),
               target > 2 ? mutator.mutateBytes(result) : result));
     }
     return chain.endorseEntries(entries, _ -> new int[] {1, 2}).encode();
@@ -117,17 +114,33 @@ ledger.assertAuditAgrees();
   private ByteString createProposal(int contractId, long height) {
     ByteString reference =
         random.nextInt(4) == 0
-            ? ByteString.copyFromUtf8(random.nextBoolean() ? "r" + random.nextInt(500) : new UUID(-1, random.nextInt(500)).toString())
+            ? ByteString.copyFromUtf8(
+                random.nextBoolean()
+                    ? "r" + random.nextInt(500)
+                    : new UUID(-1, random.nextInt(500)).toString())
             : ByteString.EMPTY;
-    List<Optional<ByteString>> arguments = List.of(Optional.empty(), Optional.of(reference), Optional.of(ARGUMENT));
+    List<Optional<ByteString>> arguments =
+        List.of(Optional.empty(), Optional.of(reference), Optional.of(ARGUMENT));
     return new Proposal(
-            1, "user", contractId, 0, arguments, reference, 1, height + random.nextInt(21), reference.isEmpty() || random.nextBoolean() ? Proposal.UNCHECKED : Math.max(0, height - random.nextInt(24)))
+            1,
+            "user",
+            contractId,
+            0,
+            arguments,
+            reference,
+            1,
+            height + random.nextInt(21),
+            reference.isEmpty() || random.nextBoolean()
+                ? Proposal.UNCHECKED
+                : Math.max(0, height - random.nextInt(24)))
         .encode();
   }
 
   private ByteString createResult(int contractId) {
-    if (random.nextInt(10) == 0) { return TransactionResult.createRecord(ResultKind.REJECTION, 1, 0, "no").encode(); }
-List<KeyEntry> keys = new ArrayList<>();
+    if (random.nextInt(10) == 0) {
+      return TransactionResult.createRecord(ResultKind.REJECTION, 1, 0, "no").encode();
+    }
+    List<KeyEntry> keys = new ArrayList<>();
     for (String prefix :
         contractId == 0 ? List.of("client/1/", "client/2/") : List.of("open/", "owned/2/")) {
       ByteString key = StateKeys.create(contractId, prefix + random.nextInt(10));
@@ -142,7 +155,11 @@ List<KeyEntry> keys = new ArrayList<>();
             OrganizationSet.of(1, 2),
             keys,
             random.nextInt(4) == 0 ? List.of(range) : List.of(),
-            List.of(new Event(startKey, endKey)), endKey, ResultKind.EXECUTION, random.nextInt(8) == 0 ? new TimeBounds(20, 60) : TimeBounds.UNBOUNDED).encode(List.of(Optional.empty(), Optional.empty(), Optional.of(ARGUMENT)));
+            List.of(new Event(startKey, endKey)),
+            endKey,
+            ResultKind.EXECUTION,
+            random.nextInt(8) == 0 ? new TimeBounds(20, 60) : TimeBounds.UNBOUNDED)
+        .encode(List.of(Optional.empty(), Optional.empty(), Optional.of(ARGUMENT)));
   }
 
   private Change drawChange() {
@@ -151,7 +168,7 @@ List<KeyEntry> keys = new ArrayList<>();
       case 1 -> new Change.Write(IntegerValues.encode(5), OrganizationSet.of(2));
       case 2, 3 -> new Change.Add(List.of(new Delta(-3, 0, Long.MAX_VALUE), new Delta(1, -9, 9)));
       case 4 -> new Change.Write(ARGUMENT.concat(IntegerValues.encode(1)), null);
-default -> new Change.Write(IntegerValues.encode(random.nextInt(10)), null);
+      default -> new Change.Write(IntegerValues.encode(random.nextInt(10)), null);
     };
   }
 }

@@ -1,9 +1,5 @@
 package org.wuhollow.peer.validate;
 
-import java.util.EnumMap;
-import java.util.Map;
-import org.wuhollow.core.transaction.ResultKind;
-import org.wuhollow.protocol.ValidityFlag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.protocol.ValidityFlag.BAD_ENDORSEMENT;
 import static org.wuhollow.protocol.ValidityFlag.CANCELLED;
@@ -25,7 +21,9 @@ import static org.wuhollow.protocol.ValidityFlag.VALID;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,12 +31,14 @@ import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Endorsement;
+import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.TransactionStatus.State;
+import org.wuhollow.protocol.ValidityFlag;
 
 class ValidityRulesTest {
   private final TestChain chain = new TestChain();
@@ -51,7 +51,8 @@ class ValidityRulesTest {
   }
 
   @AfterEach
-  void closeLedger() throws Exception { ledger.assertAuditAgrees();
+  void closeLedger() throws Exception {
+    ledger.assertAuditAgrees();
     ledger.close();
     assertThat(ledger.getFatalErrors()).isEmpty();
   }
@@ -250,21 +251,33 @@ class ValidityRulesTest {
     ledger.commit(createTransaction().addWrite("open/a", 0));
     Map<ValidityFlag, TestTransaction> taking =
         Map.of(
-            ValidityFlag.REJECTED, createTransaction().setKind(ResultKind.REJECTION).setEndorsers(1),
-            ValidityFlag.REFERENCE_CANCELLED, createTransaction().setKind(ResultKind.REFERENCE_CANCELLATION).setEndorsers(1),
-            DELTA_OUT_OF_BOUNDS, createTransaction().addDelta("open/a", -1),
-            DELTA_NOT_INTEGER, createTransaction().addDelta("open/absent", 1));
+            ValidityFlag.REJECTED,
+            createTransaction().setKind(ResultKind.REJECTION).setEndorsers(1),
+            ValidityFlag.REFERENCE_CANCELLED,
+            createTransaction().setKind(ResultKind.REFERENCE_CANCELLATION).setEndorsers(1),
+            DELTA_OUT_OF_BOUNDS,
+            createTransaction().addDelta("open/a", -1),
+            DELTA_NOT_INTEGER,
+            createTransaction().addDelta("open/absent", 1));
     Map<ValidityFlag, TestTransaction> all = new EnumMap<>(taking);
     all.put(READ_CONFLICT, createTransaction().addRead("open/a", 0).addDelta("open/a", -1));
     all.put(CANCELLED, createTransaction().setResult(ByteString.EMPTY));
     all.put(ValidityFlag.OUTSIDE_TIME_BOUNDS, createTransaction().setTimeBounds(0, 0));
-    all.put(ENDORSEMENT_MISSING, createTransaction().setKind(ResultKind.REJECTION).setEndorsers(2, 3, 4));
-    all.put(IDENTITY_CHANGED, createTransaction().setKind(ResultKind.REFERENCE_CANCELLATION).setIdentityVersion(1));
+    all.put(
+        ENDORSEMENT_MISSING,
+        createTransaction().setKind(ResultKind.REJECTION).setEndorsers(2, 3, 4));
+    all.put(
+        IDENTITY_CHANGED,
+        createTransaction().setKind(ResultKind.REFERENCE_CANCELLATION).setIdentityVersion(1));
 
     for (Map.Entry<ValidityFlag, TestTransaction> first : all.entrySet()) {
       String reference = first.getKey().name();
-      assertThat(ledger.commit(first.getValue().setReference(reference), createTransaction().setReference(reference)))
-          .containsExactly(first.getKey(), taking.containsKey(first.getKey()) ? REFERENCE_USED : VALID);
+      assertThat(
+              ledger.commit(
+                  first.getValue().setReference(reference),
+                  createTransaction().setReference(reference)))
+          .containsExactly(
+              first.getKey(), taking.containsKey(first.getKey()) ? REFERENCE_USED : VALID);
     }
   }
 
@@ -272,14 +285,20 @@ class ValidityRulesTest {
   void validatorsAndTheCheckedHeightLeaveNoGapWhenTheWindowGrows() throws Exception {
     ledger.commit(createTransaction().setReference("r"));
     chain.appendEmptyBlocks(TestChain.WINDOW_BLOCKS - 1);
-    assertThat(ledger.commit(createTransaction().setReference("r"), createTransaction().setReference("r").setCreator(2)))
+    assertThat(
+            ledger.commit(
+                createTransaction().setReference("r"),
+                createTransaction().setReference("r").setCreator(2)))
         .containsExactly(REFERENCE_USED, VALID);
     chain.appendWindowUpdate(100);
     ledger.catchUp();
     ledger.reopen();
 
-    assertThat(ledger.commit(createTransaction().setReference("r"), createTransaction().setReference("s").setCheckedHeight(1),
-        createTransaction().setReference("r").setResult(ByteString.EMPTY)))
+    assertThat(
+            ledger.commit(
+                createTransaction().setReference("r"),
+                createTransaction().setReference("s").setCheckedHeight(1),
+                createTransaction().setReference("r").setResult(ByteString.EMPTY)))
         .containsExactly(OUTSIDE_WINDOW, VALID, CANCELLED);
   }
 
@@ -288,13 +307,23 @@ class ValidityRulesTest {
     chain.setClockOffsetMs(1_000_000);
     var stale = createTransaction().setTimestampMs(639_999);
 
-    assertThat(ledger.commit(stale, createTransaction().setTimestampMs(640_000), createTransaction().setTimestampMs(1_360_000),
-        createTransaction().setTimestampMs(1_360_001), createTransaction().setResult(ByteString.EMPTY)))
-        .containsExactly(ValidityFlag.TIMESTAMP_OUT_OF_RANGE, VALID, VALID, ValidityFlag.TIMESTAMP_OUT_OF_RANGE, CANCELLED);
+    assertThat(
+            ledger.commit(
+                stale,
+                createTransaction().setTimestampMs(640_000),
+                createTransaction().setTimestampMs(1_360_000),
+                createTransaction().setTimestampMs(1_360_001),
+                createTransaction().setResult(ByteString.EMPTY)))
+        .containsExactly(
+            ValidityFlag.TIMESTAMP_OUT_OF_RANGE,
+            VALID,
+            VALID,
+            ValidityFlag.TIMESTAMP_OUT_OF_RANGE,
+            CANCELLED);
     assertThat(ledger.getStatus(stale).getState()).isEqualTo(State.PENDING);
   }
 
-@Test
+  @Test
   void configurationAppliesFromTheNextBlock() throws Exception {
     chain.appendTransactions(createTransaction());
     chain.appendUpdate(

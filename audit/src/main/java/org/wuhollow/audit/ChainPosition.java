@@ -1,0 +1,53 @@
+package org.wuhollow.audit;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import org.wuhollow.audit.format.Decoder;
+import org.wuhollow.audit.format.FieldWriter;
+import org.wuhollow.audit.validate.BlockVerdict;
+import org.wuhollow.audit.validate.Epoch;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.StoredBlock;
+
+/**
+ * A re-validated block, with what is needed to compare its copies and to read the next one.
+ *
+ * @param epoch the epoch in force after the block
+ */
+record ChainPosition(long height, BlockVerdict verdict, Epoch epoch, long horizon) {
+  static ChainPosition atGenesis(Epoch genesisEpoch) {
+    ByteString networkId = genesisEpoch.getHash();
+    return new ChainPosition(
+        0, new BlockVerdict(networkId, ByteString.EMPTY, List.of(), networkId), genesisEpoch, 0);
+  }
+
+  static ChainPosition decode(Decoder record) throws InvalidProtocolBufferException {
+    long height = record.readUvarint();
+    ByteString blockHash = ByteString.copyFrom(record.readBytes());
+    StoredBlock stored = StoredBlock.parseFrom(record.readBytes());
+    return new ChainPosition(
+        height,
+        new BlockVerdict(
+            blockHash, stored.getFlags(), stored.getFlagSubjectsList(), stored.getCommitHash()),
+        new Epoch(
+            Configuration.parseFrom(record.readBytes()), ByteString.copyFrom(record.readBytes())),
+        record.readUvarint());
+  }
+
+  FieldWriter encode() {
+    StoredBlock stored =
+        StoredBlock.newBuilder()
+            .setFlags(verdict.flags())
+            .addAllFlagSubjects(verdict.flagSubjects())
+            .setCommitHash(verdict.commitHash())
+            .build();
+    return new FieldWriter()
+        .writeUvarint(height)
+        .writeBytes(verdict.blockHash())
+        .writeBytes(stored.toByteArray())
+        .writeBytes(epoch.getConfiguration().toByteArray())
+        .writeBytes(epoch.getHash())
+        .writeUvarint(horizon);
+  }
+}

@@ -1,0 +1,133 @@
+package org.wuhollow.peer.validate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.audit.AuditOptions;
+import org.wuhollow.audit.AuditReport;
+import org.wuhollow.audit.Auditor;
+import org.wuhollow.peer.fixture.RandomBlockGenerator;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.storage.LocalFileSystem;
+
+/** Audits a peer's files without its settings, which is the layout of a backup. */
+class AuditCheckpointTest {
+  private final TestChain chain = TestChain.createWithRulesVersion(1);
+  @TempDir Path peer;
+  @TempDir Path checkpoint;
+  private TestLedger ledger;
+
+  @BeforeEach
+  void openLedger() throws IOException {
+    Files.write(peer.resolve("genesis.bin"), chain.getGenesisBytes().toByteArray());
+    ledger = TestLedger.openOnDisk(chain, peer.resolve("data"));
+  }
+
+  @AfterEach
+  void closeLedger() throws IOException {
+    ledger.close();
+  }
+
+  private AuditOptions createOptions() {
+    return AuditOptions.of(peer).withCheckpointDirectory(checkpoint);
+  }
+
+  private void replaceLedger(TestChain otherChain) throws Exception {
+    ledger.close();
+    LocalFileSystem.INSTANCE.deleteRecursively(peer.resolve("data"));
+    ledger = TestLedger.openOnDisk(otherChain, peer.resolve("data"));
+    ledger.catchUp();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3_000, Long.MAX_VALUE})
+  void successiveAuditsEqualOneFromTheGenesis(long maxPassHeapBytes) throws Exception {
+    var generator = new RandomBlockGenerator(chain, maxPassHeapBytes);
+    generator.disableDelegations();
+    for (int round = 0; round < 12; round++) {
+      long checkpointHeight = chain.getHeight();
+      if (round == 2) {
+        chain.appendUpdate(next -> next.setRulesVersion(2));
+      }
+      generator.appendBlocks(10, ledger);
+
+      AuditReport report = Auditor.audit(createOptions().withMaxPassHeapBytes(maxPassHeapBytes));
+
+      assertThat(report.failures()).isEmpty();
+      assertThat(report.warnings()).isEmpty();
+      assertThat(report.checkpointHeight()).isEqualTo(checkpointHeight);
+      assertThat(report.peerHeights()).isEqualTo(Map.of("backup", chain.getHeight()));
+      assertThat(report.commitHash()).isEqualTo(ledger.get().getHead().commitHash().toHex());
+      assertThat(checkpoint.toFile().list()).hasSize(2);
+    }
+    assertThat(Auditor.audit(createOptions()).flagCounts())
+        .isEqualTo(Auditor.audit(AuditOptions.of(peer)).flagCounts());
+  }
+
+  @Test
+  void needsNoBlockBelowTheCheckpoint() throws Exception {
+    chain.appendEmptyBlocks(200);
+    ledger.catchUp();
+    Auditor.audit(createOptions());
+    ledger.commit(new TestTransaction(1, 210));
+    Files.delete(peer.resolve("data/blocks/00000000000000000001.log"));
+
+    assertThat(Auditor.audit(createOptions()).formatText())
+        .startsWith("Re-validated 1 blocks after the checkpoint at block 200")
+        .endsWith("Audit passed.");
+    assertThat(Auditor.audit(AuditOptions.of(peer)).isPassed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, the ledger here ends at block 1", "2, the chain forks", "3, the chain forks"})
+  void ledgerThatDoesNotExtendTheCheckpointFails(int blockCount, String message) throws Exception {
+    ledger.commit(new TestTransaction(1, 5));
+    ledger.commit(new TestTransaction(2, 5));
+    Auditor.audit(createOptions());
+    TestChain fork = TestChain.createWithRulesVersion(1);
+    fork.appendEmptyBlocks(blockCount);
+    replaceLedger(fork);
+
+    assertThat(Auditor.audit(createOptions()).formatText())
+        .contains(message)
+        .endsWith("Audit failed.");
+  }
+
+  @Test
+  void failedAuditLeavesTheCheckpoint() throws Exception {
+    ledger.commit(new TestTransaction(1, 5));
+    Auditor.audit(createOptions());
+    ledger.commit(new TestTransaction(2, 5).setIdentity("unknown"));
+
+    assertThat(Auditor.audit(createOptions()).isPassed()).isFalse();
+    assertThat(Auditor.audit(createOptions()).isPassed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint", "state"})
+  void damagedCheckpointIsRefused(String namePrefix) throws Exception {
+    ledger.commit(new TestTransaction(1, 5).addWrite("open/a", 1));
+    Auditor.audit(createOptions());
+    Path file = checkpoint.toFile().listFiles((_, name) -> name.startsWith(namePrefix))[0].toPath();
+    byte[] content = Files.readAllBytes(file);
+    content[content.length - 5] ^= 1;
+    Files.write(file, content);
+
+    assertThatThrownBy(() -> Auditor.audit(createOptions()))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("cannot use the checkpoint");
+  }
+}
