@@ -32,6 +32,7 @@ import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.recovery.Recovery;
 import org.wuhollow.peer.reference.OrganizationReferences;
+import org.wuhollow.peer.report.AccessPolicy;
 import org.wuhollow.peer.report.InspectionService;
 import org.wuhollow.peer.session.SessionService;
 import org.wuhollow.peer.snapshot.RecoveryService;
@@ -180,7 +181,12 @@ public final class PeerNode implements AutoCloseable {
     resources.push(sessions);
     InspectionService inspection =
         new InspectionService(
-            context, self.getOrganizationId(), ledger, blocks, ServiceLoader.load(Contract.class));
+            context,
+            self.getOrganizationId(),
+            ledger,
+            blocks,
+            references,
+            ServiceLoader.load(Contract.class));
     resources.push(inspection);
     hotKeys = sessions::describeHotKeys;
     var recoveryService =
@@ -198,8 +204,11 @@ public final class PeerNode implements AutoCloseable {
             inspection,
             recoveryService,
             references.getService());
+    var policy = new AccessPolicy(self.getOrganizationId(), ledger);
     try {
-      resources.push(context.startServer(services.stream().map(serviceDecorator).toList()));
+      resources.push(
+          context.startServer(
+              services.stream().map(serviceDecorator).map(policy::restrictService).toList()));
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }

@@ -227,9 +227,15 @@ class BadInputTest {
           OrderingServiceGrpc.getSubmitMethod().getFullMethodName(),
           request,
           TestCluster.TIMEOUT);
+      var credential =
+          cluster
+              .getDirectory()
+              .loadOrganization("trader1")
+              .signAdminCredential(configuration.getNetworkId());
       var blocks =
           DeliveryServiceGrpc.newBlockingStub(
-                  transport.getChannel(configuration.findNode(PEER).getId()))
+                  credential.attachTo(
+                      transport.getChannel(configuration.findNode("trader1-peer1").getId())))
               .withDeadlineAfter(TestCluster.TIMEOUT)
               .deliverCommitted(DeliverRequest.newBuilder().setStartHeight(1).build());
       ByteString flags =

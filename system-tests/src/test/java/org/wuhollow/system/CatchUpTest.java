@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -113,7 +114,8 @@ class CatchUpTest {
         .assertSuccess();
     processes = cluster.getProcesses();
     genesis = cluster.getDirectory().loadGenesisConfiguration();
-    transport = cluster.getDirectory().loadOrganization("bank1").openTransport(() -> genesis);
+    transport =
+        new Transport(getNode("orderer1").getCredentialFile(), () -> genesis, Clock.systemUTC());
     processes.killNodes(List.of(LIAR));
     liar =
         new ProcessBuilder(

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.protocol.Organization;
 
@@ -87,6 +88,10 @@ public final class OrganizationDirectory {
 
   public SigningKey loadAdminKey() throws IOException {
     return loadIdentityKey(ADMIN_IDENTITY);
+  }
+
+  public ReaderCredential signAdminCredential(Hash networkId) throws IOException {
+    return ReaderCredential.sign(networkId, ADMIN_IDENTITY, loadAdminKey());
   }
 
   public SigningKey loadRecoveryKey() throws IOException {

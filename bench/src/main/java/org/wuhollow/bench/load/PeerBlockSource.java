@@ -13,6 +13,7 @@ import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.transport.OrganizationDirectory;
+import org.wuhollow.transport.ReaderCredential;
 import org.wuhollow.transport.Transport;
 
 /** Streams blocks from one of an organization's own peers, and from the next when a stream ends. */
@@ -21,6 +22,7 @@ final class PeerBlockSource implements BlockSource {
   private static final int MAX_ROUND_COUNT = 3;
 
   private final Transport transport;
+  private final ReaderCredential credential;
   private final List<NodeDefinition> peers;
   private final String organizationName;
   private @Nullable Iterator<StoredBlock> stream;
@@ -31,6 +33,7 @@ final class PeerBlockSource implements BlockSource {
       throws IOException {
     organizationName = organization.getName();
     peers = configuration.getPeers(organization.getOrganizationId(configuration)).reversed();
+    credential = organization.signAdminCredential(configuration.getNetworkId());
     transport = organization.openTransport(() -> configuration);
   }
 
@@ -42,7 +45,7 @@ final class PeerBlockSource implements BlockSource {
         if (stream == null) {
           stream =
               DeliveryServiceGrpc.newBlockingStub(
-                      transport.getChannel(peers.get(peerIndex).getId()))
+                      credential.attachTo(transport.getChannel(peers.get(peerIndex).getId())))
                   .deliverCommitted(DeliverRequest.newBuilder().setStartHeight(nextHeight).build());
         }
         if (stream.hasNext()) {

@@ -3,6 +3,7 @@ package org.wuhollow.cli.chaos;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,8 +27,7 @@ import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.StoredBlock;
-import org.wuhollow.transport.OrganizationDirectory;
-import org.wuhollow.transport.TlsCredential;
+import org.wuhollow.transport.Transport;
 
 /** One run of a schedule, on a preloaded network whose nodes have never run. */
 public final class ChaosRun {
@@ -83,11 +83,8 @@ public final class ChaosRun {
     NetworkConfiguration genesis = directory.loadGenesisConfiguration();
     for (NodeDefinition peer : genesis.getPeers()) {
       Path credentialFile = directory.getNode(peer.getName()).getCredentialFile();
-      OrganizationDirectory organization =
-          directory.loadOrganization(TlsCredential.read(credentialFile).getOrganizationName());
-      probes.add(
-          new PeerProbe(
-              peer, organization.openTransport(() -> genesis), writer.getMarkers(), answers));
+      var transport = new Transport(credentialFile, () -> genesis, Clock.systemUTC());
+      probes.add(new PeerProbe(peer, transport, writer.getMarkers(), answers));
       probes.getLast().start();
     }
   }

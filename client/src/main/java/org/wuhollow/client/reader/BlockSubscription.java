@@ -31,10 +31,13 @@ final class BlockSubscription implements AutoCloseable {
   private final ClientCall<DeliverRequest, StoredBlock> call;
   private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
 
-  BlockSubscription(NodeDefinition peer, ManagedChannel channel, long startHeight) {
+  BlockSubscription(PeerCaller caller, NodeDefinition peer, long startHeight) {
     this.peer = peer;
-    this.channel = channel;
-    call = channel.newCall(DeliveryServiceGrpc.getDeliverCommittedMethod(), CallOptions.DEFAULT);
+    channel = caller.createChannel(peer);
+    call =
+        caller
+            .attachCredential(channel)
+            .newCall(DeliveryServiceGrpc.getDeliverCommittedMethod(), CallOptions.DEFAULT);
     call.start(
         new ClientCall.Listener<>() {
           @Override

@@ -16,6 +16,7 @@ import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.block.StoredTransaction;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.StoredBlock;
 
@@ -26,6 +27,9 @@ import org.wuhollow.protocol.StoredBlock;
  */
 public final class EventStream implements AutoCloseable {
   private static final long STALL_CHECK_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** Lets the peers reach a cursor that came from a faster one, which has since failed. */
+  private static final int CURSOR_CHECK_COUNT = 20;
 
   private final PeerCaller caller;
   private final EventFilter filter;
@@ -39,19 +43,23 @@ public final class EventStream implements AutoCloseable {
   private String lastFailure = "";
   private @Nullable BlockSubscription subscription;
   private boolean isClosed;
+  private boolean isCursorConfirmed;
+  private int denialCount;
 
   EventStream(PeerCaller caller, EventCursor cursor, EventFilter filter) {
     this.caller = caller;
     this.filter = filter;
     returnedCursor = cursor;
     receivedCursor = cursor;
+    checkCursor();
   }
 
   /**
    * Returns the next event. Returns empty after {@code timeout}, and also after a block without a
    * matching event, so that the caller can store the advanced {@link #getCursor}.
    *
-   * @throws LedgerException if the stream is closed, or no peer holds the cursor's block any more
+   * @throws LedgerException if the stream is closed, its identity is revoked, or no peer holds the
+   *     cursor's block
    */
   public Optional<LedgerEvent> pollEvent(Duration timeout) {
     if (pendingEvents.isEmpty()) {
@@ -137,6 +145,8 @@ public final class EventStream implements AutoCloseable {
     }
     receivedCursor = EventCursor.atEndOfBlock(header.height());
     peerIdsWithoutHeight.clear();
+    isCursorConfirmed = true;
+    denialCount = 0;
     failureCount = 0;
     idleNanos = 0;
     return true;
@@ -151,6 +161,10 @@ public final class EventStream implements AutoCloseable {
             + ": "
             + Objects.requireNonNullElse(status.getDescription(), status.getCode().name());
     int peerCount = caller.listPeers(caller.getOrganizationId()).size();
+    // The first round of denials can precede the identity's enrollment at the peers.
+    if (status.getCode() == Status.Code.PERMISSION_DENIED && ++denialCount > peerCount) {
+      throw new LedgerException(ErrorCode.UNAUTHORIZED, lastFailure);
+    }
     if (status.getCode() == Status.Code.OUT_OF_RANGE
         && peerIdsWithoutHeight.add(peer.getId())
         && peerIdsWithoutHeight.size() >= peerCount) {
@@ -172,6 +186,7 @@ public final class EventStream implements AutoCloseable {
     }
     idleNanos = 0;
     failureCount = 0;
+    checkCursor();
     List<NodeDefinition> peers = caller.listPeers(caller.getOrganizationId());
     for (int i = 0; i < peers.size(); i++) {
       if (peers.get(i).getId() != currentPeer.getId()
@@ -184,6 +199,43 @@ public final class EventStream implements AutoCloseable {
     }
   }
 
+  /**
+   * A cursor of another network would silently skip events. Without a ready peer, a later call
+   * decides.
+   */
+  private void checkCursor() {
+    long headHeight = -1;
+    for (int attempt = 0; attempt < CURSOR_CHECK_COUNT && !isCursorConfirmed; attempt++) {
+      for (NodeDefinition peer : caller.listPeers(caller.getOrganizationId())) {
+        headHeight =
+            Math.max(
+                headHeight,
+                caller
+                    .requestHead(peer)
+                    .filter(HeadResponse::getIsCurrent)
+                    .map(PeerCaller::getHeight)
+                    .orElse(-1L));
+        if (headHeight >= receivedCursor.height()) {
+          isCursorConfirmed = true;
+          return;
+        }
+      }
+      if (headHeight < 0) {
+        return;
+      }
+      PeerCaller.sleepBeforeRetry();
+    }
+    if (!isCursorConfirmed) {
+      throw new LedgerException(
+          ErrorCode.INVALID_REQUEST,
+          "cursor "
+              + receivedCursor
+              + " is above the ledger's height, "
+              + headHeight
+              + "; it is from another network, or the organization's peers are behind");
+    }
+  }
+
   private synchronized BlockSubscription openSubscription() {
     if (isClosed) {
       throw new LedgerException(ErrorCode.CLOSED, "the event stream was closed");
@@ -192,8 +244,7 @@ public final class EventStream implements AutoCloseable {
       List<NodeDefinition> peers = caller.listPeers(caller.getOrganizationId());
       peerIndex %= peers.size();
       NodeDefinition peer = peers.get(peerIndex);
-      subscription =
-          new BlockSubscription(peer, caller.createChannel(peer), receivedCursor.getNextHeight());
+      subscription = new BlockSubscription(caller, peer, receivedCursor.getNextHeight());
     }
     return subscription;
   }

@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
@@ -39,10 +40,9 @@ import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.transport.GenesisFile;
 import org.wuhollow.transport.OrganizationDirectory;
-import org.wuhollow.transport.Transport;
 
 /**
- * One organization's access to reports, events, blocks and proofs. It is thread-safe. Its methods
+ * One identity's access to reports, events, blocks and proofs. It is thread-safe. Its methods
  * block, so they suit virtual threads; they fail over between the organization's peers, and throw
  * {@link LedgerException}.
  */
@@ -53,31 +53,69 @@ public final class LedgerReader implements AutoCloseable {
   private final LedgerClient client;
   private final PeerCaller caller;
   private final ByteString genesis;
+  private final Runnable onClose;
 
-  private LedgerReader(LedgerClient client, Transport transport, ByteString genesis) {
+  private LedgerReader(
+      LedgerClient client, PeerCaller caller, ByteString genesis, Runnable onClose) {
     this.client = client;
-    this.caller = new PeerCaller(client, transport);
+    this.caller = caller;
     this.genesis = genesis;
+    this.onClose = onClose;
   }
 
-  /** Opens a reader with the genesis and TLS keys in {@code organizationDirectory}. */
+  /**
+   * Opens a reader for the admin of the organization in {@code organizationDirectory}. If that
+   * lacks the admin key, the reader needs {@link #withIdentity} to read ledger content.
+   */
   public static LedgerReader open(Path organizationDirectory) throws IOException {
     LedgerClient client = LedgerClient.open(organizationDirectory);
     try {
-      OrganizationDirectory directory = OrganizationDirectory.load(organizationDirectory);
-      ByteString genesis =
-          ByteString.copyFrom(
-              Files.readAllBytes(directory.getPath().resolve(GenesisFile.FILE_NAME)));
-      return new LedgerReader(client, directory.openTransport(client::getConfiguration), genesis);
+      LedgerReader reader = open(organizationDirectory, client);
+      return new LedgerReader(
+          client,
+          reader.caller,
+          reader.genesis,
+          () -> {
+            reader.close();
+            client.close();
+          });
     } catch (IOException | RuntimeException e) {
       client.close();
       throw e;
     }
   }
 
-  /** Returns the latest configuration verified so far, which covers every block that was read. */
-  public NetworkConfiguration getConfiguration() {
-    return client.getConfiguration();
+  /** Opens a reader for {@code identity}, which loses all access when it is revoked. */
+  public static LedgerReader open(Path organizationDirectory, ClientIdentity identity)
+      throws IOException {
+    LedgerReader reader = open(organizationDirectory);
+    return new LedgerReader(
+        reader.client, new PeerCaller(reader.caller, identity), reader.genesis, reader.onClose);
+  }
+
+  /**
+   * Like {@link #open(Path)}, but never answers below the height that {@code client} has seen.
+   * Closing the reader leaves {@code client} open.
+   */
+  public static LedgerReader open(Path organizationDirectory, LedgerClient client)
+      throws IOException {
+    OrganizationDirectory directory = OrganizationDirectory.load(organizationDirectory);
+    ByteString genesis =
+        ByteString.copyFrom(Files.readAllBytes(directory.getPath().resolve(GenesisFile.FILE_NAME)));
+    ClientIdentity admin =
+        Files.isReadable(directory.getPath().resolve(OrganizationDirectory.ADMIN_KEY_FILE))
+            ? ClientIdentity.load(organizationDirectory, ClientIdentity.ADMIN_NAME)
+            : null;
+    var caller = new PeerCaller(client, directory.openTransport(client::getConfiguration));
+    return new LedgerReader(
+        client, admin == null ? caller : new PeerCaller(caller, admin), genesis, caller::close);
+  }
+
+  /**
+   * Returns a view that reads as {@code identity} over the same connections, and needs no closing.
+   */
+  public LedgerReader withIdentity(ClientIdentity identity) {
+    return new LedgerReader(client, new PeerCaller(caller, identity), genesis, () -> {});
   }
 
   public Hash getGenesisHash() {
@@ -92,7 +130,10 @@ public final class LedgerReader implements AutoCloseable {
    * {@code progressConsumer} gets a message several times a second while the peer builds an index.
    */
   public ReportPage runReport(ReportQuery query, Consumer<String> progressConsumer) {
-    ReportRequest request = query.toRequest();
+    ReportRequest request =
+        query.toRequest().toBuilder()
+            .setMinHeight(Math.max(query.minHeight(), client.getHeight()))
+            .build();
     ReportResponse response =
         caller.callPeer(
             caller.getOrganizationId(),
@@ -112,7 +153,7 @@ public final class LedgerReader implements AutoCloseable {
     ReferenceRequest request =
         ReferenceRequest.newBuilder()
             .setReference(ByteString.copyFromUtf8(reference))
-            .setMinHeight(minHeight)
+            .setMinHeight(Math.max(minHeight, client.getHeight()))
             .build();
     ReferenceResponse response =
         caller.callOwnPeer(
@@ -122,19 +163,21 @@ public final class LedgerReader implements AutoCloseable {
     TransactionStatus status = response.getStatus();
     return new ReferenceStatus(
         response.getHeight(),
-        response.hasStatus()
+        status.getFlag() == ValidityFlag.VALID
             ? Optional.of(
                 new ReferenceStatus.Commit(
                     Hash.fromBytes(status.getTransactionId()),
                     status.getHeight(),
                     status.getIndex()))
-            : Optional.empty());
+            : Optional.empty(),
+        response.hasStatus() ? Optional.of(status.getFlag()) : Optional.empty());
   }
 
   /** Returns the height of a ready peer of this organization. */
   public long fetchHeight() {
+    long minHeight = client.getHeight();
     return caller.callOwnPeer(
-        DEFAULT_TIMEOUT, (_, channel, timeout) -> fetchReadyHeight(channel, timeout));
+        DEFAULT_TIMEOUT, (_, channel, timeout) -> fetchReadyHeight(channel, timeout, minHeight));
   }
 
   /**
@@ -229,7 +272,7 @@ public final class LedgerReader implements AutoCloseable {
 
   @Override
   public void close() {
-    caller.close();
+    onClose.run();
   }
 
   private BlockView fetchBlock(long height) {
@@ -276,9 +319,9 @@ public final class LedgerReader implements AutoCloseable {
             .orElse(""));
   }
 
-  private static long fetchReadyHeight(Channel channel, Duration timeout) {
+  private static long fetchReadyHeight(Channel channel, Duration timeout, long minHeight) {
     HeadResponse response = PeerCaller.requestHead(channel, timeout);
-    if (!response.getIsCurrent()) {
+    if (!response.getIsCurrent() || PeerCaller.getHeight(response) < minHeight) {
       throw Status.UNAVAILABLE
           .withDescription("the peer is catching up with the network")
           .asRuntimeException();

@@ -12,7 +12,10 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
@@ -23,6 +26,7 @@ import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.InspectionServiceGrpc;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.transport.ReaderCredential;
 import org.wuhollow.transport.Transport;
 
 /** Makes blocking calls to an organization's peers, with failover. Thread-safe. */
@@ -40,13 +44,39 @@ final class PeerCaller {
   private final Transport transport;
 
   /** Calls stay with a peer until it fails, so that only one has to build its indexes. */
-  private final Map<Integer, Integer> peerIndexesByOrganization = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> peerIndexesByOrganization;
 
-  private volatile boolean isClosed;
+  private final AtomicBoolean isClosed;
+  private final @Nullable ReaderCredential credential;
 
   PeerCaller(LedgerClient client, Transport transport) {
     this.client = client;
     this.transport = transport;
+    peerIndexesByOrganization = new ConcurrentHashMap<>();
+    isClosed = new AtomicBoolean();
+    credential = null;
+  }
+
+  /** Shares everything with {@code parent} but the identity. */
+  PeerCaller(PeerCaller parent, ClientIdentity identity) {
+    client = parent.client;
+    transport = parent.transport;
+    peerIndexesByOrganization = parent.peerIndexesByOrganization;
+    isClosed = parent.isClosed;
+    credential =
+        ReaderCredential.sign(
+            client.getConfiguration().getNetworkId(), identity.name(), identity.signingKey());
+  }
+
+  /** Returns the channel to the own peer that answered last. */
+  Channel getOwnChannel() {
+    List<NodeDefinition> peers = listPeers(getOrganizationId());
+    int peerIndex = peerIndexesByOrganization.getOrDefault(getOrganizationId(), 0) % peers.size();
+    return attachCredential(transport.getChannel(peers.get(peerIndex).getId()));
+  }
+
+  Channel attachCredential(Channel channel) {
+    return credential == null ? channel : credential.attachTo(channel);
   }
 
   int getOrganizationId() {
@@ -64,7 +94,7 @@ final class PeerCaller {
   }
 
   List<NodeDefinition> listPeers(int organizationId) {
-    if (isClosed) {
+    if (isClosed.get()) {
       throw new LedgerException(ErrorCode.CLOSED, "the reader was closed");
     }
     List<NodeDefinition> peers = client.getConfiguration().getPeers(organizationId);
@@ -84,11 +114,15 @@ final class PeerCaller {
     return callPeer(getOrganizationId(), timeout, _ -> {}, attempt);
   }
 
-  /** {@code progressConsumer} gets the messages of a peer that builds an index. */
+  /**
+   * For another organization's peer, {@code attempt} gets the channel to an own peer, which relays.
+   * {@code progressConsumer} gets the messages of a peer that builds an index.
+   */
   <T> T callPeer(
       int organizationId, Duration timeout, Consumer<String> progressConsumer, Attempt<T> attempt) {
     long startNanos = System.nanoTime();
     String lastFailure = "no peer has answered";
+    boolean hasCaughtUp = false;
     for (long remainingMs = timeout.toMillis();
         remainingMs > 0;
         remainingMs = timeout.minusNanos(System.nanoTime() - startNanos).toMillis()) {
@@ -98,7 +132,9 @@ final class PeerCaller {
       try {
         return attempt.call(
             peer,
-            transport.getChannel(peer.getId()),
+            organizationId == getOrganizationId()
+                ? attachCredential(transport.getChannel(peer.getId()))
+                : getOwnChannel(),
             Duration.ofMillis(Math.min(remainingMs, MAX_ATTEMPT_MS)));
       } catch (StatusRuntimeException e) {
         Status status = e.getStatus();
@@ -112,7 +148,14 @@ final class PeerCaller {
           case INVALID_ARGUMENT ->
               throw new LedgerException(ErrorCode.INVALID_REQUEST, description);
           case FAILED_PRECONDITION -> throw new LedgerException(ErrorCode.REJECTED, description);
-          case PERMISSION_DENIED -> throw new LedgerException(ErrorCode.UNAUTHORIZED, lastFailure);
+          case PERMISSION_DENIED -> {
+            if (hasCaughtUp) {
+              throw new LedgerException(ErrorCode.UNAUTHORIZED, lastFailure);
+            }
+            // A peer that is behind may not know of the identity's enrollment.
+            hasCaughtUp = hasClientHeight(peer);
+            peerIndexesByOrganization.put(organizationId, hasCaughtUp ? peerIndex : peerIndex + 1);
+          }
           case ABORTED -> progressConsumer.accept(lastFailure);
           default -> peerIndexesByOrganization.put(organizationId, peerIndex + 1);
         }
@@ -121,6 +164,11 @@ final class PeerCaller {
     }
     throw new LedgerException(
         ErrorCode.UNAVAILABLE, "timed out after " + timeout.toMillis() + " ms: " + lastFailure);
+  }
+
+  boolean hasClientHeight(NodeDefinition peer) {
+    long minHeight = client.getHeight();
+    return requestHead(peer).filter(head -> getHeight(head) >= minHeight).isPresent();
   }
 
   /** Asks one node, once. Returns empty if it does not answer. */
@@ -134,9 +182,8 @@ final class PeerCaller {
   }
 
   void close() {
-    isClosed = true;
+    isClosed.set(true);
     transport.close();
-    client.close();
   }
 
   static HeadResponse requestHead(Channel channel, Duration timeout) {

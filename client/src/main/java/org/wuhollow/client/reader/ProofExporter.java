@@ -117,7 +117,13 @@ final class ProofExporter {
         timeout,
         _ -> {},
         (peer, channel, attemptTimeout) -> {
-          Attestation attestation = PeerCaller.createStub(channel, attemptTimeout).attest(request);
+          Attestation attestation =
+              PeerCaller.createStub(channel, attemptTimeout)
+                  .attest(
+                      request.toBuilder()
+                          .setSignerId(
+                              organizationId == caller.getOrganizationId() ? 0 : peer.getId())
+                          .build());
           if (configuration.findPeer(peer.getId()) == null
               || !configuration
                   .getNodeKey(peer.getId())

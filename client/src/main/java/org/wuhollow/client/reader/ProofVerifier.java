@@ -2,6 +2,7 @@ package org.wuhollow.client.reader;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -57,8 +58,10 @@ public final class ProofVerifier {
           "its genesis has the hash " + actualHash.toHex() + ", not " + genesisHash.toHex());
     }
     NetworkConfiguration configuration = NetworkConfiguration.fromGenesis(file.genesis());
+    List<NetworkConfiguration> configurations = new ArrayList<>(List.of(configuration));
     for (ByteString update : file.configurationUpdates()) {
       configuration = configuration.applyUpdate(update);
+      configurations.add(configuration);
     }
     List<String> signers = verifySignatures(file, configuration);
     Statement statement = Statement.parseFrom(file.statement());
@@ -67,6 +70,10 @@ public final class ProofVerifier {
           "the statement is not of configuration "
               + configuration.getNumber()
               + ", the last one in the file");
+    }
+    if (statement.getTransaction().hasChain()) {
+      new AuthorizationVerifier(genesisHash, statement.getTransaction(), configurations)
+          .verifyChain();
     }
     return new VerifiedProof(
         configuration.getGenesis().getNetworkName(),

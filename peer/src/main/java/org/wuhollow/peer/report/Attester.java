@@ -23,9 +23,12 @@ import org.wuhollow.protocol.StoredBlock;
 final class Attester {
   private final BlockSource blocks;
   private final ReportRunner runner;
+  private final AuthorizationReader authorizations;
   private final SigningKey signingKey;
 
-  Attester(BlockSource blocks, ReportRunner runner, SigningKey signingKey) {
+  Attester(
+      BlockSource blocks, ReportRunner runner, InitialValues initialValues, SigningKey signingKey) {
+    authorizations = new AuthorizationReader(blocks, initialValues);
     this.blocks = blocks;
     this.runner = runner;
     this.signingKey = signingKey;
@@ -64,7 +67,7 @@ final class Attester {
     }
     switch (request.getSubjectCase()) {
       case TRANSACTION_INDEX ->
-          statement.setTransaction(describeTransaction(configuration, block, request));
+          statement.setTransaction(describeTransaction(snapshot, block, request));
       case REPORT ->
           statement.setReport(
               Statement.ReportAnswer.newBuilder()
@@ -86,7 +89,8 @@ final class Attester {
   }
 
   private Statement.ValidTransaction describeTransaction(
-      NetworkConfiguration configuration, StoredBlock block, AttestationRequest request) {
+      LedgerSnapshot snapshot, StoredBlock block, AttestationRequest request) {
+    NetworkConfiguration configuration = snapshot.getConfiguration();
     BundleEntry.Transaction entry =
         HistoricalState.findValidEntry(block, request.getTransactionIndex());
     if (entry == null) {
@@ -114,6 +118,7 @@ final class Attester {
         .setSalt(entry.salt())
         .setProposal(entry.proposal())
         .setResult(entry.result())
+        .setChain(authorizations.readChain(snapshot, block, request.getTransactionIndex(), entry))
         .build();
   }
 

@@ -18,8 +18,6 @@ import org.slf4j.LoggerFactory;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.core.transaction.Proposal;
-import org.wuhollow.core.transaction.StateKeys;
-import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.index.BlockSource;
@@ -28,18 +26,19 @@ import org.wuhollow.peer.index.IndexEnvironment;
 import org.wuhollow.peer.index.IndexNotReadyException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.peer.reference.ReferenceChecker;
 import org.wuhollow.protocol.Attestation;
 import org.wuhollow.protocol.AttestationRequest;
 import org.wuhollow.protocol.ConfigurationRequest;
 import org.wuhollow.protocol.ConfigurationResponse;
+import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.InspectionServiceGrpc;
 import org.wuhollow.protocol.ReferenceRequest;
 import org.wuhollow.protocol.ReferenceResponse;
 import org.wuhollow.protocol.ReportRequest;
 import org.wuhollow.protocol.ReportResponse;
-import org.wuhollow.protocol.TransactionStatus;
-import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.transport.CallerIdentity;
+import org.wuhollow.transport.Transport;
 
 /** Serves reports, references and attestations. Its threads exist only while it is in use. */
 public final class InspectionService extends InspectionServiceGrpc.InspectionServiceImplBase
@@ -47,6 +46,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
   private static final Logger LOG = LoggerFactory.getLogger(InspectionService.class);
 
   private static final int MAX_REQUEST_BYTES = 4_096;
+  private static final int MAX_RELAYED_BYTES = 8 << 20;
   private static final int MAX_OWN_OPEN_CALLS = 256;
   private static final int MAX_FOREIGN_OPEN_CALLS = 8;
   private static final int MAX_UPDATES_PER_RESPONSE = 8;
@@ -56,6 +56,8 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
 
   private final int organizationId;
   private final LedgerView ledger;
+  private final ReferenceChecker references;
+  private final Transport transport;
   private final InitialValues initialValues;
   private final ReportRunner runner;
   private final Attester attester;
@@ -70,9 +72,12 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
       int organizationId,
       LedgerView ledger,
       BlockSource blocks,
+      ReferenceChecker references,
       Iterable<Contract> contracts) {
     this.organizationId = organizationId;
     this.ledger = ledger;
+    this.references = references;
+    transport = context.getTransport();
     int runPostingCount =
         Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_POSTING, 50_000, 1_000_000);
     var environment =
@@ -90,7 +95,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
             builder,
             () -> isClosed);
     runner = new ReportRunner(environment, initialValues, contracts, context.getClock());
-    attester = new Attester(blocks, runner, context.getSigningKey());
+    attester = new Attester(blocks, runner, initialValues, context.getSigningKey());
   }
 
   @Override
@@ -117,6 +122,10 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
 
   @Override
   public void attest(AttestationRequest request, StreamObserver<Attestation> responses) {
+    if (request.getSignerId() != 0) {
+      relayAttestation(request, responses);
+      return;
+    }
     startCall(
         lookupExecutor,
         request.getSerializedSize(),
@@ -164,17 +173,29 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
     ReportRunner.requireHeight(snapshot, request.getMinHeight());
     ReferenceResponse.Builder response =
         ReferenceResponse.newBuilder().setHeight(snapshot.getHeight());
-    var entry = snapshot.get(StateKeys.createReferenceKey(organizationId, request.getReference()));
-    if (entry != null) {
-      response
-          .getStatusBuilder()
-          .setTransactionId(entry.value())
-          .setState(TransactionStatus.State.DECIDED)
-          .setFlag(ValidityFlag.VALID)
-          .setHeight(Versions.getHeight(entry.version()))
-          .setIndex(Versions.getTransactionIndex(entry.version()));
+    Failure failure =
+        references.checkReference(
+            Proposal.createReferenceCall(
+                organizationId, Proposal.ADMIN_IDENTITY, request.getReference(), 0, 0, 0),
+            snapshot.getHeight());
+    if (failure != null && !failure.hasReferenceHolder()) {
+      throw Status.UNAVAILABLE.withDescription(failure.getMessage()).asRuntimeException();
+    } else if (failure != null) {
+      response.setStatus(failure.getReferenceHolder());
     }
     return response.build();
+  }
+
+  /** The relayed call inherits the deadline and the cancellation of the current one. */
+  private void relayAttestation(AttestationRequest request, StreamObserver<Attestation> responses) {
+    if (transport.getConfiguration().findPeer(request.getSignerId()) == null) {
+      sendError(
+          responses, Status.UNAVAILABLE, "signer_id " + request.getSignerId() + " is not a peer");
+    } else if (checkOwnCaller(responses)) {
+      InspectionServiceGrpc.newStub(transport.getChannel(request.getSignerId()))
+          .withMaxInboundMessageSize(MAX_RELAYED_BYTES)
+          .attest(request.toBuilder().clearSignerId().build(), responses);
+    }
   }
 
   private boolean checkOwnCaller(StreamObserver<?> responses) {

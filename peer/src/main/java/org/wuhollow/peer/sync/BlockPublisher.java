@@ -26,6 +26,21 @@ final class BlockPublisher<T extends MessageLite> {
   /** Covers the children that one organization can have here, also after failures. */
   static final int MAX_STREAMS_PER_ORGANIZATION = 32;
 
+  /**
+   * For the event streams of the peer's own clients, and as many again for their reads of ranges.
+   */
+  private static final int MAX_CLIENT_STREAMS = 512;
+
+  /** Streams that share one limit. */
+  private record Account(int organizationId, boolean isNode, boolean isClientRange) {
+    static Account of(CallerIdentity caller, DeliverRequest request) {
+      return new Account(
+          caller.organizationId(),
+          caller.isNode(),
+          !caller.isNode() && request.getEndHeight() != 0);
+    }
+  }
+
   private final Ledger ledger;
   private final HistoryReader history;
   private final RecentBlocks<T> recentBlocks;
@@ -63,7 +78,7 @@ final class BlockPublisher<T extends MessageLite> {
       responses.onError(status.asRuntimeException());
       return;
     }
-    var subscription = new Subscription(caller.organizationId(), request, responses);
+    var subscription = new Subscription(Account.of(caller, request), request, responses);
     subscriptions.add(subscription);
     subscription.sendBlocks();
   }
@@ -84,11 +99,9 @@ final class BlockPublisher<T extends MessageLite> {
               startHeight,
               ledger.getFirstHeight()));
     }
-    long streamCount =
-        subscriptions.stream()
-            .filter(open -> open.organizationId == caller.organizationId())
-            .count();
-    if (streamCount >= MAX_STREAMS_PER_ORGANIZATION) {
+    Account account = Account.of(caller, request);
+    long streamCount = subscriptions.stream().filter(open -> open.account.equals(account)).count();
+    if (streamCount >= (caller.isNode() ? MAX_STREAMS_PER_ORGANIZATION : MAX_CLIENT_STREAMS)) {
       return Status.RESOURCE_EXHAUSTED.withDescription(
           "the organization has " + streamCount + " block streams at this peer; close one first");
     }
@@ -96,14 +109,14 @@ final class BlockPublisher<T extends MessageLite> {
   }
 
   private final class Subscription {
-    private final int organizationId;
+    private final Account account;
     private final long endHeight;
     private final StreamWriter<T> writer;
     private long nextHeight;
     private boolean isReadingHistory;
 
-    Subscription(int organizationId, DeliverRequest request, StreamObserver<T> responses) {
-      this.organizationId = organizationId;
+    Subscription(Account account, DeliverRequest request, StreamObserver<T> responses) {
+      this.account = account;
       this.nextHeight = request.getStartHeight();
       this.endHeight = request.getEndHeight();
       this.writer = StreamWriter.forServer(responses, 0, () -> subscriptions.remove(this));

@@ -1,0 +1,149 @@
+package org.wuhollow.peer.report;
+
+import io.grpc.BindableService;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
+import io.grpc.Status;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.peer.endorse.Credential;
+import org.wuhollow.peer.endorse.CredentialStore;
+import org.wuhollow.peer.endorse.RequestFailure;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.InspectionServiceGrpc;
+import org.wuhollow.protocol.SessionServiceGrpc;
+import org.wuhollow.transport.Budget;
+import org.wuhollow.transport.CallerIdentity;
+import org.wuhollow.transport.ReaderCredential;
+
+/**
+ * Lets only nodes, and the enrolled identities of the peer's own organization, read the ledger. A
+ * revoked identity still has its organization's TLS key. Its open streams end at their next
+ * message.
+ */
+public final class AccessPolicy implements ServerInterceptor {
+  private static final int CACHE_BYTES = 4 << 20;
+
+  /** A session authenticates each proposal and query. The others return no ledger content. */
+  private static final Set<String> UNRESTRICTED_METHODS =
+      Set.of(
+          SessionServiceGrpc.getOpenSessionMethod().getFullMethodName(),
+          DeliveryServiceGrpc.getGetHeadMethod().getFullMethodName(),
+          InspectionServiceGrpc.getListConfigurationUpdatesMethod().getFullMethodName());
+
+  private final int organizationId;
+  private final LedgerView ledger;
+  private final CredentialStore credentials = new CredentialStore(new Budget(CACHE_BYTES));
+
+  public AccessPolicy(int organizationId, LedgerView ledger) {
+    this.organizationId = organizationId;
+    this.ledger = ledger;
+  }
+
+  public BindableService restrictService(BindableService service) {
+    return () -> ServerInterceptors.intercept(service, this);
+  }
+
+  @Override
+  public <I, O> ServerCall.Listener<I> interceptCall(
+      ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
+    CallerIdentity caller = CallerIdentity.getCurrent();
+    if (caller.isNode()
+        || UNRESTRICTED_METHODS.contains(call.getMethodDescriptor().getFullMethodName())) {
+      return next.startCall(call, headers);
+    }
+    ReaderCredential reader = ReaderCredential.fromHeaders(headers);
+    if (reader == null || caller.organizationId() != organizationId) {
+      call.close(
+          Status.PERMISSION_DENIED.withDescription(
+              "a peer serves the ledger only to nodes and to identities of its own organization"),
+          new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    var readerCall = new ReaderCall<>(call, reader);
+    if (!readerCall.checkAccess()) {
+      return new ServerCall.Listener<>() {};
+    }
+    return new SimpleForwardingServerCallListener<>(next.startCall(readerCall, headers)) {
+      @Override
+      public void onComplete() {
+        // The service did not end a denied call, so it has to learn of the end as a cancellation.
+        if (readerCall.isDenied) {
+          super.onCancel();
+        } else {
+          super.onComplete();
+        }
+      }
+    };
+  }
+
+  private final class ReaderCall<I, O> extends SimpleForwardingServerCall<I, O> {
+    private final ReaderCredential reader;
+    private @Nullable Credential verified;
+    private volatile boolean isDenied;
+
+    ReaderCall(ServerCall<I, O> call, ReaderCredential reader) {
+      super(call);
+      this.reader = reader;
+    }
+
+    @Override
+    public void sendMessage(O message) {
+      if (checkAccess()) {
+        super.sendMessage(message);
+      }
+    }
+
+    @Override
+    public void close(Status status, Metadata trailers) {
+      if (!isDenied) {
+        super.close(status, trailers);
+      }
+    }
+
+    /** Ends the call, and returns false, unless the identity may read now. */
+    boolean checkAccess() {
+      Status status = isDenied ? Status.PERMISSION_DENIED : verifyReader();
+      if (!status.isOk()) {
+        boolean wasDenied = isDenied;
+        isDenied = true;
+        if (!wasDenied) {
+          super.close(status, new Metadata());
+        }
+      }
+      return status.isOk();
+    }
+
+    private Status verifyReader() {
+      // A peer that is behind may not know of a revocation.
+      if (!ledger.isReady()) {
+        return Status.UNAVAILABLE.withDescription("the peer is catching up with the network");
+      }
+      try (LedgerSnapshot snapshot = ledger.acquireSnapshot()) {
+        Credential current =
+            credentials.loadCredential(snapshot, organizationId, reader.identity());
+        if (!current.equals(verified)
+            && !current.hasSigned(
+                SignatureDomain.READER,
+                snapshot.getConfiguration().getNetworkId(),
+                reader.getPayload(),
+                reader.signature())) {
+          return Status.PERMISSION_DENIED.withDescription(
+              "identity " + reader.identity() + " is enrolled with another key");
+        }
+        verified = current;
+        return Status.OK;
+      } catch (RequestFailure e) {
+        return Status.PERMISSION_DENIED.withDescription(e.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,272 @@
+package org.wuhollow.system.faulty;
+
+import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.MerkleProof;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.transaction.Authorization;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Endorsement;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.protocol.ClientRecord;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.EndorseRequest;
+import org.wuhollow.protocol.FunctionDefinition;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.OrderingServiceGrpc;
+import org.wuhollow.protocol.QueryRequest;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionServiceGrpc;
+import org.wuhollow.protocol.SignedProposal;
+import org.wuhollow.protocol.SignedQuery;
+import org.wuhollow.protocol.SubmitRequest;
+import org.wuhollow.transport.OrganizationDirectory;
+import org.wuhollow.transport.Transport;
+
+/** Builds and sends, with one member's keys, messages that the SDK never sends. Thread-safe. */
+final class MemberClient implements AutoCloseable {
+  private static final int ITEMS_PER_REQUEST = 200;
+  private static final int LARGE_RECORD_ROLE_COUNT = 31_000;
+  private static final Duration SIGNING_INTERVAL = Duration.ofSeconds(2);
+
+  private final NetworkConfiguration configuration;
+  private final int organizationId;
+  private final int peerId;
+  private final SigningKey adminKey;
+  private final SigningKey peerKey;
+  private final Transport clientTransport;
+  private final Transport nodeTransport;
+  private final Supplier<EndorseRequest> proposals;
+  private final Supplier<EndorseRequest> largeIdentityProposals;
+  private final AtomicInteger largeIdentityCount = new AtomicInteger();
+  private volatile long height;
+
+  /** An empty {@code call} stands for the enrollment of an identity. */
+  MemberClient(Path organizationPath, Path peerPath, String call) throws IOException {
+    OrganizationDirectory organization = OrganizationDirectory.load(organizationPath);
+    var peer = new NodeDirectory(peerPath);
+    configuration = organization.loadGenesisConfiguration();
+    organizationId = organization.getOrganizationId(configuration);
+    adminKey = organization.loadAdminKey();
+    peerKey = peer.loadSigningKey();
+    peerId = peer.loadSettings().nodeId();
+    clientTransport = organization.openTransport(() -> configuration);
+    nodeTransport = new Transport(peer.getCredentialFile(), () -> configuration, Clock.systemUTC());
+    String enrollment = "enroll name=unused public_key=" + adminKey.getVerifyingKey().toHex();
+    proposals =
+        cacheRequest(
+            index ->
+                call.isEmpty()
+                    ? encodeCall("admin", "identity", enrollment, "")
+                    : encodeCall("admin", "grain", call, "claim" + index));
+    largeIdentityProposals =
+        cacheRequest(index -> encodeCall("large" + index, "identity", enrollment, ""));
+  }
+
+  NetworkConfiguration getConfiguration() {
+    return configuration;
+  }
+
+  int getOrganizationId() {
+    return organizationId;
+  }
+
+  ManagedChannel createClientChannel(NodeDefinition node) {
+    return clientTransport.createChannel(node.getId());
+  }
+
+  ManagedChannel createNodeChannel(NodeDefinition node) {
+    return nodeTransport.createChannel(node.getId());
+  }
+
+  /** Returns valid proposals, which are never submitted. */
+  EndorseRequest getProposals() {
+    return proposals.get();
+  }
+
+  /** Sends {@code count} copies of {@code request} at once, and then reads their responses. */
+  void sendRequests(NodeDefinition peer, SessionRequest.Builder request, int count)
+      throws StatusException, InterruptedException {
+    SessionRequest message = request.build();
+    var session =
+        SessionServiceGrpc.newBlockingV2Stub(clientTransport.getChannel(peer.getId()))
+            .openSession();
+    try {
+      for (int index = 0; index < count; index++) {
+        var _ = session.write(message);
+      }
+      for (int index = 0; index < count && session.hasNext(); index++) {
+        height = Math.max(height, session.read().getHeight());
+      }
+    } finally {
+      session.cancel("the round has ended", null);
+    }
+  }
+
+  QueryRequest signQueries() {
+    ByteString query =
+        encodeCall("admin", "grain", "list_receipts warehouse=warehouse1 limit=1000", "");
+    SignedQuery signed =
+        SignedQuery.newBuilder()
+            .setQuery(query)
+            .setSignature(adminKey.sign(SignatureDomain.QUERY, configuration.getNetworkId(), query))
+            .build();
+    return QueryRequest.newBuilder()
+        .addAllQueries(Collections.nCopies(ITEMS_PER_REQUEST, signed))
+        .build();
+  }
+
+  /** Commits one more identity record of 250 KB, and returns a proposal of each such identity. */
+  EndorseRequest signAsLargeIdentities() throws StatusException, InterruptedException {
+    int index = largeIdentityCount.getAndIncrement();
+    if (index < ITEMS_PER_REQUEST) {
+      int ordererId = configuration.getOrderers().getFirst().getId();
+      var call =
+          OrderingServiceGrpc.newBlockingV2Stub(clientTransport.getChannel(ordererId)).submit();
+      try {
+        ByteString bundle = forgeLargeIdentity("large" + index).encode();
+        var _ = call.write(SubmitRequest.newBuilder().setRequestId(1).setBundle(bundle).build());
+        var _ = call.read();
+      } finally {
+        call.cancel("the bundle is sent", null);
+      }
+    }
+    return largeIdentityProposals.get();
+  }
+
+  @Override
+  public void close() {
+    clientTransport.close();
+    nodeTransport.close();
+  }
+
+  /** The member alone guards its identities, so its own peer's key is enough. */
+  private Bundle forgeLargeIdentity(String identity) {
+    ClientRecord.Builder record =
+        ClientRecord.newBuilder().setPublicKey(adminKey.getVerifyingKey().getBytes());
+    IntStream.range(0, LARGE_RECORD_ROLE_COUNT).forEach(role -> record.addRoles("r" + role));
+    var write =
+        new KeyEntry(
+            StateKeys.createIdentityKey(organizationId, identity),
+            KeyEntry.NOT_READ,
+            new Change.Write(record.addRoles(identity).build().toByteString(), null));
+    var result =
+        new TransactionResult(
+            1,
+            0,
+            OrganizationSet.of(organizationId),
+            List.of(write),
+            List.of(),
+            List.of(),
+            ByteString.EMPTY);
+    BundleEntry.Transaction entry =
+        signEntry(encodeCall("admin", "identity", "enroll", ""), result.encode());
+    Hash networkId = configuration.getNetworkId();
+    Hash leafHash =
+        BundleEntry.computeLeafHash(
+            entry.computeId(networkId), entry.authorization(), entry.result());
+    ByteString signature =
+        peerKey.sign(
+            SignatureDomain.ENDORSEMENT_ROOT,
+            networkId,
+            Endorsement.computeSubsetDigest(List.of(leafHash)));
+    return new Bundle(
+        List.of(entry),
+        List.of(
+            new Endorsement(
+                peerId,
+                BitSet.valueOf(new long[] {1}),
+                new MerkleProof(0, 1, ByteString.EMPTY),
+                signature)));
+  }
+
+  private Supplier<EndorseRequest> cacheRequest(IntFunction<ByteString> proposalFactory) {
+    return Suppliers.memoizeWithExpiration(
+            () ->
+                EndorseRequest.newBuilder()
+                    .addAllProposals(
+                        IntStream.range(0, ITEMS_PER_REQUEST)
+                            .mapToObj(proposalFactory)
+                            .map(this::signProposal)
+                            .toList())
+                    .build(),
+            SIGNING_INTERVAL)
+        ::get;
+  }
+
+  private SignedProposal signProposal(ByteString proposal) {
+    BundleEntry.Transaction entry = signEntry(proposal, ByteString.EMPTY);
+    return SignedProposal.newBuilder()
+        .setNonce(Proposal.computeNonce(entry.salt()).toByteString())
+        .setProposal(proposal)
+        .setSignature(((Authorization.Direct) entry.authorization()).signature())
+        .build();
+  }
+
+  private BundleEntry.Transaction signEntry(ByteString proposal, ByteString result) {
+    byte[] saltBytes = new byte[Proposal.SALT_BYTES];
+    ThreadLocalRandom.current().nextBytes(saltBytes);
+    ByteString salt = ByteString.copyFrom(saltBytes);
+    Hash networkId = configuration.getNetworkId();
+    Hash id = Proposal.computeTransactionId(networkId, Proposal.computeNonce(salt), proposal);
+    return new BundleEntry.Transaction(
+        salt, proposal, adminKey.sign(SignatureDomain.PROPOSAL, networkId, id), result);
+  }
+
+  private ByteString encodeCall(
+      String identity, String contractName, String call, String reference) {
+    List<String> words = List.of(call.split(" ", -1));
+    Map<String, ByteString> arguments = new HashMap<>();
+    for (String word : words.subList(1, words.size())) {
+      String[] parts = word.split("=", 2);
+      arguments.put(parts[0], ByteString.copyFromUtf8(parts[1]));
+    }
+    ContractDefinition contract = configuration.findContract(contractName);
+    int functionId =
+        contract.getFunctionsList().stream()
+            .map(FunctionDefinition::getName)
+            .toList()
+            .indexOf(words.getFirst());
+    long knownHeight = height;
+    return new Proposal(
+            organizationId,
+            identity,
+            contract.getId(),
+            functionId,
+            contract.getFunctions(functionId).getParameterNamesList().stream()
+                .map(name -> Optional.ofNullable(arguments.get(name)))
+                .toList(),
+            ByteString.copyFromUtf8(reference),
+            System.currentTimeMillis(),
+            knownHeight + configuration.getLimits().getExpiryWindowBlocks() / 2,
+            reference.isEmpty() ? Proposal.UNCHECKED : knownHeight)
+        .encode();
+  }
+}
