@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.OrganizationNames;
 import org.wuhollow.contract.RecordFormatter;
+import org.wuhollow.contract.report.CommittedEffects;
 
 class ReportsTest extends GrainTestBase {
   private static final String NO_ROWS = "{\"rows\":[]}";
@@ -116,5 +121,29 @@ class ReportsTest extends GrainTestBase {
             "insufficient funds in account main (USD) of member1 at member3: it cannot change by -1.00 USD");
     assertThat(formatter.formatValue(RECEIPT_KEY, new byte[] {1}, names)).isEmpty();
     assertThat(formatter.formatDelta("account/3", 1, names)).isEmpty();
+  }
+
+  @Test
+  void attestsOnlyATransactionThatChangedWhatItsArgumentsName() {
+    String deposit = "deposit_cash owner=buyer account=main amount=1";
+    checkEffects(bank, deposit, Set.of(3, 4), "account/4/3/USD/main");
+    assertThatThrownBy(() -> checkEffects(bank, deposit, Set.of(1, 4, 7)))
+        .hasMessage("it did not change account/4/3/USD/main");
+    assertThatThrownBy(() -> checkEffects(bank, deposit, Set.of(1, 4, 7), "account/4/4/USD/main"))
+        .hasMessageContaining("did not change");
+    assertThatThrownBy(
+            () ->
+                checkEffects(
+                    seller, "transfer_receipt to=buyer" + RECEIPT, Set.of(1, 2, 4), RECEIPT_KEY))
+        .hasMessage("it lacks the endorsement of buyer");
+  }
+
+  private void checkEffects(
+      Caller caller, String command, Set<Integer> endorserIds, String... changedKeys) {
+    String[] words = command.split(" ", -1);
+    harness.checkEffects(
+        caller,
+        new CommittedEffects(words[0], List.of(changedKeys), endorserIds),
+        Arrays.copyOfRange(words, 1, words.length));
   }
 }

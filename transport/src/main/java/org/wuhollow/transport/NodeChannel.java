@@ -22,7 +22,8 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import java.net.SocketAddress;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -85,13 +86,13 @@ final class NodeChannel extends ManagedChannel {
   }
 
   /**
-   * A node whose host gRPC would refuse gets a channel on which every call fails as unavailable.
+   * gRPC throws on an invalid host. No server can have port 0, so such a node is just unavailable.
    */
   private static NettyChannelBuilder createBuilder(NodeDefinition node) {
     return HostNames.isValid(node.getHost())
         ? NettyChannelBuilder.forAddress(node.getHost(), node.getPort())
-        : NettyChannelBuilder.forAddress(new InvalidAddress(node.getHost()))
-            .overrideAuthority("invalid");
+        : NettyChannelBuilder.forAddress(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
   }
 
   /**
@@ -260,22 +261,6 @@ final class NodeChannel extends ManagedChannel {
                 delegate.newCall(PROBE, options.withStreamTracerFactory(tracerFactory)),
                 Empty.getDefaultInstance());
       }
-    }
-  }
-
-  /** No socket supports this type, so a connection attempt fails without a name look-up. */
-  private static final class InvalidAddress extends SocketAddress {
-    private static final long serialVersionUID = 1;
-
-    private final String host;
-
-    InvalidAddress(String host) {
-      this.host = host;
-    }
-
-    @Override
-    public String toString() {
-      return "invalid host '" + host + "'";
     }
   }
 }

@@ -109,6 +109,19 @@ class TransportTest {
   }
 
   @Test
+  void invalidHostMakesOnlyItsNodeUnavailable() throws IOException {
+    Genesis.Builder genesis = configuration.getGenesis().toBuilder();
+    genesis.getConfigurationBuilder().getPeersBuilder(0).setHost("grain_node_1");
+    configuration = NetworkConfiguration.fromGenesis(genesis.build().toByteString());
+    startServer(issueNode(north, "orderer1"));
+    Transport transport = openTransport(issueNode(south, "south-peer1"));
+
+    assertThatThrownBy(() -> getIdentity(transport.getChannel(2), false))
+        .hasMessageStartingWith("UNAVAILABLE");
+    assertThat(getIdentity(transport.getChannel(1), false).nodeId()).isEqualTo(3);
+  }
+
+  @Test
   void certificateThatNamesARivalsNodeIsOnlyAClient() throws IOException {
     startServer(issueNode(north, "orderer1"));
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Header;
@@ -18,6 +19,7 @@ import org.wuhollow.protocol.NodeSignature;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.Policy;
 import org.wuhollow.protocol.SignedHeader;
+import org.wuhollow.protocol.Suspension;
 
 /** One configuration, indexed. Immutable. */
 public final class Epoch {
@@ -97,7 +99,29 @@ public final class Epoch {
         : Math.max(previousHorizon, height - configuration.getLimits().getExpiryWindowBlocks() - 1);
   }
 
-  boolean isSatisfied(Policy policy, Set<Integer> organizationIds) {
+  boolean isSuspended(int organizationId) {
+    return listSuspensions().stream()
+        .anyMatch(entry -> entry.getOrganizationId() == organizationId);
+  }
+
+  boolean mayTransact(int organizationId, int contractId) {
+    for (Suspension entry : listSuspensions()) {
+      if (entry.getOrganizationId() == organizationId) {
+        return entry.getMayTransact() || contractId == 0;
+      }
+    }
+    return true;
+  }
+
+  private List<Suspension> listSuspensions() {
+    return configuration.getRulesVersion() == 1 ? List.of() : configuration.getSuspensionsList();
+  }
+
+  boolean isSatisfied(Policy policy, Set<Integer> signerIds) {
+    Set<Integer> organizationIds =
+        listSuspensions().isEmpty()
+            ? signerIds
+            : signerIds.stream().filter(id -> !isSuspended(id)).collect(Collectors.toSet());
     return switch (policy.getRuleCase()) {
       case ORGANIZATION_ID -> organizationIds.contains(policy.getOrganizationId());
       case THRESHOLD ->
@@ -106,7 +130,7 @@ public final class Epoch {
                   .count()
               >= policy.getThreshold().getCount();
       case ANY_ORGANIZATIONS -> organizationIds.size() >= policy.getAnyOrganizations();
-      case MAJORITY -> 2 * organizationIds.size() > organizations.size();
+      case MAJORITY -> 2 * organizationIds.size() > organizations.size() - listSuspensions().size();
       case RULE_NOT_SET -> false;
     };
   }

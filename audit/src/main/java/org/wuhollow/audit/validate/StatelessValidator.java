@@ -171,7 +171,8 @@ public final class StatelessValidator {
         return Candidate.reject(ValidityFlag.ENDORSEMENT_MISSING, organizationId, transaction);
       }
     }
-    if (!epoch.isSatisfied(contract.getPolicy(), endorserIds)) {
+    if (!epoch.isSatisfied(contract.getPolicy(), endorserIds)
+        || !epoch.mayTransact(creatorId, contract.getId())) {
       return Candidate.reject(ValidityFlag.POLICY_UNSATISFIED, transaction);
     }
     return validateKeys(contract, transaction, result);

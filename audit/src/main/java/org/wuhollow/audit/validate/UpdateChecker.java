@@ -164,6 +164,17 @@ public final class UpdateChecker {
   }
 
   private void requireApproval(int organizationId, String change) {
+    Organization member = current.findOrganization(organizationId);
+    if (member != null && current.isSuspended(organizationId)) {
+      int successorId = member.getSuccessorId();
+      boolean hasSuccessor =
+          successorId != organizationId && current.findOrganization(successorId) != null;
+      if (hasSuccessor
+          ? approverIds.contains(successorId)
+          : next.findOrganization(organizationId) == null) {
+        return;
+      }
+    }
     require(
         approverIds.contains(organizationId),
         "the update " + change + " without the approval of organization " + organizationId);

@@ -39,11 +39,46 @@ final class ProposeCommand {
   @Command(
       name = "remove-organization",
       description =
-          "Removes an organization with its nodes. Records that it guards can then never change.")
+          "Removes an organization with its nodes. Records that it guards can then never change. A suspended one need not sign.")
   void removeOrganization(
       @Parameters(paramLabel = "ORG") String name, @Mixin ProposalOptions options)
       throws IOException, InterruptedException {
     options.proposeChange((draft, _) -> draft.removeOrganization(name));
+  }
+
+  @Command(
+      name = "suspend",
+      description =
+          "Bars an organization from transacting, and from counting in any policy. It stays the guard of its records.")
+  void suspendOrganization(
+      @Parameters(paramLabel = "ORG") String name,
+      @Option(
+              names = "--allow-transactions",
+              description =
+                  "Let it create transactions, for example while its successor winds it up.")
+          boolean mayTransact,
+      @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    options.proposeChange((draft, _) -> draft.suspendOrganization(name, mayTransact));
+  }
+
+  @Command(name = "reinstate", description = "Ends an organization's suspension.")
+  void reinstateOrganization(
+      @Parameters(paramLabel = "ORG") String name, @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    options.proposeChange((draft, _) -> draft.endSuspension(name));
+  }
+
+  @Command(
+      name = "successor",
+      description =
+          "Names the member that can replace the proposer's keys and nodes, and so control its assets, once the proposer is suspended.")
+  void setSuccessor(
+      @Parameters(paramLabel = "ORG", arity = "0..1", description = "Omit it to have no successor.")
+          @Nullable String name,
+      @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    options.proposeChange((draft, proposer) -> draft.setSuccessor(proposer.getName(), name));
   }
 
   @Command(name = "roles", description = "Sets an organization's roles.")

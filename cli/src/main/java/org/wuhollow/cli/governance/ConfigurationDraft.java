@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.core.config.PolicyText;
 import org.wuhollow.node.NodeRole;
@@ -16,6 +17,7 @@ import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.Suspension;
 
 /**
  * Edits a configuration by names. The result is validated when it becomes a genesis or an update.
@@ -46,8 +48,43 @@ public final class ConfigurationDraft {
   public void removeOrganization(String name) {
     int id = getOrganization(name).getId();
     removeNodes(node -> node.getOrganizationId() == id);
+    endSuspension(name);
     builder.removeOrganizations(
         builder.getOrganizationsList().stream().map(Organization::getId).toList().indexOf(id));
+  }
+
+  public void suspendOrganization(String name, boolean mayTransact) {
+    requireSecondRules();
+    endSuspension(name);
+    builder
+        .addSuspensionsBuilder()
+        .setOrganizationId(getOrganization(name).getId())
+        .setMayTransact(mayTransact);
+  }
+
+  public void endSuspension(String name) {
+    int id = getOrganization(name).getId();
+    List<Suspension> others =
+        builder.getSuspensionsList().stream()
+            .filter(entry -> entry.getOrganizationId() != id)
+            .toList();
+    builder.clearSuspensions().addAllSuspensions(others);
+  }
+
+  public void setSuccessor(String name, @Nullable String successorName) {
+    requireSecondRules();
+    if (name.equals(successorName)) {
+      throw new IllegalArgumentException(name + " cannot be its own successor");
+    }
+    getOrganization(name)
+        .setSuccessorId(successorName == null ? 0 : getOrganization(successorName).getId());
+  }
+
+  private void requireSecondRules() {
+    if (builder.getRulesVersion() == 1) {
+      throw new IllegalArgumentException(
+          "this change needs rules version 2; first approve 'wuhollow config propose upgrade'");
+    }
   }
 
   /** Replaces all keys of the bundle's organization, and keeps its roles and nodes. */

@@ -43,6 +43,14 @@ public final class ConfigurationText {
             field ->
                 putValue("limit " + field.getName(), configuration.getLimits().getField(field)));
     configuration.getOrganizationsList().forEach(this::putOrganization);
+    configuration
+        .getSuspensionsList()
+        .forEach(
+            entry ->
+                putValue(
+                    "suspended "
+                        + formatPolicy(Policies.requireOrganization(entry.getOrganizationId())),
+                    entry.getMayTransact() ? "may transact" : "may not transact"));
     putValue(
         "orderers", configuration.getOrderersList().stream().map(NodeDefinition::getName).toList());
     configuration.getOrderersList().forEach(node -> putNode("orderer", node));
@@ -90,6 +98,11 @@ public final class ConfigurationText {
     putValue(
         prefix + " admin_keys",
         organization.getAdminKeysList().stream().map(ConfigurationText::formatBytes).toList());
+    if (organization.getSuccessorId() != 0) {
+      putValue(
+          prefix + " successor",
+          formatPolicy(Policies.requireOrganization(organization.getSuccessorId())));
+    }
     putValue(prefix + " recovery_key", formatBytes(organization.getRecoveryKey()));
     putValue(
         prefix + " tls_roots",

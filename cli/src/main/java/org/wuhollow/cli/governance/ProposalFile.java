@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
@@ -145,7 +146,20 @@ public record ProposalFile(Path path, NetworkConfiguration base, ByteString upda
    * Returns the names of the organizations that must approve whatever the governance policy says.
    */
   public List<String> listRequiredNames() {
-    return listNames(UpdateRules.getAffectedOrganizations(base.getMessage(), getNext()).toList());
+    OrganizationSet affected = UpdateRules.getAffectedOrganizations(base.getMessage(), getNext());
+    return streamOrganizations()
+        .filter(member -> affected.contains(member.getId()))
+        .map(this::describeApprover)
+        .distinct()
+        .toList();
+  }
+
+  private String describeApprover(Organization member) {
+    int successorId = UpdateRules.findActingSuccessor(base.getMessage(), member.getId());
+    return member.getName()
+        + (successorId == 0
+            ? ""
+            : " (or its successor " + base.getOrganizationName(successorId) + ")");
   }
 
   public List<String> listSignerNames() throws IOException {

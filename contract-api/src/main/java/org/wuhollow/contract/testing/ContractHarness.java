@@ -86,7 +86,7 @@ public final class ContractHarness {
       }
     }
     Outcome outcome = new Outcome(toNames(required), result);
-    checkEffects(caller, functionName, arguments, result, required);
+    requireAttestable(caller, functionName, arguments, result, required);
     for (SimulationResult.KeyAccess access : result.keys()) {
       if (access.change() != null) {
         state.apply(access.key(), access.change());
@@ -123,6 +123,21 @@ public final class ContractHarness {
         runFunction(caller, function, arguments, Integer.MAX_VALUE).returnValue(), UTF_8);
   }
 
+  /** Runs {@link Contract#checkEffects} for a transaction with this caller and these arguments. */
+  public void checkEffects(Caller caller, CommittedEffects effects, String... arguments) {
+    List<String> parameterNames =
+        descriptor.findFunction(effects.function()).orElseThrow().parameterNames();
+    runFunction(
+        caller,
+        new ContractFunction(
+            effects.function(),
+            parameterNames,
+            true,
+            context -> contract.checkEffects(context, effects)),
+        arguments,
+        0);
+  }
+
   public void deleteEntry(String key) {
     state.apply(key.getBytes(UTF_8), new Change.Delete());
   }
@@ -151,7 +166,7 @@ public final class ContractHarness {
     return toNames(guards);
   }
 
-  private void checkEffects(
+  private void requireAttestable(
       Caller caller,
       String functionName,
       String[] arguments,
@@ -165,18 +180,8 @@ public final class ContractHarness {
                 .map(access -> new String(access.key(), UTF_8))
                 .toList(),
             endorserIds);
-    List<String> parameterNames =
-        descriptor.findFunction(functionName).orElseThrow().parameterNames();
     try {
-      runFunction(
-          caller,
-          new ContractFunction(
-              functionName,
-              parameterNames,
-              true,
-              context -> contract.checkEffects(context, effects)),
-          arguments,
-          0);
+      checkEffects(caller, effects, arguments);
     } catch (ContractRejection e) {
       throw new IllegalStateException(
           "checkEffects refuses the result of " + functionName + ": " + e.getMessage(), e);

@@ -17,7 +17,7 @@ public final class ConfigurationDefaults {
           .setMaxBundleBytes(1 << 20)
           .setMaxTransactionBytes(256 << 10)
           .setMaxRangeRows(10_000)
-          .setExpiryWindowBlocks(4_000)
+          .setExpiryWindowBlocks(1_000)
           .setBlockTimeoutMs(25)
           .setMaxOrganizationBytesPerSecond(16 << 20)
           .build();

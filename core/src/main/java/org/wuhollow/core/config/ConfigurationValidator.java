@@ -47,6 +47,22 @@ public final class ConfigurationValidator {
     validateContracts(configuration.getContractsList(), organizations);
     validateLimits(configuration.getLimits());
     Policies.validate("governance_policy", configuration.getGovernancePolicy(), organizations, 1);
+    validateSuspensions(configuration, organizations);
+  }
+
+  private static void validateSuspensions(
+      Configuration configuration, OrganizationSet organizations) {
+    var suspensions = new Suspensions(configuration);
+    require(
+        suspensions.isSatisfied(
+            configuration.getGovernancePolicy(), organizations, organizations.size()),
+        "the members that are not suspended cannot satisfy governance_policy; change it in the same update");
+    for (ContractDefinition contract : configuration.getContractsList()) {
+      require(
+          suspensions.isSatisfied(contract.getPolicy(), organizations, organizations.size()),
+          "the members that are not suspended cannot satisfy the policy of contract %s; change it in the same update",
+          contract.getName());
+    }
   }
 
   private static OrganizationSet validateOrganizations(Configuration configuration) {

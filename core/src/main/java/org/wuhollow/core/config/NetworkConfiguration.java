@@ -38,6 +38,7 @@ public final class NetworkConfiguration {
   private final Hash networkId;
   private final Hash hash;
   private final Configuration message;
+  private final Suspensions suspensions;
   private final Map<Integer, Organization> organizationsById = new HashMap<>();
   private final Map<String, Organization> organizationsByName = new HashMap<>();
   private final Map<Integer, NodeDefinition> peersById = new HashMap<>();
@@ -62,6 +63,7 @@ public final class NetworkConfiguration {
     this.networkId = networkId;
     this.hash = hash;
     this.message = message;
+    this.suspensions = new Suspensions(message);
     for (Organization organization : message.getOrganizationsList()) {
       organizationsById.put(organization.getId(), organization);
       organizationsByName.put(organization.getName(), organization);
@@ -271,8 +273,14 @@ public final class NetworkConfiguration {
         guardRules.get(contractId), "contractId is not in the configuration");
   }
 
+  /** Returns false if a suspension bars the member from creating transactions of the contract. */
+  public boolean mayTransact(int organizationId, int contractId) {
+    return suspensions.mayTransact(organizationId, contractId);
+  }
+
+  /** Suspended members count neither as signers nor toward a majority. */
   public boolean isSatisfied(Policy policy, OrganizationSet signers) {
-    return Policies.isSatisfied(policy, signers, message.getOrganizationsCount());
+    return suspensions.isSatisfied(policy, signers, message.getOrganizationsCount());
   }
 
   public boolean isByzantine() {

@@ -55,7 +55,7 @@ public final class UpdateRules {
   /**
    * Returns the organizations that must approve besides the governance policy: those that join,
    * leave, or whose own keys or nodes change. Removing an orderer needs no consent of its owner, so
-   * that a faulty one can be expelled.
+   * that a faulty one can be expelled. Nor does removing a suspended member that has no successor.
    */
   public static OrganizationSet getAffectedOrganizations(
       Configuration current, Configuration next) {
@@ -71,7 +71,31 @@ public final class UpdateRules {
         ConfigurationValidator.getNodes(next),
         ConfigurationValidator.getNodes(current),
         NodeDefinition::getOrganizationId);
+    var suspensions = new Suspensions(current);
+    affected.removeIf(
+        id ->
+            suspensions.isSuspended(id)
+                && !isMember(next, id)
+                && findActingSuccessor(current, id) == 0);
     return OrganizationSet.copyOf(affected);
+  }
+
+  /** Returns the member that can approve in place of a suspended one, or 0. */
+  public static int findActingSuccessor(Configuration current, int organizationId) {
+    return current.getOrganizationsList().stream()
+        .filter(
+            member ->
+                member.getId() == organizationId
+                    && new Suspensions(current).isSuspended(organizationId))
+        .map(Organization::getSuccessorId)
+        .filter(id -> id != organizationId && isMember(current, id))
+        .findFirst()
+        .orElse(0);
+  }
+
+  private static boolean isMember(Configuration configuration, int organizationId) {
+    return configuration.getOrganizationsList().stream()
+        .anyMatch(member -> member.getId() == organizationId);
   }
 
   /** Checks everything but the approvals. */
@@ -92,6 +116,7 @@ public final class UpdateRules {
         next.getRulesVersion());
     checkIdentifiers(current, next);
     checkOrderers(current, next);
+    checkSuccessors(current, next);
     current.getContractsList().forEach(contract -> checkContract(contract, next));
   }
 
@@ -133,12 +158,11 @@ public final class UpdateRules {
                 current, next, updateHash, approvalsByIsMember.getOrDefault(false, List.of())));
     NetworkConfiguration.requireSupportedRules(next);
     checkTransition(current.getMessage(), next);
-    int missing = approvers.findMissing(getAffectedOrganizations(current.getMessage(), next));
-    if (missing != 0) {
-      throw new ConfigurationException(
-          "the update changes "
-              + getApprover(current, next, missing).getName()
-              + " and lacks its approval");
+    for (int id : getAffectedOrganizations(current.getMessage(), next).toList()) {
+      require(
+          approvers.contains(id) || members.contains(findActingSuccessor(current.getMessage(), id)),
+          "the update changes %s and lacks its approval",
+          getApprover(current, next, id).getName());
     }
     return next;
   }
@@ -222,6 +246,21 @@ public final class UpdateRules {
           "%s reuses node ID %d",
           node.getName(),
           node.getId());
+    }
+  }
+
+  /**
+   * A majority could give an unused ID to an organization of its own, so a successor must exist.
+   */
+  private static void checkSuccessors(Configuration current, Configuration next) {
+    for (Organization member : next.getOrganizationsList()) {
+      require(
+          next.getRulesVersion() == 1
+              || member.getSuccessorId() < next.getNextOrganizationId()
+              || current.getOrganizationsList().contains(member),
+          "the successor of %s has the unused ID %d",
+          member.getName(),
+          member.getSuccessorId());
     }
   }
 

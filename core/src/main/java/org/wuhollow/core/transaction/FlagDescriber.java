@@ -1,6 +1,10 @@
 package org.wuhollow.core.transaction;
 
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.ValidityFlag;
@@ -44,7 +48,11 @@ public final class FlagDescriber {
               + describeRange(subject, result)
               + " after it was scanned";
       case DELTA_NOT_INTEGER -> key + " is absent or not an integer";
-      case DELTA_OUT_OF_BOUNDS -> key + " would leave its bounds" + describeDeltas(entry);
+      case DELTA_OUT_OF_BOUNDS ->
+          isAccountDebit(entry)
+              ? "insufficient funds in account "
+                  + nameAccount(Objects.requireNonNull(entry).stateKey(), configuration)
+              : key + " would leave its bounds" + describeDeltas(entry);
       case READ_LIMIT_EXCEEDED ->
           "the state that the transaction reads has grown beyond a whole read budget";
       case DUPLICATE -> "an earlier copy of the transaction has the verdict";
@@ -68,6 +76,32 @@ public final class FlagDescriber {
       return "range #" + index;
     }
     return "the range from " + result.ranges().get(index).startKey().toStringUtf8();
+  }
+
+  /** By convention, a contract keeps cash under the key type "account". */
+  private static boolean isAccountDebit(@Nullable KeyEntry entry) {
+    return entry != null
+        && StateKeys.getContractKey(entry.stateKey()).toStringUtf8().startsWith("account/")
+        && entry.change() instanceof Change.Add add
+        && add.deltas().stream().allMatch(delta -> delta.amount() < 0);
+  }
+
+  /**
+   * Returns the key without its type, with names for the IDs of the organizations that guard it.
+   */
+  private static String nameAccount(ByteString stateKey, NetworkConfiguration configuration) {
+    String[] segments = StateKeys.getContractKey(stateKey).toStringUtf8().split("/", -1);
+    Stream.ofNullable(configuration.findContract(Byte.toUnsignedInt(stateKey.byteAt(0))))
+        .flatMap(contract -> contract.getGuardRulesList().stream())
+        .filter(rule -> rule.getKeyType().equals("account"))
+        .flatMap(rule -> rule.getOrganizationSegmentsList().stream())
+        .distinct()
+        .filter(index -> index < segments.length && segments[index].matches("[0-9]{1,9}"))
+        .forEach(
+            index ->
+                segments[index] =
+                    configuration.getOrganizationName(Integer.parseInt(segments[index])));
+    return Arrays.stream(segments).skip(1).collect(Collectors.joining("/"));
   }
 
   private static String describeDeltas(@Nullable KeyEntry entry) {

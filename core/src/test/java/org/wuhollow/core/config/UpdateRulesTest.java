@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 
 class UpdateRulesTest {
-  private final NetworkConfiguration network = ConfigurationFixture.createNetwork();
+  private NetworkConfiguration network = ConfigurationFixture.createNetwork();
   private final Configuration.Builder next = network.getMessage().toBuilder();
 
   @Test
@@ -96,6 +97,78 @@ class UpdateRulesTest {
   void refusesRulesVersionBelowOne() {
     next.setRulesVersion(0);
     assertRefused("rules_version is 0, but must be at least 1", 101, 102, 103);
+  }
+
+  @Test
+  void refusesAnEarlierRulesVersion() {
+    next.setRulesVersion(1);
+    assertRefused("must not fall", 101, 102, 103);
+  }
+
+  @Test
+  void suspendedMemberCountsInNoPolicyAndOnlyManagesIdentities() {
+    suspendMember(5);
+    assertThat(network.mayTransact(5, 1)).isFalse();
+    assertThat(network.mayTransact(5, 0)).isTrue();
+    assertThat(network.isSatisfied(Policies.requireAny(3), OrganizationSet.of(1, 2, 5))).isFalse();
+    next.clearSuspensions();
+    assertRefused("do not satisfy", 101, 102, 105);
+    assertThat(network.applyUpdate(signUpdate(101, 102, 103)).mayTransact(5, 1)).isTrue();
+  }
+
+  @Test
+  void majorityExpelsASuspendedMemberButNeverActsForIt() {
+    Configuration original = next.build();
+    next.removeOrganizations(4).removePeers(4);
+    assertRefused("changes member5", 101, 102, 103, 104);
+    next.clear().mergeFrom(original);
+    suspendMember(5);
+    List<Runnable> takeovers =
+        List.of(
+            this::replaceAdminKeyOfMember5,
+            () -> next.getOrganizationsBuilder(4).setSuccessorId(1),
+            () -> next.addPeers(ConfigurationFixture.createNode(15, 5)).setNextNodeId(16));
+    for (Runnable takeover : takeovers) {
+      takeover.run();
+      assertRefused("changes member5", 101, 102, 103, 104);
+      next.clear().mergeFrom(network.getMessage());
+    }
+    next.removeOrganizations(4).removePeers(4).clearSuspensions();
+    assertThat(network.applyUpdate(signUpdate(101, 102, 103)).findOrganization(5)).isNull();
+  }
+
+  @Test
+  void successorActsOnlyForAMemberThatIsSuspended() {
+    next.getOrganizationsBuilder(4).setSuccessorId(6);
+    assertRefused("unused ID", 101, 102, 105);
+    next.getOrganizationsBuilder(4).setSuccessorId(4);
+    network = network.applyUpdate(signUpdate(101, 102, 105));
+    replaceAdminKeyOfMember5();
+    assertRefused("changes member5", 101, 102, 103, 104);
+    next.clear().mergeFrom(network.getMessage());
+    suspendMember(5);
+    next.removeOrganizations(4).removePeers(4).clearSuspensions();
+    assertRefused("changes member5", 101, 102, 103);
+    next.clear().mergeFrom(network.getMessage());
+    replaceAdminKeyOfMember5();
+    assertRefused("changes member5", 101, 102, 103);
+    assertThat(network.applyUpdate(signUpdate(101, 102, 104)).getNumber()).isEqualTo(3);
+  }
+
+  @Test
+  void refusesASuspensionThatMakesAPolicyUnsatisfiable() {
+    next.setGovernancePolicy(Policies.requireAny(5)).addSuspensionsBuilder().setOrganizationId(5);
+    assertRefused("cannot satisfy governance_policy", 101, 102, 103);
+  }
+
+  private void suspendMember(int id) {
+    next.addSuspensionsBuilder().setOrganizationId(id);
+    network = network.applyUpdate(signUpdate(101, 102, 103));
+  }
+
+  private void replaceAdminKeyOfMember5() {
+    next.getOrganizationsBuilder(4)
+        .setAdminKeys(0, ConfigurationFixture.createKey(305).getVerifyingKey().getBytes());
   }
 
   private void assertRefused(String expectedMessage, int... keyNumbers) {

@@ -213,6 +213,11 @@ public final class Endorser {
 
     private EncodedResult runContract(Proposal proposal, Hash id, Credential creator) {
       ContractDefinition contract = FunctionRunner.resolveContract(proposal, false, configuration);
+      if (!configuration.mayTransact(proposal.organizationId(), contract.getId())) {
+        throw new RequestFailure(
+            Failure.Code.UNAUTHORIZED,
+            configuration.getOrganizationName(proposal.organizationId()) + " is suspended");
+      }
       SimulationResult simulation =
           runner.runFunction(snapshot, contract, proposal, creator.roles(), id.toByteArray());
       TransactionResult result =

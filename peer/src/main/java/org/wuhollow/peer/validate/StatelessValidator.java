@@ -187,7 +187,8 @@ final class StatelessValidator {
     if (!endorsers.containsAll(required)) {
       return new Verdict(ValidityFlag.ENDORSEMENT_MISSING, endorsers.findMissing(required));
     }
-    if (!configuration.isSatisfied(contract.getPolicy(), endorsers)) {
+    if (!configuration.isSatisfied(contract.getPolicy(), endorsers)
+        || !configuration.mayTransact(proposal.organizationId(), contract.getId())) {
       return Verdict.of(ValidityFlag.POLICY_UNSATISFIED);
     }
     return validateChangedKeys(id, proposal, result, slice);

@@ -3,7 +3,9 @@ package org.wuhollow.system.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -27,13 +29,17 @@ import org.wuhollow.client.reader.ReportQuery;
 import org.wuhollow.client.reader.VerifiedProof;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UnsupportedVersionException;
+import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.recovery.PeerBackup;
+import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.AtomicFile;
@@ -111,6 +117,31 @@ final class FormatCompatibilityTest {
   }
 
   @Test
+  void reportsAndProofsSurviveAnUpgradeOfTheContractByAJar() throws Exception {
+    Fixture fixture = Fixture.unpackArchive(Fixture.listArchives().getLast(), directory);
+    try (var network = new FixtureNetwork(fixture, Clock.systemUTC())) {
+      network.startNodes();
+      NetworkConfiguration current = network.getClient().refreshConfiguration().join();
+      Configuration.Builder next = current.getMessage().toBuilder();
+      next.getContractsBuilder(1).setVersion(9).setCodeHash(current.getHash().toByteString());
+      ByteString update = UpdateRules.createUpdate(current, next.build()).toByteString();
+      SignedConfigurationUpdate.Builder signed =
+          SignedConfigurationUpdate.newBuilder().setUpdate(update);
+      for (Organization member : current.getOrganizations()) {
+        signed.addApprovals(
+            UpdateRules.createApproval(
+                current.getNetworkId(),
+                update,
+                member.getId(),
+                fixture.getCluster().loadOrganization(member.getName()).loadAdminKey()));
+      }
+      long height = network.getClient().submitConfigurationUpdate(signed.build()).join();
+      network.waitUntilAll(status -> status.height() >= height);
+      assertReportsAndReceiptProof(fixture, network);
+    }
+  }
+
+  @Test
   void refusesABlockLogAndAnInitialStateOfALaterVersion() throws IOException {
     Fixture fixture = Fixture.unpackArchive(Fixture.listArchives().getLast(), directory);
     LedgerEnvironment environment = fixture.createLedgerEnvironment(Fixture.SORTED_RUNS_PEER);
@@ -173,18 +204,9 @@ final class FormatCompatibilityTest {
       assertThat(network.fetchBalance()).isEqualTo((expected.depositCount() + 1) + ".00");
       network.waitUntilAll(status -> status.height() > expected.height() + 1);
       assertThat(upgraded.getRulesVersion()).isEqualTo(NetworkConfiguration.RULES_VERSION);
-      try (LedgerReader reader = network.openReader()) {
-        String serial =
-            new ObjectMapper().readTree(expected.holdings()).at("/rows/0/serial").asText();
-        String warehouse =
-            new ObjectMapper().readTree(expected.holdings()).at("/rows/0/warehouse").asText();
-        var _ =
-            ProofVerifier.verifyProof(
-                reader.exportReportProof(
-                    ReportQuery.of(
-                        "grain", "receipt", Map.of("warehouse", warehouse, "serial", serial))),
-                upgraded.getNetworkId());
-        if (hasAllBlocks) {
+      assertReportsAndReceiptProof(fixture, network);
+      if (hasAllBlocks) {
+        try (LedgerReader reader = network.openReader()) {
           var _ =
               ProofVerifier.verifyProof(
                   reader.exportTransactionProof(
@@ -194,5 +216,27 @@ final class FormatCompatibilityTest {
       }
     }
     assertThat(Auditor.audit(AuditOptions.of(fixture.getCluster().path())).failures()).isEmpty();
+  }
+
+  private static void assertReportsAndReceiptProof(Fixture fixture, FixtureNetwork network)
+      throws IOException {
+    String holdings = network.fetchHoldings();
+    assertThat(holdings).isEqualTo(fixture.readExpectation().holdings());
+    JsonNode receipt = new ObjectMapper().readTree(holdings).at("/rows/0");
+    var query =
+        ReportQuery.of(
+            "grain",
+            "receipt",
+            Map.of(
+                "warehouse",
+                receipt.path("warehouse").asText(),
+                "serial",
+                receipt.path("serial").asText()));
+    try (LedgerReader reader = network.openReader()) {
+      var _ =
+          ProofVerifier.verifyProof(
+              reader.exportReportProof(query),
+              fixture.getCluster().loadGenesisConfiguration().getNetworkId());
+    }
   }
 }

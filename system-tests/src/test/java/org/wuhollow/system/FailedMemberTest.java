@@ -1,0 +1,68 @@
+package org.wuhollow.system;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Cedar has named birch as its successor, and dogwood has named none. Both fail. */
+class FailedMemberTest {
+  private static final String WITHDRAWAL = "withdraw_cash bank=alder account=main amount=500";
+
+  @Test
+  void successorWindsUpOneMemberAndTheOthersExpelAnother(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
+    try (var consortium = new Consortium(root)) {
+      consortium.createMember("alder", "alder-orderer1", "alder-peer1");
+      for (String name : List.of("birch", "cedar", "dogwood")) {
+        consortium.createMember(name, name + "-peer1");
+      }
+      consortium.agreeOnNetwork(
+          "name: test\nordering: raft\ngovernance_policy: AnyOf(2)\ncontract_policies: {grain: AnyOf(2)}\n",
+          GovernanceTest.OPENING_CALLS.replace("birch", "cedar"));
+      consortium.signAndJoin();
+      consortium.startMembers("alder", "birch", "cedar", "dogwood");
+      consortium
+          .runPropose("cedar", "move-node cedar-peer1 grain_node_1:7051", "bad-host")
+          .assertFailure("host 'grain_node_1' must be");
+      consortium.applyChange("successor birch", "cedar", "alder");
+      consortium.applyChange("suspend cedar", "alder", "dogwood");
+      consortium
+          .getMember("cedar")
+          .invokeGrain("cedar", WITHDRAWAL, "--min-height", "2")
+          .assertInvalidRequest("cedar is suspended");
+      consortium.getMember("cedar").runCommand("cluster down").assertSuccess();
+
+      replaceKeysOfCedar(consortium);
+      consortium.getMember("cedar").invokeGrain("cedar", WITHDRAWAL).assertSuccess();
+
+      consortium.getMember("dogwood").runCommand("cluster down").assertSuccess();
+      consortium.applyChange("suspend dogwood", "alder", "birch");
+      consortium.applyChange("remove-organization dogwood", "alder", "birch");
+      consortium.getMember("cedar").invokeGrain("cedar", WITHDRAWAL).assertSuccess();
+      consortium.getMember("alder").assertConsistent();
+    }
+  }
+
+  private static void replaceKeysOfCedar(Consortium consortium) throws Exception {
+    consortium.createMember("cedar", "cedar-peer2");
+    consortium.sendFiles("cedar", "birch", "cedar.member.json");
+    String change =
+        consortium.proposeChange(
+            "birch",
+            "replace-keys " + consortium.getPublicPath("birch").resolve("cedar.member.json"));
+    consortium.runPropose("birch", "remove-node cedar-peer1 --amend", change).assertSuccess();
+    consortium
+        .runPropose("birch", "suspend cedar --allow-transactions --amend", change)
+        .assertSuccess();
+    consortium.collectSignatures("birch", change, "alder", "dogwood");
+    consortium
+        .submitProposal("birch", change)
+        .assertFailure("changes cedar and lacks its approval");
+    consortium.collectSignatures("birch", change, "birch");
+    consortium.submitProposal("birch", change).assertSuccess();
+    consortium.joinRunningNetwork("cedar", "birch");
+    consortium.startMembers("cedar");
+  }
+}
