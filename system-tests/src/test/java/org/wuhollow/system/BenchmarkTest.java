@@ -50,13 +50,20 @@ class BenchmarkTest {
       JsonNode report = runBench(cluster, "whole", "--sdk-instances 5");
       assertThat(report.at("/reads/answered").asLong()).isPositive();
       assertThat(report.at("/windows")).hasSize(5);
+      JsonNode viaGateway = runBench(cluster, "http", "--via gateway --affected bank1");
+      assertThat(viaGateway.at("/reads/answered")).isEqualTo(viaGateway.at("/reads/offered"));
+      assertThat(viaGateway.at("/unresolved").asLong()).isZero();
+      assertThat(viaGateway.at("/unaffected/committed").asLong()).isPositive().isLessThan(viaGateway.at("/committed").asLong());
+      assertThat(viaGateway.at("/windows/2/unaffected/offered").asLong()).isPositive();
+      assertThat(cluster.getDirectory().getOrganizationPath("bank1").resolve("tokens")).isEmptyDirectory();
+
       try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
         var first = executor.submit(() -> runBench(cluster, "part0", "--partition 0/2"));
         assertThat(runBench(cluster, "part1", "--partition 1/2").at("/organizations")).hasSize(1);
         assertThat(first.get().at("/organizations")).hasSize(2);
       }
       cluster
-          .runCommand("audit --history", getPath("whole"), getPath("part0"), getPath("part1"))
+          .runCommand("audit --history", getPath("whole"), getPath("http"), getPath("part0"), getPath("part1"))
           .assertSuccess();
       assertPlantedFaultsAreFound(cluster);
 

@@ -1,5 +1,6 @@
 package org.wuhollow.audit.history;
 
+import java.io.UncheckedIOException;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -26,18 +27,20 @@ import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.HistoryHeader;
 
 /**
- * Checks histories against one replay of the ledger. It holds a summary of every call in memory.
+ * Checks histories against one replay of the ledger. It keeps their summaries in temporary files, until {@link #onFinish}.
  */
 public final class HistoryChecker implements AuditObserver {
-  private final Findings historyFindings = new Findings();
-  private final OperationChecker operations = new OperationChecker(historyFindings);
-  private final ReadChecker reads = new ReadChecker(historyFindings);
+  private final CallFindings callFindings; private final OperationJoin operations; private final ReadChecker reads;
   private final CheckQueue checks = CheckQueue.createOrdered();
   private @Nullable Findings auditFindings;
   private @Nullable StateView state;
   private @Nullable QueryAnswers answers;
 
-  private HistoryChecker() {}
+  private HistoryChecker(List<CallFindings.Source> sources, long historyBytes) {
+    callFindings = new CallFindings(sources, new Findings());
+    operations = new OperationJoin(callFindings, historyBytes);
+    reads = new ReadChecker(callFindings);
+  }
 
   /**
    * Reads the histories of any load hosts and runs of the network whose genesis is in directory.
@@ -48,41 +51,65 @@ public final class HistoryChecker implements AuditObserver {
       throws IOException {
     ByteString genesis = ByteString.copyFrom(Files.readAllBytes(directory.resolve("genesis.bin")));
     ByteString networkId = Digest.compute(Digest.NETWORK_ID, genesis);
-    var checker = new HistoryChecker();
-    Set<Path> loadedFiles = new HashSet<>();
-    List<Future<String>> descriptions = new ArrayList<>();
-    try (ExecutorService executor =
-        Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
-      for (Path path : files) {
-        if (loadedFiles.add(path.toRealPath())) {
-          descriptions.add(executor.submit(() -> checker.loadFile(path, networkId)));
-        }
+    Set<Path> realPaths = new HashSet<>();
+    List<CallFindings.Source> sources = new ArrayList<>();
+    long historyBytes = 0;
+    for (Path path : files) {
+      if (realPaths.add(path.toRealPath())) {
+        sources.add(readSource(path, networkId));
+        historyBytes += Files.size(path);
       }
-      for (Future<String> description : descriptions) {
-        progress.accept(description.get());
-      }
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof IOException cause) {
-        throw cause;
-      }
-      throw new IllegalStateException("loading a history failed", e.getCause());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while loading the histories");
     }
-    return checker;
+    var checker = new HistoryChecker(sources, historyBytes);
+    try {
+      checker.loadFiles(progress);
+      return checker;
+    } catch (IOException | RuntimeException e) {
+      checker.deleteFiles();
+      throw e;
+    }
   }
 
-  private String loadFile(Path path, ByteString networkId) throws IOException {
+  private static CallFindings.Source readSource(Path path, ByteString networkId) throws IOException {
     try (var file = new HistoryFile(path)) {
       HistoryHeader header = file.readHeader();
       if (!header.getNetworkId().equals(networkId)) {
         throw new IOException("history " + path + " was recorded on another network; check --dir");
       }
-      return new HistoryLoader(
-              file, path.toString(), header.getContract(), operations, reads, historyFindings)
-          .loadEvents();
+      return new CallFindings.Source(path, header.getContract());
     }
+  }
+
+  private void loadFiles(Consumer<String> progress) throws IOException {
+    List<Future<String>> descriptions = new ArrayList<>();
+    try (ExecutorService executor =
+        Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+      for (int index = 0; index < callFindings.sources().size(); index++) { int fileIndex = index; descriptions.add(executor.submit(() -> loadFile(fileIndex))); }
+      for (Future<String> description : descriptions) {
+        progress.accept(description.get());
+      }
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case IOException cause -> throw cause;
+        case UncheckedIOException cause -> throw cause;
+        case null, default -> throw new IllegalStateException("loading a history failed", e);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while loading the histories");
+    }
+    }
+
+  private String loadFile(int fileIndex) throws IOException {
+    try (var file = new HistoryFile(callFindings.sources().get(fileIndex).path())) {
+      file.readHeader();
+      return new HistoryLoader(file, fileIndex, operations, reads, callFindings).loadEvents();
+    }
+  }
+
+  private void deleteFiles() {
+    operations.close();
+    reads.close();
   }
 
   @Override
@@ -98,7 +125,7 @@ public final class HistoryChecker implements AuditObserver {
 
   @Override
   public void onTransaction(ValidatedTransaction transaction) {
-    checks.submitCheck(() -> operations.checkTransaction(transaction));
+    checks.submitCheck(() -> operations.addTransaction(transaction));
   }
 
   @Override
@@ -108,9 +135,7 @@ public final class HistoryChecker implements AuditObserver {
 
   @Override
   public void onFinish(long height) {
-    checks.awaitChecks();
-    operations.checkReports(height);
-    reads.checkRemainingReads(height);
+    try { checks.awaitChecks(); operations.checkOperations(height); reads.checkRemainingReads(height); } finally { deleteFiles(); } Findings historyFindings = callFindings.findings();
     Findings findings = requireStarted(auditFindings);
     historyFindings.getFailures().forEach(f -> findings.addFailure(null, f.height(), f.message()));
     historyFindings.getWarnings().forEach(f -> findings.addWarning(null, f.message()));

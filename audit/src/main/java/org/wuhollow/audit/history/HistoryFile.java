@@ -21,8 +21,8 @@ final class HistoryFile implements AutoCloseable {
   private final InputStream input;
 
   HistoryFile(Path path) throws IOException {
-    if (Files.isDirectory(path)) {
-      throw new IOException(path + " is a directory; name a file that bench --history wrote");
+    if (!Files.isRegularFile(path)) {
+      throw new IOException(path + " is not a regular file; name a file that bench --history wrote");
     }
     this.path = path;
     this.input = new BufferedInputStream(Files.newInputStream(path), 1 << 16);

@@ -1,5 +1,8 @@
 package org.wuhollow.audit.history;
 
+import java.nio.file.Path;
+import org.wuhollow.protocol.ValidityFlag;
+import java.util.LinkedHashSet;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -7,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Objects;
 import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
@@ -24,41 +28,42 @@ import org.wuhollow.protocol.HistoryEvent.Result.Kind;
 final class HistoryLoader {
   private static final int BATCH_BYTES = 32 << 10;
 
-  /** The digest is that of a call or of an answer; it is null for an answer that is not JSON. */
-  private record ParsedEvent(HistoryEvent event, @Nullable ByteString digest) {}
+  /** A repeated status can follow the last final one, so that many finished calls stay in memory. */
+  private static final int RETAINED_CALL_COUNT = 4096;
+
+  /** The digest is that of a request or of an answer. */
+  private record ParsedEvent(HistoryEvent event, long digest) {}
 
   /** The priorHeight is the highest that the call's SDK instance had reported when it began. */
   private record OpenCall(CallName name, HistoryEvent.Call call, long priorHeight) {}
 
   private final HistoryFile file;
-  private final String fileName;
+  private final int fileIndex;
+  private final Path path;
   private final ContractDefinition contract;
-  private final OperationChecker operationChecker;
-  private final ReadChecker readChecker;
-  private final Findings findings;
+  private final OperationJoin.CallWriter callWriter;
+  private final SpillFile.Writer readWriter;
+  private final CallFindings findings;
   private final Map<Long, OpenCall> openCalls = new HashMap<>();
 
-  /** Holds ended operations too, since a status can follow the result. */
-  private final Map<Long, OperationChecker.Operation> operations = new HashMap<>();
+  /** Holds the calls of operations that are open, have a pending transaction, or are retained. */
+  private final Map<Long, CallTracker> trackers = new HashMap<>();
+
+  private final SequencedSet<Long> retainedCallIds = new LinkedHashSet<>();
 
   private final Map<Integer, Long> heightsByInstance = new HashMap<>();
-  private long readCount;
+  private long operationCount; private long readCount;
   private boolean hasEnded;
   private boolean isAtEndOfFile;
 
-  HistoryLoader(
-      HistoryFile file,
-      String fileName,
-      ContractDefinition contract,
-      OperationChecker operationChecker,
-      ReadChecker readChecker,
-      Findings findings) {
+  HistoryLoader(HistoryFile file, int fileIndex, OperationJoin operations, ReadChecker reads, CallFindings findings) {
     this.file = file;
-    this.fileName = fileName;
-    this.contract = contract;
-    this.operationChecker = operationChecker;
-    this.readChecker = readChecker;
+    this.fileIndex = fileIndex;
     this.findings = findings;
+    path = findings.sources().get(fileIndex).path();
+    contract = findings.sources().get(fileIndex).contract();
+    callWriter = operations.createCallWriter();
+    readWriter = reads.createWriter();
   }
 
   /** Returns a description of what the file held. */
@@ -70,12 +75,11 @@ final class HistoryLoader {
         addEvent(parsed.event, parsed.digest);
       }
     }
-    if (!hasEnded) {
-      findings.addWarning(
-          null, "history " + fileName + " is cut short, and checked as far as it goes");
+    trackers.values().forEach(tracker -> tracker.storeRecords(callWriter)); callWriter.flush(); readWriter.flush(); if (!hasEnded) { findings.findings().addWarning(
+          null, "history " + path + " is cut short, and checked as far as it goes");
     }
     return String.format(
-        Locale.ROOT, "history %s: %d operations, %d reads", fileName, operations.size(), readCount);
+        Locale.ROOT, "history %s: %d operations, %d reads", path, operationCount, readCount);
   }
 
   private ReadAhead.@Nullable Task<List<ParsedEvent>> readBatch() throws IOException {
@@ -97,90 +101,92 @@ final class HistoryLoader {
     List<ParsedEvent> events = new ArrayList<>(messages.size());
     for (byte[] message : messages) {
       HistoryEvent event = file.parseEvent(message);
-      ByteString digest =
-          switch (event.getEventCase()) {
-            case CALL -> OperationChecker.digestCall(contract.getId(), event.getCall());
-            case RESULT -> ReadChecker.digestResult(event.getResult());
-            default -> ByteString.EMPTY;
+      if (event.getResult().getKind() == Kind.UNRECOGNIZED || event.getStatus().getFlag() == ValidityFlag.UNRECOGNIZED) {
+        throw file.createDamageError("call " + event.getCallId() + " has an unknown outcome or flag");
+      }
+      long digest = switch (event.getEventCase()) {
+            case CALL -> JoinKey.digestRequest(contract.getId(), event.getCall().getFunctionId(), event.getCall().getArgumentsList());
+            case RESULT -> AnswerDigest.digestResult(event.getResult());
+            default -> 0;
           };
       events.add(new ParsedEvent(event, digest));
     }
     return events;
   }
 
-  private void addEvent(HistoryEvent event, @Nullable ByteString digest) throws IOException {
+
+  private void addEvent(HistoryEvent event, long digest) throws IOException {
     long callId = event.getCallId();
     switch (event.getEventCase()) {
-      case CALL -> addCall(callId, event.getCall(), Objects.requireNonNull(digest));
-      case SUBMITTED_TRANSACTION_ID ->
-          operationChecker.addSubmission(getOperation(callId), event.getSubmittedTransactionId());
-      case STATUS -> operationChecker.addStatus(getOperation(callId), event.getStatus());
+      case CALL -> addCall(callId, event.getCall(), digest);
+      case SUBMITTED_TRANSACTION_ID -> getTracker(callId).addSubmission(event.getSubmittedTransactionId());
+      case STATUS -> {
+        getTracker(callId).addStatus(event.getStatus());
+        retireIfFinished(callId);
+      }
       case RESULT -> addResult(callId, event.getResult(), digest);
       case END -> hasEnded = true;
       case EVENT_NOT_SET -> throw file.createDamageError("an event is empty");
     }
   }
 
-  private void addCall(long callId, HistoryEvent.Call call, ByteString callDigest)
-      throws IOException {
-    if (Integer.compareUnsigned(call.getFunctionId(), contract.getFunctionsCount()) >= 0
-        || openCalls.containsKey(callId)
-        || operations.containsKey(callId)) {
+  private void addCall(long callId, HistoryEvent.Call call, long requestDigest) throws IOException {
+    if (Integer.compareUnsigned(call.getFunctionId(), contract.getFunctionsCount()) >= 0 || openCalls.containsKey(callId) || trackers.containsKey(callId)) {
       throw file.createDamageError("call " + callId + " is repeated or names no function");
     }
-    var function = contract.getFunctions(call.getFunctionId());
-    var name = new CallName(fileName, callId, function.getName());
+    var name = new CallName(fileIndex, callId, call.getFunctionId());
     long priorHeight = heightsByInstance.getOrDefault(call.getSdkInstance(), 0L);
     openCalls.put(callId, new OpenCall(name, call, priorHeight));
-    if (!function.getIsQuery()) {
-      operations.put(callId, new OperationChecker.Operation(name, callDigest));
+    if (!contract.getFunctions(call.getFunctionId()).getIsQuery()) {
+      operationCount++;
+      trackers.put(callId, new CallTracker(name, call, requestDigest, findings));
     }
   }
 
-  private void addResult(long callId, Result result, @Nullable ByteString answerDigest)
-      throws IOException {
+  private void addResult(long callId, Result result, long answerDigest) throws IOException {
     OpenCall open = openCalls.remove(callId);
     if (open == null) {
       throw file.createDamageError("call " + callId + " has a result but is not open");
     }
     Kind kind = result.getKind();
-    if (operations.containsKey(callId)) {
-      operationChecker.addResult(getOperation(callId), result);
-      if (kind == Kind.COMMITTED) {
+    CallTracker tracker = trackers.get(callId);
+    if (tracker != null) {
+      tracker.addResult(result);
+      if ((kind == Kind.COMMITTED || kind == Kind.REJECTED) && tracker.hasOwnResult()) {
         // The block of a commit is newer than anything that was known before the call.
-        checkHeight(open, result.getHeight(), result.getHeight() - 1);
-      } else if (kind == Kind.REJECTED) {
-        checkHeight(open, result.getHeight(), result.getHeight());
+        checkHeight(open, result.getHeight(), result.getHeight() - (kind == Kind.COMMITTED ? 1 : 0));
+      } else if (kind == Kind.ALREADY_COMMITTED) {
+        heightsByInstance.merge(open.call.getSdkInstance(), result.getHeight(), Math::max);
       }
+      retireIfFinished(callId);
     } else if (kind == Kind.ANSWERED || kind == Kind.REJECTED) {
       readCount++;
-      readChecker.addRead(
-          open.name, open.call.getArgumentsList(), result.getHeight(), answerDigest);
+      readWriter.appendRecord(result.getHeight(), new ReadChecker.Read(open.name, open.call.getArgumentsList(), answerDigest));
       checkHeight(open, result.getHeight(), result.getHeight());
+    }
+  }
+
+  private void retireIfFinished(long callId) throws IOException {
+    if (!openCalls.containsKey(callId) && !getTracker(callId).hasPendingTransaction()) {
+      retainedCallIds.add(callId);
+    }
+    if (retainedCallIds.size() > RETAINED_CALL_COUNT) {
+      Objects.requireNonNull(trackers.remove(retainedCallIds.removeFirst())).storeRecords(callWriter);
     }
   }
 
   private void checkHeight(OpenCall open, long reportedHeight, long observedHeight) {
     if (observedHeight < Math.max(open.priorHeight, open.call.getMinHeight())) {
-      findings.addFailure(
-          null,
-          reportedHeight,
-          String.format(
-              Locale.ROOT,
-              "%s: its height fell: SDK instance %d had reported %d, and min_height was %d",
-              open.name,
-              open.call.getSdkInstance(),
-              open.priorHeight,
-              open.call.getMinHeight()));
+      findings.addFailure(open.name, reportedHeight, String.format(Locale.ROOT, "its height fell: SDK instance %d had reported %d, and min_height was %d", open.call.getSdkInstance(), open.priorHeight, open.call.getMinHeight()));
     }
     heightsByInstance.merge(open.call.getSdkInstance(), reportedHeight, Math::max);
   }
 
-  private OperationChecker.Operation getOperation(long callId) throws IOException {
-    OperationChecker.Operation operation = operations.get(callId);
-    if (operation == null) {
-      throw file.createDamageError("call " + callId + " has a transaction but is no operation");
+  private CallTracker getTracker(long callId) throws IOException {
+    CallTracker tracker = trackers.get(callId);
+    if (tracker == null) {
+      throw file.createDamageError("call " + callId + " has a transaction or a status, but is a read or has long finished");
     }
-    return operation;
+    return tracker;
   }
 }

@@ -1,242 +1,180 @@
 package org.wuhollow.audit.history;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.protobuf.ByteString;
-import java.util.HexFormat;
+import com.google.protobuf.CodedOutputStream;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.ArrayList;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.audit.Findings;
-import org.wuhollow.audit.format.Digest;
-import org.wuhollow.audit.format.Proposal;
-import org.wuhollow.audit.validate.AppliedChange;
-import org.wuhollow.audit.validate.Transaction;
-import org.wuhollow.audit.validate.ValidatedTransaction;
-import org.wuhollow.protocol.HistoryEvent;
-import org.wuhollow.protocol.HistoryEvent.Result.Kind;
-import org.wuhollow.protocol.TransactionStatus;
-import org.wuhollow.protocol.TransactionStatus.State;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.protocol.HistoryEvent.Result.Kind;
 
-/**
- * Compares the outcomes and statuses that clients got with the verdicts of the ledger. Before the
- * replay, several threads may add events, each for its own operations.
- */
+/** Judges what all calls of one operation were told against its entries in the ledger. */
 final class OperationChecker {
   /** The types of the records that the benchmark's form of each function changes, in key order. */
-  private static final Map<String, List<String>> CHANGED_TYPES =
+  private static final Map<String, String> CHANGED_TYPES =
       Map.of(
-          "transfer_receipt", List.of("receipt"),
-          "offer_trade", List.of("receipt"),
-          "settle_trade", List.of("account", "account", "receipt"),
-          "split_receipt", List.of("receipt", "receipt", "receipt"),
-          "pledge_receipt", List.of("receipt"),
-          "release_pledge", List.of("receipt"),
-          "issue_receipt", List.of("balance", "lot", "receipt"),
-          "redeem_receipt", List.of("balance", "receipt"),
-          "adjust_stock", List.of("balance"));
+          "transfer_receipt", "receipt",
+          "offer_trade", "receipt",
+          "settle_trade", "account, account, receipt",
+          "split_receipt", "receipt, receipt, receipt",
+          "pledge_receipt", "receipt",
+          "release_pledge", "receipt",
+          "issue_receipt", "balance, lot, receipt",
+          "redeem_receipt", "balance, receipt",
+          "adjust_stock", "balance");
 
-  /** A stage 2 flag and its position. */
-  private record Decision(ValidityFlag flag, long height, int index) {
-    static final Decision EXPIRED = new Decision(ValidityFlag.VALIDITY_FLAG_UNSPECIFIED, 0, 0);
+  /**
+   * A transaction that a call of the operation submitted, or that took its reference.
+   *
+   * @param submitter null if no history shows the submission
+   */
+  record Entry(JoinKey operationKey, LedgerEntry transaction, @Nullable CallName submitter) implements SpillFile.Encodable {
+    static Entry readFrom(CodedInputStream input) throws IOException {
+      return new Entry(JoinKey.readFrom(input), LedgerEntry.readFrom(input), input.readBool() ? CallName.readFrom(input) : null);
+    }
 
     @Override
-    public String toString() {
-      return equals(EXPIRED) ? "EXPIRED" : flag + " at block " + height + ", index " + index;
+    public void writeTo(CodedOutputStream output) throws IOException {
+      operationKey.writeTo(output);
+      transaction.writeTo(output);
+      output.writeBoolNoTag(submitter != null);
+      if (submitter != null) {
+        submitter.writeTo(output);
+      }
     }
   }
 
-  /** One business action. */
-  static final class Operation {
-    private final CallName name;
-    private final ByteString callDigest;
-    private Kind outcome = Kind.UNRESOLVED;
-    private ByteString lastTransactionId = ByteString.EMPTY;
-    private @Nullable Decision application;
+  private final List<RecordedCall> calls = new ArrayList<>(1);
+  private final List<Entry> entries = new ArrayList<>(1);
+  private final CallFindings findings;
+  private @Nullable LedgerEntry application;
 
-    Operation(CallName name, ByteString callDigest) {
-      this.name = name;
-      this.callDigest = callDigest;
-    }
-  }
+  /** The first transaction that took the reference. */
+  private @Nullable LedgerEntry holder;
 
-  /** One transaction of an operation: what its client was told, and what the ledger holds. */
-  private static final class Attempt {
-    final Operation operation;
-    @Nullable Decision reported;
-    @Nullable Decision recorded;
-
-    Attempt(Operation operation) {
-      this.operation = operation;
-    }
-  }
-
-  private final Map<ByteString, Attempt> attempts = new ConcurrentHashMap<>();
-  private final Findings findings;
-
-  OperationChecker(Findings findings) {
+  OperationChecker(CallFindings findings) {
     this.findings = findings;
   }
 
-  void addSubmission(Operation operation, ByteString transactionId) {
-    checkLastAttemptFailed(operation, "got another transaction");
-    operation.lastTransactionId = transactionId;
-    Attempt other = attempts.putIfAbsent(transactionId, new Attempt(operation));
-    if (other != null && !other.operation.equals(operation)) {
-      addFailure(operation, null, "its transaction is also that of " + other.operation.name);
+  void addCall(RecordedCall call) {
+    calls.add(call);
+  }
+
+  void addEntry(Entry entry) {
+    entries.add(entry);
+  }
+
+  void checkOperation() {
+    entries.sort(Comparator.comparing(entry -> entry.transaction.decision(), Decision.LEDGER_ORDER));
+    entries.forEach(this::checkEntry);
+    calls.forEach(this::checkOutcome);
+  }
+
+  private void checkEntry(Entry entry) {
+    LedgerEntry transaction = entry.transaction;
+    boolean isValid = transaction.decision().isValid();
+    boolean takesReference = transaction.takenReference().equals(entry.operationKey);
+    if (isValid && application != null) {
+      addFailure(calls.getFirst(), transaction, "applied twice; it was already " + application.decision());
+    } else if (takesReference && holder != null) {
+      addFailure(calls.getFirst(), transaction, "its reference was taken again after " + holder.decision());
+    }
+    if (takesReference && holder == null) {
+      holder = transaction;
+    }
+    if (isValid) {
+      application = Objects.requireNonNullElse(application, transaction);
+      checkApplication(entry);
     }
   }
 
-  void addStatus(Operation operation, TransactionStatus status) {
-    if (status.getState() == State.DECIDED) {
-      var decision = new Decision(status.getFlag(), status.getHeight(), status.getIndex());
-      addReport(operation, status.getTransactionId(), decision);
-    } else if (status.getState() == State.EXPIRED) {
-      addReport(operation, status.getTransactionId(), Decision.EXPIRED);
-    }
-  }
-
-  void addResult(Operation operation, HistoryEvent.Result result) {
-    operation.outcome = result.getKind();
-    if (result.getKind() == Kind.COMMITTED) {
-      var decision = new Decision(ValidityFlag.VALID, result.getHeight(), result.getIndex());
-      addReport(operation, result.getTransactionId(), decision);
-    } else if (result.getKind() == Kind.REJECTED || result.getKind() == Kind.FAILED) {
-      checkLastAttemptFailed(operation, "reported as " + result.getKind());
-    }
-  }
-
-  /** A transaction that can still commit is a fault even in a run in which it never does. */
-  private void checkLastAttemptFailed(Operation operation, String action) {
-    Attempt last = attempts.get(operation.lastTransactionId);
-    if (last != null && (last.reported == null || last.reported.flag == ValidityFlag.VALID)) {
-      addFailure(operation, null, action + " before its last transaction had failed finally");
-    }
-  }
-
-  private void addReport(Operation operation, ByteString transactionId, Decision decision) {
-    Attempt attempt =
-        attempts.get(transactionId.isEmpty() ? operation.lastTransactionId : transactionId);
-    if (attempt == null || !attempt.operation.equals(operation)) {
-      addFailure(
-          operation,
-          null,
-          "reported as " + decision + ", for a transaction that it never submitted");
-    } else if (attempt.reported == null) {
-      attempt.reported = decision;
-    } else if (!attempt.reported.equals(decision)) {
-      addFailure(operation, null, "reported as " + attempt.reported + ", and later as " + decision);
-    }
-  }
-
-  void checkTransaction(ValidatedTransaction validated) {
-    Transaction transaction = validated.transaction();
-    ValidityFlag flag = validated.verdict().flag();
-    Attempt attempt = transaction == null ? null : attempts.get(transaction.id());
-    // A duplicate and a copy that fails stage 1 leave the ID's verdict as it was.
-    if (transaction == null
-        || attempt == null
-        || flag.getNumber() >= ValidityFlag.DUPLICATE_VALUE) {
-      return;
-    }
-    var decision = new Decision(flag, validated.height(), validated.index());
-    if (attempt.recorded == null) {
-      attempt.recorded = decision;
-    }
-    if (flag == ValidityFlag.VALID) {
-      checkApplication(attempt.operation, decision);
-      checkContent(attempt.operation, transaction.proposal(), validated);
-    }
-  }
-
-  private void checkApplication(Operation operation, Decision decision) {
-    if (operation.outcome == Kind.REJECTED || operation.outcome == Kind.FAILED) {
-      addFailure(operation, decision.height, "reported as " + operation.outcome + ", but applied");
-    }
-    if (operation.application != null) {
-      addFailure(
-          operation, decision.height, "applied twice; it was already " + operation.application);
-    }
-    operation.application = decision;
-  }
-
-  private void checkContent(
-      Operation operation, Proposal proposal, ValidatedTransaction validated) {
-    ByteString digest =
-        digestCall(
-            List.of(
-                proposal.organizationId(),
-                proposal.identity(),
-                proposal.contractId(),
-                proposal.functionId()),
-            proposal.arguments());
-    if (!digest.equals(operation.callDigest)) {
-      addFailure(
-          operation, validated.height(), "applied with another caller, function or arguments");
-    }
-    List<String> expectedTypes = CHANGED_TYPES.get(operation.name.function());
-    List<String> changedTypes =
-        validated.changes().stream()
-            .filter(change -> change.contractId() == proposal.contractId())
-            .map(OperationChecker::getType)
-            .toList();
-    if (expectedTypes != null && !expectedTypes.equals(changedTypes)) {
-      addFailure(
-          operation,
-          validated.height(),
-          "applied partly: it changed " + changedTypes + " instead of " + expectedTypes);
-    }
-  }
-
-  /** Runs after the last block, whose height is ledgerHeight. */
-  void checkReports(long ledgerHeight) {
-    attempts.forEach(
-        (id, attempt) -> {
-          Decision recorded = Objects.requireNonNullElse(attempt.recorded, Decision.EXPIRED);
-          if (attempt.reported != null && !attempt.reported.equals(recorded)) {
-            addFailure(
-                attempt.operation,
-                null,
-                "transaction %s was reported as %s, but %s"
-                    .formatted(
-                        HexFormat.of().formatHex(id.toByteArray()),
-                        attempt.reported,
-                        attempt.recorded == null
-                            ? "has no verdict in the ledger, which ends at block " + ledgerHeight
-                            : "the ledger has it as " + recorded));
-          }
-        });
-  }
-
-  private static String getType(AppliedChange change) {
-    return new String(change.key(), UTF_8).split("/", 2)[0];
-  }
-
-  static ByteString digestCall(int contractId, HistoryEvent.Call call) {
-    return digestCall(
-        List.of(call.getOrganizationId(), call.getIdentity(), contractId, call.getFunctionId()),
-        call.getArgumentsList());
-  }
-
-  /** Keeps 32 bytes of a call, so that memos do not stay in memory. */
-  private static ByteString digestCall(
-      List<Object> fields, List<? extends @Nullable String> arguments) {
-    var digest = new Digest(Digest.AUDIT_SUMMARY);
-    digest.addBytes(fields.toString().getBytes(UTF_8));
-    for (int i = 0; i < arguments.size(); i++) {
-      String argument = arguments.get(i);
-      if (argument != null && !argument.isEmpty()) {
-        digest.addUvarint(i);
-        digest.addBytes(argument.getBytes(UTF_8));
+  private void checkApplication(Entry entry) {
+    LedgerEntry transaction = entry.transaction;
+    RecordedCall origin = null;
+    for (RecordedCall call : calls) {
+      boolean isSubmitter = call.name().equals(entry.submitter);
+      if (isSubmitter && call.outcome() == Kind.FAILED) {
+        addFailure(call, transaction, "reported as FAILED, but applied");
+      }
+      if ((isSubmitter || entry.submitter == null)
+          && !call.isCancellation()
+          && call.caller().equals(transaction.caller())
+          && call.requestDigest() == transaction.requestDigest()) {
+        origin = call;
       }
     }
-    return digest.finish();
+    if (origin == null) {
+      addFailure(calls.getFirst(), transaction, "applied with another caller, function or arguments");
+      return;
+    }
+    if (origin.hasReference() && !transaction.takenReference().equals(entry.operationKey)) {
+      addFailure(origin, transaction, "applied without its reference");
+    }
+    String expectedTypes = CHANGED_TYPES.get(findings.getFunctionName(origin.name()));
+    if (expectedTypes != null && !expectedTypes.equals(transaction.changedTypes())) {
+      addFailure(origin, transaction, "applied partly: it changed [%s] instead of [%s]".formatted(transaction.changedTypes(), expectedTypes));
+    }
   }
 
-  private void addFailure(Operation operation, @Nullable Long height, String message) {
-    findings.addFailure(null, height, operation.name + ": " + message);
+  private void checkOutcome(RecordedCall call) {
+    switch (call.outcome()) {
+      case COMMITTED, ALREADY_COMMITTED -> checkCommit(call);
+      case REJECTED, CANCELLED -> checkRejection(call);
+      case REFERENCE_REUSED -> {
+        if (holder == null || holder.requestDigest() == call.requestDigest()) {
+          reportHolder(call);
+        }
+      }
+      default -> {
+        if (call.deniesApplication() && application != null) {
+          addFailure(call, application, "its message says \"not applied\", but it is applied");
+        }
+      }
+    }
+  }
+
+  private void checkCommit(RecordedCall call) {
+    // The commit of a call without a reference is checked as the status of its transaction.
+    if (!call.hasReference()) {
+      return;
+    }
+    if (holder == null
+        || !holder.decision().equals(new Decision(ValidityFlag.VALID, call.height(), call.index()))
+        || !holder.transactionId().equals(call.transactionId())) {
+      reportHolder(call);
+    } else {
+      checkSameRequest(call, holder);
+    }
+  }
+
+  private void checkRejection(RecordedCall call) {
+    boolean isCancelled = call.outcome() == Kind.CANCELLED;
+    if (application != null) {
+      addFailure(call, application, "reported as " + call.outcome() + ", but applied");
+    } else if (!call.hasReference() || holder == null) { return; } else if ( holder.decision().height() > call.height()
+        || isCancelled != (holder.decision().flag() == ValidityFlag.REFERENCE_CANCELLED)) {
+      // Without the record, another call could have committed, even if none did.
+      reportHolder(call);
+    } else if (!isCancelled) {
+      checkSameRequest(call, holder);
+    }
+  }
+
+  private void checkSameRequest(RecordedCall call, LedgerEntry transaction) {
+    if (!call.isCancellation() && call.requestDigest() != transaction.requestDigest()) {
+      addFailure(call, transaction, "got the outcome of another request with the same reference");
+    }
+  }
+
+  private void reportHolder(RecordedCall call) {
+    findings.addFailure(call.name(), call.height(), "reported as %s, but %s".formatted(call.outcome(), holder == null ? "no transaction took its reference" : "its reference is " + holder.decision()));
+  }
+
+  private void addFailure(RecordedCall call, LedgerEntry transaction, String message) {
+    findings.addFailure(call.name(), transaction.decision().height(), message);
   }
 }

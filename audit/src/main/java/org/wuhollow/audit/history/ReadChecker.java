@@ -1,84 +1,96 @@
 package org.wuhollow.audit.history;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.protobuf.ByteString;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.concurrent.ForkJoinPool;
-import java.util.zip.InflaterInputStream;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.CheckQueue;
-import org.wuhollow.audit.Findings;
 import org.wuhollow.audit.format.BadDataException;
-import org.wuhollow.audit.format.Digest;
+import java.util.List;
+import java.util.stream.Stream;
+import com.google.protobuf.CodedInputStream;
+import java.util.concurrent.ForkJoinPool;
+import java.util.ArrayList;
 import org.wuhollow.audit.grain.QueryAnswers;
-import org.wuhollow.protocol.HistoryEvent.Result;
-
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import com.google.protobuf.CodedOutputStream;
+import com.fasterxml.jackson.databind.JsonNode;
 /** Compares each read with the state at the height that it reported. */
-final class ReadChecker {
-  private static final JsonMapper MAPPER =
-      JsonMapper.builder().enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED).build();
+final class ReadChecker implements AutoCloseable {
   private static final int MAX_QUOTED_LENGTH = 400;
+  private static final int BATCH_SIZE = 256;
 
-  /** The answerDigest is empty for a rejection. */
-  private record Read(CallName name, List<String> arguments, ByteString answerDigest) {}
+  /** Below this, waking other threads takes longer than the look-ups. */
+  private static final int MIN_PARALLEL_BATCH_SIZE = 32;
 
-  private final NavigableMap<Long, List<Read>> readsByHeight = new TreeMap<>();
+  /** A read that was answered or rejected. */
+  record Read(CallName name, List<String> arguments, long answerDigest) implements SpillFile.Encodable {
+    static Read readFrom(CodedInputStream input) throws IOException {
+      CallName name = CallName.readFrom(input);
+      List<String> arguments = new ArrayList<>();
+      for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
+        arguments.add(input.readString());
+      }
+      return new Read(name, arguments, input.readFixed64());
+    }
+
+    @Override
+    public void writeTo(CodedOutputStream output) throws IOException {
+      name.writeTo(output);
+      output.writeUInt32NoTag(arguments.size());
+      for (String argument : arguments) {
+        output.writeStringNoTag(argument);
+      }
+      output.writeFixed64NoTag(answerDigest);
+    }
+  }
+
+  /** A comparison that no longer needs the state. */
+  private record Check(Runnable task, int weight) {}
+
+  private final SpillFile readsByHeight = new SpillFile();
   private final CheckQueue checks = CheckQueue.createParallel(ForkJoinPool.commonPool());
-  private final Findings findings;
+  private final CallFindings findings;
 
-  ReadChecker(Findings findings) {
+  ReadChecker(CallFindings findings) {
     this.findings = findings;
   }
 
-  /** The result is an answer or a rejection. Returns null if the answer is not JSON. */
-  static @Nullable ByteString digestResult(Result result) {
-    try {
-      return digestAnswer(result.getKind() == Result.Kind.ANSWERED ? parseAnswer(result) : null);
-    } catch (IOException e) {
-      return null;
-    }
-  }
-
-  /** The answerDigest is from digestResult. Several threads may call this before the replay. */
-  void addRead(
-      CallName name, List<String> arguments, long height, @Nullable ByteString answerDigest) {
-    if (answerDigest == null) {
-      findings.addFailure(null, height, name + ": the answer is not JSON");
-      return;
-    }
-    Read read = new Read(name, List.copyOf(arguments), answerDigest);
-    synchronized (readsByHeight) {
-      readsByHeight.computeIfAbsent(height, _ -> new ArrayList<>()).add(read);
-    }
+  /** Returns a writer of {@link Read} records, whose partition is the reported height. */
+  SpillFile.Writer createWriter() {
+    return readsByHeight.createWriter();
   }
 
   void checkReadsAt(long height, QueryAnswers answers) {
-    for (Read read : readsByHeight.getOrDefault(height, List.of())) {
-      try {
-        QueryAnswers.Answer answer = answers.prepareAnswer(read.name.function(), read.arguments);
-        checks.submitCheck(() -> checkRead(read, height, answer), answer.recordCount());
-      } catch (BadDataException e) {
-        reportUncheckedRead(read, height, e);
+    List<Read> batch = new ArrayList<>();
+    readsByHeight.takeRecords(height, input -> {
+      batch.add(Read.readFrom(input));
+      if (batch.size() == BATCH_SIZE) {
+        submitChecks(batch, height, answers);
+        batch.clear();
       }
+    });
+    submitChecks(batch, height, answers);
+  }
+
+  private void submitChecks(List<Read> reads, long height, QueryAnswers answers) {
+    Stream<Read> stream = reads.size() < MIN_PARALLEL_BATCH_SIZE ? reads.stream() : reads.parallelStream();
+    for (Check check : stream.map(read -> prepareCheck(read, height, answers)).toList()) {
+      checks.submitCheck(check.task, check.weight);
     }
-    readsByHeight.remove(height);
+  }
+
+  private Check prepareCheck(Read read, long height, QueryAnswers answers) {
+    try {
+      QueryAnswers.Answer answer = answers.prepareAnswer(findings.getFunctionName(read.name), read.arguments);
+      return new Check(() -> checkRead(read, height, answer), answer.recordCount());
+    } catch (BadDataException e) {
+      return new Check(() -> reportUncheckedRead(read, height, e), 1);
+    }
   }
 
   private void checkRead(Read read, long height, QueryAnswers.Answer answer) {
     try {
       JsonNode expected = answer.formatter().get();
-      if (!digestAnswer(expected).equals(read.answerDigest)) {
-        findings.addFailure(null, height, describeMismatch(read, expected));
+      if (AnswerDigest.digestAnswer(expected) != read.answerDigest) {
+        findings.addFailure(read.name, height, describeMismatch(read, expected));
       }
     } catch (BadDataException | IndexOutOfBoundsException e) {
       reportUncheckedRead(read, height, e);
@@ -86,51 +98,28 @@ final class ReadChecker {
   }
 
   private void reportUncheckedRead(Read read, long height, RuntimeException cause) {
-    findings.addFailure(null, height, read.name + " cannot be checked: " + cause.getMessage());
+    findings.addFailure(read.name, height, "it cannot be checked: " + cause.getMessage());
   }
 
   /** Runs after the last block, whose height is ledgerHeight. */
   void checkRemainingReads(long ledgerHeight) {
     checks.awaitChecks();
-    readsByHeight.forEach(
-        (height, reads) ->
-            findings.addFailure(
-                null,
-                height,
-                reads.getFirst().name
-                    + " read at this height, but the ledger ends at block "
-                    + ledgerHeight));
+    String message = "read at this height, but the ledger ends at block " + ledgerHeight;
+    for (long height : readsByHeight.listPartitions()) {
+      readsByHeight.takeRecords(height, input -> findings.addFailure(Read.readFrom(input).name, height, message));
+    }
   }
 
   private static String describeMismatch(Read read, @Nullable JsonNode expected) {
+    if (read.answerDigest == AnswerDigest.NOT_JSON) {
+      return "the answer is not JSON";
+    }
     String text = expected == null ? "a rejection" : expected.toString();
-    return "%s: the read of %s differs from the state, which gives %s"
-        .formatted(
-            read.name,
-            read.arguments,
-            text.substring(0, Math.min(text.length(), MAX_QUOTED_LENGTH)));
+    return "the read of %s differs from the state, which gives %s".formatted(read.arguments, text.substring(0, Math.min(text.length(), MAX_QUOTED_LENGTH)));
   }
 
-  private static JsonNode parseAnswer(Result result) throws IOException {
-    InputStream bytes = result.getValue().newInput();
-    try (InputStream text = result.getIsCompressed() ? new InflaterInputStream(bytes) : bytes) {
-      JsonNode answer = MAPPER.readTree(text);
-      for (JsonNode record : answer.findParents(QueryAnswers.DISPLAY_FIELD)) {
-        ((ObjectNode) record).remove(QueryAnswers.DISPLAY_FIELD);
-      }
-      return answer;
-    }
-  }
-
-  private static ByteString digestAnswer(@Nullable JsonNode answer) {
-    if (answer == null) {
-      return ByteString.EMPTY;
-    }
-    try {
-      return Digest.compute(
-          Digest.AUDIT_SUMMARY, ByteString.copyFrom(MAPPER.writeValueAsBytes(answer)));
-    } catch (JsonProcessingException e) {
-      throw new UncheckedIOException(e);
-    }
+  @Override
+  public void close() {
+    readsByHeight.close();
   }
 }

@@ -1,5 +1,6 @@
 package org.wuhollow.audit.history;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -170,15 +171,95 @@ class HistoryCheckerTest {
   void findsAPartlyAppliedOperation() throws IOException {
     addOperation(3, "third");
     ledger.add(
-        createTransaction("third", ValidityFlag.VALID, 3, ARGUMENTS, CHANGED_KEYS.subList(0, 1)));
+        createTransaction("third", "", ValidityFlag.VALID, 3, ARGUMENTS, CHANGED_KEYS.subList(0, 1)));
     assertFailure("applied partly: it changed [balance] instead of [balance, receipt]");
   }
 
   @Test
   void findsAnOperationAppliedWithOtherArguments() throws IOException {
     addOperation(3, "third");
-    ledger.add(createTransaction("third", ValidityFlag.VALID, 3, List.of("2", "8"), CHANGED_KEYS));
+    ledger.add(createTransaction("third", "", ValidityFlag.VALID, 3, List.of("2", "8"), CHANGED_KEYS));
     assertFailure("another caller, function or arguments");
+  }
+
+  @Test
+  void acceptsRepeatsThatAgreeWithTheHolderOfTheirReference() throws IOException {
+    addHolder("paid", ValidityFlag.VALID, 2);
+    addRequest("paid", Kind.UNRESOLVED);
+    addRequest("paid", Kind.FAILED);
+    addRequest("paid", Kind.ALREADY_COMMITTED);
+    addRequest(createRequest("paid").setIsCancellation(true), createResult("paid", Kind.ALREADY_COMMITTED));
+    addRequest(createRequest("paid").setArguments(1, "8"), createResult("paid", Kind.REFERENCE_REUSED));
+    addHolder("overdrawn", ValidityFlag.DELTA_OUT_OF_BOUNDS, 2);
+    addRequest("overdrawn", Kind.REJECTED);
+    addHolder("withdrawn", ValidityFlag.REFERENCE_CANCELLED, 2);
+    addRequest("withdrawn", Kind.CANCELLED);
+    assertFailures();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REJECTED", "CANCELLED"})
+  void findsARepeatOfACommittedRequestThatIsToldNeverApplied(Kind outcome) throws IOException {
+    addHolder("paid", ValidityFlag.VALID, 2);
+    addRequest("paid", Kind.COMMITTED);
+    Path firstHost = writeHistory("first-host");
+    events.clear();
+    addRequest("paid", outcome);
+    assertThat(runChecker(firstHost, writeHistory("second-host")).getFailures()).singleElement().asString().contains("second-host", outcome + ", but applied");
+  }
+
+  @Test
+  void findsARefusedRepeatWhoseMessageDeniesTheCommit() throws IOException {
+    addHolder("paid", ValidityFlag.VALID, 2);
+    addRequest("paid", Kind.UNRESOLVED);
+    addRequest(createRequest("paid"), createResult("paid", Kind.FAILED).setMessage("not applied: REFERENCE_USED"));
+    assertFailure("\"not applied\", but it is applied");
+  }
+
+  @Test
+  void findsARejectedRepeatWhoseFirstAttemptCommitsAfterwards() throws IOException {
+    addEvent(3, HistoryEvent.newBuilder().setCall(createRequest("paid").setIsViaGateway(false)));
+    addEvent(3, HistoryEvent.newBuilder().setSubmittedTransactionId(toId("paid3")));
+    addResult(3, Result.newBuilder().setKind(Kind.UNRESOLVED));
+    addRequest("paid", Kind.REJECTED);
+    
+    addHolder("paid", ValidityFlag.VALID, 3);
+    assertFailure("reported as REJECTED, but applied");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"COMMITTED, VALID, 3", "ALREADY_COMMITTED, REJECTED, 2", "REJECTED, REJECTED, 3", "REJECTED, REFERENCE_CANCELLED, 2", "CANCELLED, REJECTED, 2", "REFERENCE_REUSED, VALID, 2"})
+  void findsAnOutcomeThatDiffersFromTheHolder(Kind outcome, ValidityFlag flag, long height) throws IOException {
+    addHolder("paid", flag, height);
+    addRequest("paid", outcome);
+    assertFailure("but its reference is " + flag + " at block " + height);
+  }
+
+  @Test
+  void findsAnOperationThatAReusedReferenceDropped() throws IOException {
+    addHolder("paid", ValidityFlag.VALID, 2);
+    addRequest("paid", Kind.COMMITTED);
+    addRequest(createRequest("paid").setArguments(1, "8"), createResult("paid", Kind.ALREADY_COMMITTED));
+    assertFailure("got the outcome of another request");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"VALID, applied twice", "REJECTED, taken again"})
+  void findsAReferenceThatIsTakenTwice(ValidityFlag firstFlag, String expectedMessage) throws IOException {
+    addHolder("paid", firstFlag, 2);
+    addHolder("paid", ValidityFlag.VALID, 3);
+    addRequest("paid", Kind.UNRESOLVED);
+    assertFailure(expectedMessage);
+  }
+
+  @Test
+  void findsOneWrongRepeatAmongMoreCallsThanItBuffers() throws IOException {
+    for (int i = 0; i < 100_000; i++) {
+      addHolder(i + "/", ValidityFlag.VALID, 2);
+      addRequest(i + "/", Kind.ALREADY_COMMITTED);
+    }
+    addRequest("0/", Kind.REJECTED);
+    assertFailure("reported as REJECTED, but applied");
   }
 
   @Test
@@ -308,6 +389,29 @@ class HistoryCheckerTest {
     addEvent(callId, HistoryEvent.newBuilder().setSubmittedTransactionId(toId(transaction)));
   }
 
+  private static HistoryEvent.Call.Builder createRequest(String reference) {
+    return HistoryEvent.Call.newBuilder().setIsViaGateway(true).setSdkInstance(9).setOrganizationId(1).setIdentity("b0").addAllArguments(ARGUMENTS).setReference(reference);
+  }
+
+  /** A commit names the transaction that {@link #addHolder} adds at height 2. */
+  private static Result.Builder createResult(String reference, Kind kind) {
+    return Result.newBuilder().setKind(kind).setHeight(2).setTransactionId(toId(reference + 2));
+  }
+
+  private void addRequest(String reference, Kind outcome) {
+    addRequest(createRequest(reference), createResult(reference, outcome));
+  }
+
+  private void addRequest(HistoryEvent.Call.Builder call, Result.Builder result) {
+    long callId = 100L + events.size();
+    addEvent(callId, HistoryEvent.newBuilder().setCall(call));
+    addResult(callId, result);
+  }
+
+  private void addHolder(String reference, ValidityFlag flag, long height) {
+    ledger.add(createTransaction(reference + height, reference, flag, height, ARGUMENTS, CHANGED_KEYS));
+  }
+
   private void addStatus(long callId, State state, ValidityFlag flag, long height) {
     var status = TransactionStatus.newBuilder().setState(state).setFlag(flag).setHeight(height);
     addEvent(callId, HistoryEvent.newBuilder().setStatus(status));
@@ -348,12 +452,12 @@ class HistoryCheckerTest {
 
   private void addTransaction(String name, ValidityFlag flag, long height) {
     List<String> keys = flag == ValidityFlag.VALID ? CHANGED_KEYS : List.of();
-    ledger.add(createTransaction(name, flag, height, ARGUMENTS, keys));
+    ledger.add(createTransaction(name, "", flag, height, ARGUMENTS, keys));
   }
 
   private static ValidatedTransaction createTransaction(
-      String name, ValidityFlag flag, long height, List<String> arguments, List<String> keys) {
-    var proposal = new Proposal(1, "b0", 1, 0, arguments, List.of(), ByteString.EMPTY, 0, 10, -1);
+      String name, String reference, ValidityFlag flag, long height, List<String> arguments, List<String> keys) {
+    var proposal = new Proposal(1, "b0", 1, 0, arguments, List.of(), toId(reference), 0, 10, reference.isEmpty() ? -1 : 0);
     return new ValidatedTransaction(
         height,
         0,

@@ -41,44 +41,32 @@ public final class CallHistory implements AttemptListener {
     writer.writeMessage(createEvent().setStatus(abbreviated).build());
   }
 
-  public void recordOutcome(Outcome outcome) {
-    writeResult(
-        switch (outcome) {
-          case Outcome.Committed commit ->
-              createCommit(commit.transactionId(), commit.height(), commit.index());
-          case Outcome.AlreadyCommitted commit ->
-              createCommit(commit.transactionId(), commit.height(), commit.index());
-          case Outcome.Rejected rejection ->
-              createResult(Kind.REJECTED, rejection.message()).setHeight(rejection.height());
-          case Outcome.Failed failure -> createResult(Kind.FAILED, failure.message());
-          case Outcome.Refused refusal -> createResult(Kind.FAILED, refusal.message());
+  /** Converts an outcome of the SDK. */
+  public static Result.Builder describeOutcome(Outcome outcome) {
+    return switch (outcome) {
+          case Outcome.Committed commit -> createCommit(Kind.COMMITTED, commit.transactionId(), commit.height(), commit.index());
+          case Outcome.AlreadyCommitted commit -> createCommit(Kind.ALREADY_COMMITTED, commit.transactionId(), commit.height(), commit.index());
+          case Outcome.Rejected rejection -> createResult(rejection.isCancellation() ? Kind.CANCELLED : Kind.REJECTED, rejection.message()).setHeight(rejection.height());
+          case Outcome.Failed(var code, var message, _) -> createResult(code == ErrorCode.REFERENCE_REUSED ? Kind.REFERENCE_REUSED : Kind.FAILED, code + ": " + message);
+          case Outcome.Refused(var code, var message, _) -> createResult(Kind.FAILED, code + ": " + message);
           case Outcome.Unresolved unresolved -> createResult(Kind.UNRESOLVED, unresolved.message());
-        });
+        };
   }
 
-  public void recordAnswer(QueryResult answer) {
-    boolean isLarge = answer.value().size() >= MIN_COMPRESSED_BYTES;
-    writeResult(
-        createResult(Kind.ANSWERED, "")
-            .setHeight(answer.height())
-            .setIsCompressed(isLarge)
-            .setValue(isLarge ? compressValue(answer.value()) : answer.value()));
+  /** Abbreviates and compresses fields of {@code result} in place. */
+  public void recordResult(Result.Builder result) {
+    result.setTransactionId(abbreviateId(result.getTransactionId()));
+    if (result.getValue().size() >= MIN_COMPRESSED_BYTES) {
+      result.setIsCompressed(true).setValue(compressValue(result.getValue()));
+    }
+    writer.writeMessage(createEvent().setResult(result).build());
   }
 
-  public void recordReadFailure(LedgerException failure) {
-    Kind kind = failure.getCode() == ErrorCode.REJECTED ? Kind.REJECTED : Kind.FAILED;
-    writeResult(
-        createResult(kind, String.valueOf(failure.getMessage())).setHeight(failure.getHeight()));
+  private static Result.Builder createCommit(Kind kind, Hash transactionId, long height, int index) {
+    return createResult(kind, "").setTransactionId(transactionId.toByteString()).setHeight(height).setIndex(index);
   }
 
-  private Result.Builder createCommit(Hash transactionId, long height, int index) {
-    return createResult(Kind.COMMITTED, "")
-        .setTransactionId(abbreviateId(transactionId.toByteString()))
-        .setHeight(height)
-        .setIndex(index);
-  }
-
-  private static Result.Builder createResult(Kind kind, String message) {
+  public static Result.Builder createResult(Kind kind, String message) {
     return Result.newBuilder().setKind(kind).setMessage(message);
   }
 
@@ -90,9 +78,7 @@ public final class CallHistory implements AttemptListener {
     return HistoryEvent.newBuilder().setCallId(callId);
   }
 
-  private void writeResult(Result.Builder result) {
-    writer.writeMessage(createEvent().setResult(result).build());
-  }
+  
 
   private static ByteString compressValue(ByteString value) {
     ByteString.Output compressed = ByteString.newOutput();

@@ -1,5 +1,6 @@
 package org.wuhollow.bench.history;
 
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.io.BufferedOutputStream;
@@ -33,7 +34,7 @@ public final class HistoryWriter implements AutoCloseable {
   private final Path file;
   private final ContractDefinition contract;
   private final List<String> functionNames;
-  private final OutputStream output;
+  private final OutputStream output; private final CodedOutputStream encoder;
   private final AtomicLong lastCallId = new AtomicLong();
 
   /** Lock-free, so that a descheduled SDK thread cannot delay the arrivals. */
@@ -48,8 +49,7 @@ public final class HistoryWriter implements AutoCloseable {
     this.file = file;
     this.contract = contract;
     functionNames = contract.getFunctionsList().stream().map(FunctionDefinition::getName).toList();
-    output = new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES);
-    output.write(MAGIC_AND_VERSION);
+    output = Files.newOutputStream(file); encoder = CodedOutputStream.newInstance(output, BUFFER_BYTES); encoder.writeRawBytes(MAGIC_AND_VERSION);
     ByteString id = networkId.toByteString();
     writeMessage(HistoryHeader.newBuilder().setNetworkId(id).setContract(contract).build());
     writerThread = Thread.ofPlatform().daemon().name("bench-history").start(this::writeUntilClosed);
@@ -87,7 +87,7 @@ public final class HistoryWriter implements AutoCloseable {
         LockSupport.parkNanos(WRITE_INTERVAL_NANOS);
       }
       writePendingMessages();
-      HistoryEvent.newBuilder().setEnd(true).build().writeDelimitedTo(output);
+      encoder.writeMessageNoTag(HistoryEvent.newBuilder().setEnd(true).build()); encoder.flush();
     } catch (IOException e) {
       failure = e;
       isClosed = true;
@@ -96,10 +96,10 @@ public final class HistoryWriter implements AutoCloseable {
 
   private void writePendingMessages() throws IOException {
     for (MessageLite message; (message = pendingMessages.poll()) != null; ) {
-      message.writeDelimitedTo(output);
+      encoder.writeMessageNoTag(message);
       pendingBytes.addAndGet(-message.getSerializedSize());
     }
-    output.flush();
+    encoder.flush();
   }
 
   @Override

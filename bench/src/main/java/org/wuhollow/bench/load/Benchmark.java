@@ -1,5 +1,7 @@
 package org.wuhollow.bench.load;
 
+import java.util.SplittableRandom;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +26,7 @@ import org.wuhollow.bench.preload.Members;
 import org.wuhollow.bench.preload.Population;
 import org.wuhollow.bench.preload.PreloadPlan;
 import org.wuhollow.bench.report.Report;
+import org.wuhollow.bench.report.Outcome;
 import org.wuhollow.bench.report.RunDescription;
 import org.wuhollow.bench.report.RunStatistics;
 import org.wuhollow.bench.workload.Workload;
@@ -104,7 +107,8 @@ public final class Benchmark {
     return loop != null;
   }
 
-  public Report runWorkload() throws IOException, InterruptedException {
+  /** An organization that {@code gateways} names sends over HTTP, and any other through the SDK. */
+ public Report runWorkload(Map<String, ? extends Gateways> gateways) throws IOException, InterruptedException {
     progress.accept(
         String.format(
             Locale.ROOT,
@@ -116,8 +120,8 @@ public final class Benchmark {
             getInstanceCount()));
     var source = new PeerBlockSource(organizations.firstEntry().getValue(), genesis);
     try (var follower = new LedgerFollower(source, records, progress);
-        var clients = new ClientPool(workload.seed(), options.timeout(), timeline)) {
-      openClients(clients);
+        var clients = new ClientPool(timeline)) {
+      openClients(clients, gateways);
       long height = fetchHeight(clients);
       var localOrganizations = new BitSet();
       organizations.keySet().forEach(localOrganizations::set);
@@ -133,31 +137,39 @@ public final class Benchmark {
     return Math.max(options.sdkInstances(), organizations.size());
   }
 
-  private void openClients(ClientPool clients) throws IOException {
+  private void openClients(ClientPool clients, Map<String, ? extends Gateways> gatewaysByName) throws IOException {
     int memberCount = population.getMembers().getCount();
-    int position = 0;
+    int position = 0; var random = new SplittableRandom(workload.seed());
     for (var entry : organizations.entrySet()) {
       int organization = entry.getKey();
       Path directory = entry.getValue().getPath();
       int identityCount =
           BenchIdentities.countIdentities(workload.clientCount(), organization, memberCount);
-      clients.addOrganization(organization, directory, identityCount);
+      Gateways gateways = gatewaysByName.get(entry.getValue().getName());
+      if (gateways != null) {
+        int id = population.getMembers().getId(organization);
+        clients.addClient(organization, new GatewayClient(gateways, entry.getValue(), id, identityCount, options.timeout()));
+        continue;
+      }
+      var client = new SdkClient(directory, identityCount, random, options.timeout());
+      clients.addClient(organization, client);
       for (int i = position++; i < getInstanceCount(); i += organizations.size()) {
-        clients.addInstance(organization, LedgerClient.open(directory));
+        client.openInstance(i);
       }
     }
   }
 
   /** Returns the highest height that the instances see. A run may start with some peers down. */
-  private long fetchHeight(ClientPool clients) throws InterruptedException {
+  private long fetchHeight(ClientPool clients) {
     long height = -1;
     String problem = "";
-    for (var answer :
-        clients.probeInstances(CallKind.GET_BALANCE, CallFactory.nameBalance(population, 0))) {
-      try {
-        height = Math.max(height, answer.get().height());
-      } catch (ExecutionException e) {
-        problem = String.valueOf(e.getCause() == null ? e : e.getCause().getMessage());
+    Call probe = Call.createRead(CallKind.GET_BALANCE, 0, CallFactory.nameBalance(population, 0), 0);
+    for (var answer : clients.probeInstances(probe)) {
+      CallResult result = answer.join();
+      if (result.outcome() == Outcome.COMMITTED) {
+        height = Math.max(height, result.height());
+      } else {
+        problem = result.message();
       }
     }
     if (height < 0) {

@@ -33,7 +33,9 @@ enum CallKind {
     };
   }
 
-  /** Returns whether it touches a warehouse balance. */
+  boolean isRead() { return this == GET_RECEIPT || this == GET_BALANCE || this == LIST_RECEIPTS; }
+
+ /** Returns whether it touches a warehouse balance. */
   boolean isHot() {
     return this == ISSUE_RECEIPT || this == REDEEM_RECEIPT || this == ADJUST_STOCK;
   }

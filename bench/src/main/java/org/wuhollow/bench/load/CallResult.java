@@ -1,5 +1,7 @@
 package org.wuhollow.bench.load;
 
+import org.wuhollow.bench.history.CallHistory;
+import org.wuhollow.protocol.HistoryEvent;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.bench.report.Outcome;
 import org.wuhollow.client.OperationTrace;
@@ -20,6 +22,18 @@ record CallResult(
   CallResult(
       Outcome outcome, long height, int orderedAttempts, String message, long completedNanos) {
     this(outcome, height, orderedAttempts, message, completedNanos, null);
+  }
+
+  /** Converts a result that has just arrived, and adds it to the history if there is one. */
+ static CallResult finishCall(HistoryEvent.Result.Builder result, int orderedAttempts, @Nullable CallHistory history) { long nowNanos = System.nanoTime(); if (history != null) { history.recordResult(result); }
+    Outcome outcome =
+        switch (result.getKind()) {
+          case COMMITTED, ALREADY_COMMITTED, ANSWERED -> Outcome.COMMITTED;
+          case REJECTED -> Outcome.REJECTED;
+          case FAILED, CANCELLED, REFERENCE_REUSED -> Outcome.REFUSED;
+          default -> Outcome.UNRESOLVED;
+        };
+    return new CallResult(outcome, result.getHeight(), orderedAttempts, result.getMessage(), nowNanos);
   }
 
   CallResult withTrace(@Nullable OperationTrace newTrace) {

@@ -1,5 +1,6 @@
 package org.wuhollow.cli.chaos;
 
+import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +40,7 @@ final class ChaosLoad implements AutoCloseable {
             List.of(),
             List.of());
     benchmark = new Benchmark(options, _ -> {});
-    run = new FutureTask<>(benchmark::runWorkload);
+    run = new FutureTask<>(() -> benchmark.runWorkload(Map.of()));
   }
 
   /** Writes a workload of {@code rate} writes and as many reads per second. */

@@ -16,7 +16,8 @@ import org.wuhollow.node.NodeSettings;
 
 /** Starts node processes that outlive this one, with JVM options for their share of the machine. */
 public final class NodeLauncher {
-  private static final String MAIN_CLASS = "org.wuhollow.cli.Main";
+  static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
+ static final String MAIN_CLASS = "org.wuhollow.cli.Main";
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final long MIN_HEAP_MIB = 192;
   private static final long MAX_HEAP_MIB = 4096;
@@ -50,12 +51,8 @@ public final class NodeLauncher {
       // In a session of its own, the node gets no signal from the launcher's terminal.
       command.add(SETSID.toString());
     }
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    String variable = Objects.requireNonNullElse(System.getenv("WUHOLLOW_NODE_JAVA_OPTIONS"), "");
-    List<String> overrides =
-        Stream.concat(Stream.of(variable.split("\\s+")), extraJvmOptions.stream())
-            .filter(option -> !option.isEmpty())
-            .toList();
+    command.add(JAVA.toString());
+    List<String> overrides = Stream.concat(readOptionVariable("WUHOLLOW_NODE_JAVA_OPTIONS").stream(), extraJvmOptions.stream()).toList();
     command.addAll(createJvmOptions(settings, overrides));
     command.addAll(arguments);
 
@@ -93,8 +90,12 @@ public final class NodeLauncher {
     return options;
   }
 
+  static List<String> readOptionVariable(String name) {
+    return Stream.of(Objects.requireNonNullElse(System.getenv(name), "").split("\\s+")).filter(option -> !option.isEmpty()).toList();
+  }
+
   /** Reads the build's copy of {@code bin/jvm/NAME.options}. */
-  private static List<String> readOptionFile(String name) throws IOException {
+  static List<String> readOptionFile(String name) throws IOException {
     try (InputStream input = NodeLauncher.class.getResourceAsStream(name + ".options")) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8)
           .lines()
@@ -103,7 +104,7 @@ public final class NodeLauncher {
     }
   }
 
-  private static String getAbsoluteClassPath() {
+  static String getAbsoluteClassPath() {
     return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
         .map(entry -> Path.of(entry).toAbsolutePath().toString())
         .collect(Collectors.joining(File.pathSeparator));

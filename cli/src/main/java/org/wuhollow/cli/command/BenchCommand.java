@@ -1,5 +1,11 @@
 package org.wuhollow.cli.command;
 
+import org.wuhollow.cli.cluster.ExitHooks;
+import org.wuhollow.cli.cluster.LocalGateways;
+import java.util.HashMap;
+import org.wuhollow.transport.OrganizationDirectory;
+import java.util.Map;
+import java.util.LinkedHashSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,11 +27,13 @@ import picocli.CommandLine.Option;
 /** Picocli would demand a required option for the subcommands too, so this class checks them. */
 @Command(
     name = "bench",
-    description = "Sends a workload through the SDK as open-loop load, and reports the result.",
+    description = "Sends a workload as open-loop load, and reports the result.",
     subcommands = {BenchMergeCommand.class, BenchPlotCommand.class, BenchValidateCommand.class})
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class BenchCommand implements Callable<Integer> {
-  private static final long SHUTDOWN_TIMEOUT_S = 20;
+  private enum Route { SDK, GATEWAY }
+
+ private static final long SHUTDOWN_TIMEOUT_S = 20;
 
   @Mixin private BenchTargetOptions target;
   @Mixin private BenchReportOptions reportOptions;
@@ -65,7 +73,10 @@ final class BenchCommand implements Callable<Integer> {
       description = "Timeout of each operation and read (default: ${DEFAULT-VALUE}).")
   private int timeoutSeconds = 30;
 
-  @Option(
+  @Option(names = "--via", paramLabel = "sdk|gateway", description = "With gateway, start one per organization and send over HTTP (default: sdk).")
+ private Route route = Route.SDK;
+
+ @Option(
       names = "--affected",
       paramLabel = "ORG",
       split = ",",
@@ -93,31 +104,49 @@ final class BenchCommand implements Callable<Integer> {
     if (options.peers().isEmpty()) {
       output.printProgress("no node directory or --metrics-url: the peers' figures will be null");
     }
-    return runBenchmark(new Benchmark(options, output::printProgress));
+    var benchmark = new Benchmark(options, output::printProgress);
+    Map<String, LocalGateways> gateways = new HashMap<>();
+    try {
+      if (route == Route.GATEWAY) {
+        startGateways(options.organizationDirectories(), gateways);
+      }
+      return runBenchmark(benchmark, gateways);
+    } finally {
+      gateways.values().forEach(LocalGateways::close);
+    }
+  }
+
+  private void startGateways(List<Path> directories, Map<String, LocalGateways> gatewaysByName) throws IOException, InterruptedException {
+    if (sdkInstances > directories.size()) {
+      throw new IllegalArgumentException("--via gateway has one SDK instance per organization; omit --sdk-instances");
+    }
+    output.printProgress("starting " + directories.size() + " gateways");
+    for (Path directory : new LinkedHashSet<>(directories)) {
+      var gateways = new LocalGateways(directory, 1, List.of());
+      gatewaysByName.put(OrganizationDirectory.load(directory).getName(), gateways);
+      gateways.startProcess(0);
+    }
+    for (LocalGateways gateways : gatewaysByName.values()) {
+      gateways.waitUntilReady(0);
+    }
   }
 
   /** A signal ends the run early, but the report and the history are still written. */
-  private int runBenchmark(Benchmark benchmark) throws IOException, InterruptedException {
+  private int runBenchmark(Benchmark benchmark, Map<String, LocalGateways> gateways) throws IOException, InterruptedException {
     var finished = new CountDownLatch(1);
     var exitHook = new Thread(() -> stopRun(benchmark, finished));
     Runtime.getRuntime().addShutdownHook(exitHook);
     try {
-      Report report = benchmark.runWorkload();
+      Report report = benchmark.runWorkload(gateways);
       reportOptions.publishReport(report, output);
       return ExitCodes.SUCCESS;
     } finally {
       finished.countDown();
-      removeHook(exitHook);
+      ExitHooks.removeHook(exitHook);
     }
   }
 
-  private static void removeHook(Thread exitHook) {
-    try {
-      Runtime.getRuntime().removeShutdownHook(exitHook);
-    } catch (IllegalStateException _) {
-      // The JVM is exiting, and the hook has run.
-    }
-  }
+  
 
   private static void stopRun(Benchmark benchmark, CountDownLatch finished) {
     try {

@@ -1,0 +1,58 @@
+package org.wuhollow.audit.history;
+
+import com.google.protobuf.CodedOutputStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.List;
+import java.util.Arrays;
+import org.wuhollow.audit.format.Digest;
+import java.nio.ByteBuffer;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import com.google.protobuf.ByteString;
+/** 128 bits that identify a transaction, a reference or a request. */
+record JoinKey(long high, long low) implements SpillFile.Encodable {
+  static final JoinKey NONE = new JoinKey(0, 0);
+
+  private static final int BYTES = 16;
+
+  /** Takes the first bytes of a hash. A shorter value, from a damaged history, is padded. */
+  static JoinKey ofHash(ByteString hash) {
+    ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(hash.toByteArray(), BYTES));
+    return new JoinKey(bytes.getLong(), bytes.getLong());
+  }
+
+  static JoinKey ofReference(int organizationId, ByteString reference) {
+    if (reference.isEmpty()) {
+      return NONE;
+    }
+    var digest = new Digest(Digest.AUDIT_SUMMARY);
+    digest.addUvarint(organizationId);
+    digest.addRaw(reference.toByteArray());
+    return ofHash(digest.finish());
+  }
+
+  /** Returns 64 bits of a request's hash. An empty argument equals an omitted one. */
+  static long digestRequest(int contractId, int functionId, List<? extends @Nullable String> arguments) {
+    var text = new StringBuilder().append(contractId).append(' ').append(functionId);
+    for (int i = 0; i < arguments.size(); i++) {
+      String argument = arguments.get(i);
+      if (argument != null && !argument.isEmpty()) {
+        text.append(' ').append(i).append(' ').append(argument.length()).append(' ').append(argument);
+      }
+    }
+    var digest = new Digest(Digest.AUDIT_SUMMARY);
+    digest.addRaw(text.toString().getBytes(UTF_8));
+    return ofHash(digest.finish()).high;
+  }
+
+  static JoinKey readFrom(CodedInputStream input) throws IOException {
+    return new JoinKey(input.readFixed64(), input.readFixed64());
+  }
+
+  @Override
+  public void writeTo(CodedOutputStream output) throws IOException {
+    output.writeFixed64NoTag(high);
+    output.writeFixed64NoTag(low);
+  }
+}

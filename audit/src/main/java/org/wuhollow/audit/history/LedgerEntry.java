@@ -1,0 +1,59 @@
+package org.wuhollow.audit.history;
+
+import org.wuhollow.audit.format.Proposal;
+import com.google.protobuf.CodedOutputStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.StringJoiner;
+import org.wuhollow.audit.validate.Transaction;
+import org.wuhollow.protocol.ValidityFlag;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import org.wuhollow.audit.validate.ValidatedTransaction;
+import org.wuhollow.audit.validate.AppliedChange;
+/**
+ * A transaction with a final flag in the ledger.
+ *
+ * @param takenReference the reference that it took, or {@link JoinKey#NONE}
+ * @param changedTypes the first segments of the keys that it changed, in key order
+ */
+record LedgerEntry(JoinKey transactionId, Decision decision, JoinKey takenReference, String caller, long requestDigest, String changedTypes) implements SpillFile.Encodable {
+  static LedgerEntry summarizeTransaction(ValidatedTransaction validated, Transaction transaction) {
+    Proposal proposal = transaction.proposal();
+    ValidityFlag flag = validated.verdict().flag();
+    boolean takesReference =
+        switch (flag) {
+          case VALID, REJECTED, REFERENCE_CANCELLED -> true;
+          // Only a proposal of rules version 2 has a checked height.
+          case DELTA_NOT_INTEGER, DELTA_OUT_OF_BOUNDS -> proposal.checkedHeight() >= 0;
+          default -> false;
+        };
+    var changedTypes = new StringJoiner(", ");
+    for (AppliedChange change : validated.changes()) {
+      if (change.contractId() == proposal.contractId()) {
+        String key = new String(change.key(), UTF_8);
+        changedTypes.add(key.substring(0, Math.max(0, key.indexOf('/'))));
+      }
+    }
+    return new LedgerEntry(
+        JoinKey.ofHash(transaction.id()),
+        new Decision(flag, validated.height(), validated.index()),
+        takesReference ? JoinKey.ofReference(proposal.organizationId(), proposal.reference()) : JoinKey.NONE,
+        RecordedCall.formatCaller(proposal.organizationId(), proposal.identity()),
+        JoinKey.digestRequest(proposal.contractId(), proposal.functionId(), proposal.arguments()),
+        changedTypes.toString());
+  }
+
+  static LedgerEntry readFrom(CodedInputStream input) throws IOException {
+    return new LedgerEntry(JoinKey.readFrom(input), Decision.readFrom(input), JoinKey.readFrom(input), input.readString(), input.readFixed64(), input.readString());
+  }
+
+  @Override
+  public void writeTo(CodedOutputStream output) throws IOException {
+    transactionId.writeTo(output);
+    decision.writeTo(output);
+    takenReference.writeTo(output);
+    output.writeStringNoTag(caller);
+    output.writeFixed64NoTag(requestDigest);
+    output.writeStringNoTag(changedTypes);
+  }
+}

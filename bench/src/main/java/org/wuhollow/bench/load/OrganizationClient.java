@@ -1,0 +1,17 @@
+package org.wuhollow.bench.load;
+
+import org.wuhollow.bench.history.HistoryWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+/** Sends the calls of one organization. */
+interface OrganizationClient extends CallSender, AutoCloseable {
+  /** Sends the read through every SDK instance or gateway, which connects each to a peer. */
+  List<CompletableFuture<CallResult>> probeInstances(Call read);
+
+  /** Records all later calls. */
+  void setHistory(HistoryWriter history);
+
+  /** Ends the open calls. */
+  @Override
+  void close();
+}
