@@ -18,8 +18,8 @@ select_jdk() {
   done
   if command -v micromamba >/dev/null; then
     echo "No JDK 25 found. Installing one from conda-forge into $prefix" >&2
-    if micromamba create --quiet --yes --prefix "$prefix" --override-channels --channel conda-forge \
-      openjdk=25 >&2 && is_jdk_25 "$prefix/lib/jvm"; then
+    if HOME=$1/conda-root micromamba create --quiet --yes --root-prefix "$1/conda-root" --prefix "$prefix" \
+      --override-channels --channel conda-forge openjdk=25 >&2 && is_jdk_25 "$prefix/lib/jvm"; then
       export JAVA_HOME=$prefix/lib/jvm
       return
     fi

@@ -19,6 +19,10 @@
       <artifactId>wuhollow-cli</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-chaos</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <scope>test</scope>

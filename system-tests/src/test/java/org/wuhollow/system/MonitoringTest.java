@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.chaos.node.ChaosNodeMain;
+import org.wuhollow.cli.cluster.NodeLauncher;
 import org.wuhollow.cli.cluster.NodeReport;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.ClusterDirectory;
@@ -102,14 +104,32 @@ final class MonitoringTest {
                       && line.contains(getPeer().getPort() + " is unreachable"));
       assertThat(cluster.runCommand("doctor").exitCode()).isOne();
 
-      cluster.getProcesses().startNodes(List.of(PEER), List.of("-Dwuhollow.clockOffsetMs=240000"));
+      Process skewedPeer = startPeerWithClockOffset(240_000);
       cluster.getProcesses().waitUntilReady(List.of(PEER), TestCluster.TIMEOUT, _ -> {});
       assertThat(runDoctor(path))
           .anyMatch(line -> line.matches("error " + PEER + " clock .* s ahead of .*"));
+      skewedPeer.getOutputStream().close();
     } finally {
       cluster.getProcesses().stopNodes(List.of(PEER));
       cluster.startCluster().assertSuccess();
     }
+  }
+
+  /** The peer runs until its standard input is closed. */
+  private Process startPeerWithClockOffset(long offsetMs) throws IOException, InterruptedException {
+    NodeDirectory node = cluster.getDirectory().getNode(PEER);
+    Process process =
+        new NodeLauncher(cluster.getProcesses().listNodeNames().size())
+            .createProcessBuilder(
+                node,
+                List.of("-Dwuhollow.clockOffsetMs=" + offsetMs),
+                List.of(ChaosNodeMain.class.getName(), node.path().toString()))
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    while (cluster.getProcesses().findPid(PEER).isEmpty()) {
+      assertThat(process.waitFor(Duration.ofMillis(100))).as("whether the peer exited").isFalse();
+    }
+    return process;
   }
 
   @Test

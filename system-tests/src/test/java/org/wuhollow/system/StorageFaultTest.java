@@ -10,12 +10,12 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.wuhollow.cli.chaos.ChaosNetwork;
-import org.wuhollow.cli.chaos.ChaosReport;
-import org.wuhollow.cli.chaos.ChaosRun;
-import org.wuhollow.cli.chaos.Fault;
-import org.wuhollow.cli.chaos.FaultKind;
-import org.wuhollow.cli.chaos.Schedule;
+import org.wuhollow.chaos.ChaosNetwork;
+import org.wuhollow.chaos.ChaosReport;
+import org.wuhollow.chaos.ChaosRun;
+import org.wuhollow.chaos.Fault;
+import org.wuhollow.chaos.FaultKind;
+import org.wuhollow.chaos.Schedule;
 import org.wuhollow.node.generator.NetworkSpecification;
 
 /**

@@ -1,15 +1,15 @@
 package org.wuhollow.audit.history;
 
-import org.wuhollow.audit.grain.QueryAnswers;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import org.wuhollow.protocol.HistoryEvent.Result;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.grain.QueryAnswers;
+import org.wuhollow.protocol.HistoryEvent.Result;
 
 /**
  * A 64-bit hash of a JSON answer that ignores spacing, the order of fields and {@link
@@ -27,7 +27,10 @@ final class AnswerDigest {
     if (result.getKind() != Result.Kind.ANSWERED) {
       return REJECTION;
     }
-    try (JsonParser parser = result.getIsCompressed() ? JSON.createParser(new InflaterInputStream(result.getValue().newInput())) : JSON.createParser(result.getValue().toByteArray())) {
+    try (JsonParser parser =
+        result.getIsCompressed()
+            ? JSON.createParser(new InflaterInputStream(result.getValue().newInput()))
+            : JSON.createParser(result.getValue().toByteArray())) {
       return digestDocument(parser);
     } catch (IOException _) {
       return NOT_JSON;

@@ -1,10 +1,11 @@
 package org.wuhollow.audit.history;
 
-import org.wuhollow.protocol.ContractDefinition;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import org.wuhollow.audit.Findings;
+import org.wuhollow.protocol.ContractDefinition;
+
 /** Reports failures of calls under the names of their files and functions. Thread-safe. */
 record CallFindings(List<Source> sources, Findings findings) {
   /** A history file, and the contract of its calls. */
@@ -15,7 +16,12 @@ record CallFindings(List<Source> sources, Findings findings) {
   }
 
   String describeCall(CallName call) {
-    return "call " + call.callId() + " (" + getFunctionName(call) + ") in " + sources.get(call.fileIndex()).path;
+    return "call "
+        + call.callId()
+        + " ("
+        + getFunctionName(call)
+        + ") in "
+        + sources.get(call.fileIndex()).path;
   }
 
   void addFailure(CallName call, @Nullable Long height, String message) {

@@ -1,8 +1,9 @@
 package org.wuhollow.audit.history;
 
-import java.io.IOException;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+
 /** Identifies a call by the index of its history file and its ID in that file. */
 record CallName(int fileIndex, long callId, int functionId) implements SpillFile.Encodable {
   static CallName readFrom(CodedInputStream input) throws IOException {

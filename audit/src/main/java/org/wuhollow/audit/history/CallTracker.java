@@ -1,15 +1,15 @@
 package org.wuhollow.audit.history;
 
-import org.wuhollow.protocol.HistoryEvent;
-import org.wuhollow.protocol.TransactionStatus;
-import java.util.regex.Pattern;
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
-import org.wuhollow.protocol.ValidityFlag;
-import com.google.protobuf.ByteString;
+import java.util.regex.Pattern;
+import org.wuhollow.protocol.HistoryEvent;
 import org.wuhollow.protocol.HistoryEvent.Result;
 import org.wuhollow.protocol.HistoryEvent.Result.Kind;
+import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.protocol.TransactionStatus.State;
+import org.wuhollow.protocol.ValidityFlag;
 
 /** Collects the events of one call of an operation, and checks the rules about their order. */
 final class CallTracker {
@@ -57,7 +57,8 @@ final class CallTracker {
         addSubmission(result.getTransactionId());
       }
       if (!hasReference || (kind == Kind.COMMITTED && !call.getIsViaGateway())) {
-        addReport(committedId, new Decision(ValidityFlag.VALID, result.getHeight(), result.getIndex()));
+        addReport(
+            committedId, new Decision(ValidityFlag.VALID, result.getHeight(), result.getIndex()));
       }
     } else if (kind == Kind.FAILED || (kind == Kind.REJECTED && !hasReference)) {
       checkLastAttemptFailed("reported as " + kind);
@@ -72,14 +73,31 @@ final class CallTracker {
   boolean hasOwnResult() {
     return call.getReference().isEmpty()
         || result.getKind() == Kind.COMMITTED
-        || reportsById.getOrDefault(lastTransactionId, Decision.UNKNOWN).height() == result.getHeight();
+        || reportsById.getOrDefault(lastTransactionId, Decision.UNKNOWN).height()
+            == result.getHeight();
   }
 
   void storeRecords(OperationJoin.CallWriter writer) {
     boolean hasReference = !call.getReference().isEmpty();
-    JoinKey operationKey = hasReference ? JoinKey.ofReference(call.getOrganizationId(), call.getReferenceBytes()) : new JoinKey(Long.reverse(name.callId() * 0x9e3779b97f4a7c15L), name.fileIndex() + 1L);
-    reportsById.forEach((id, reported) -> writer.addAttempt(new RecordedAttempt(id, name, operationKey, reported)));
-    writer.addCall(new RecordedCall(operationKey, name, RecordedCall.formatCaller(call.getOrganizationId(), call.getIdentity()), requestDigest, hasReference, call.getIsCancellation(), result.getKind(), !result.getMessage().isEmpty() && DENIAL.matcher(result.getMessage()).find(), committedId, result.getHeight(), result.getIndex()));
+    JoinKey operationKey =
+        hasReference
+            ? JoinKey.ofReference(call.getOrganizationId(), call.getReferenceBytes())
+            : new JoinKey(Long.reverse(name.callId() * 0x9e3779b97f4a7c15L), name.fileIndex() + 1L);
+    reportsById.forEach(
+        (id, reported) -> writer.addAttempt(new RecordedAttempt(id, name, operationKey, reported)));
+    writer.addCall(
+        new RecordedCall(
+            operationKey,
+            name,
+            RecordedCall.formatCaller(call.getOrganizationId(), call.getIdentity()),
+            requestDigest,
+            hasReference,
+            call.getIsCancellation(),
+            result.getKind(),
+            !result.getMessage().isEmpty() && DENIAL.matcher(result.getMessage()).find(),
+            committedId,
+            result.getHeight(),
+            result.getIndex()));
   }
 
   private JoinKey resolveId(ByteString abbreviatedId) {
@@ -97,7 +115,8 @@ final class CallTracker {
   private void addReport(JoinKey id, Decision decision) {
     Decision previous = reportsById.get(id);
     if (previous == null) {
-      findings.addFailure(name, null, "reported as " + decision + ", for a transaction that it never submitted");
+      findings.addFailure(
+          name, null, "reported as " + decision + ", for a transaction that it never submitted");
     } else if (previous.equals(Decision.UNKNOWN)) {
       reportsById.put(id, decision);
     } else if (!previous.equals(decision)) {

@@ -1,10 +1,11 @@
 package org.wuhollow.audit.history;
 
-import com.google.protobuf.CodedOutputStream;
-import java.util.Comparator;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
+import java.util.Comparator;
 import org.wuhollow.protocol.ValidityFlag;
+
 /** A final flag and its position. */
 record Decision(ValidityFlag flag, long height, int index) implements SpillFile.Encodable {
   static final Decision EXPIRED = new Decision(ValidityFlag.VALIDITY_FLAG_UNSPECIFIED, 0, 0);
@@ -12,10 +13,12 @@ record Decision(ValidityFlag flag, long height, int index) implements SpillFile.
   /** No final status was reported. */
   static final Decision UNKNOWN = new Decision(ValidityFlag.VALIDITY_FLAG_UNSPECIFIED, 0, 1);
 
-  static final Comparator<Decision> LEDGER_ORDER = Comparator.comparingLong(Decision::height).thenComparingInt(Decision::index);
+  static final Comparator<Decision> LEDGER_ORDER =
+      Comparator.comparingLong(Decision::height).thenComparingInt(Decision::index);
 
   static Decision readFrom(CodedInputStream input) throws IOException {
-    return new Decision(ValidityFlag.forNumber(input.readUInt32()), input.readUInt64(), input.readUInt32());
+    return new Decision(
+        ValidityFlag.forNumber(input.readUInt32()), input.readUInt64(), input.readUInt32());
   }
 
   @Override

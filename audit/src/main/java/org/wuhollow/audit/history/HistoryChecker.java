@@ -1,9 +1,9 @@
 package org.wuhollow.audit.history;
 
-import java.io.UncheckedIOException;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,10 +27,13 @@ import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.HistoryHeader;
 
 /**
- * Checks histories against one replay of the ledger. It keeps their summaries in temporary files, until {@link #onFinish}.
+ * Checks histories against one replay of the ledger. It keeps their summaries in temporary files,
+ * until {@link #onFinish}.
  */
 public final class HistoryChecker implements AuditObserver {
-  private final CallFindings callFindings; private final OperationJoin operations; private final ReadChecker reads;
+  private final CallFindings callFindings;
+  private final OperationJoin operations;
+  private final ReadChecker reads;
   private final CheckQueue checks = CheckQueue.createOrdered();
   private @Nullable Findings auditFindings;
   private @Nullable StateView state;
@@ -70,7 +73,8 @@ public final class HistoryChecker implements AuditObserver {
     }
   }
 
-  private static CallFindings.Source readSource(Path path, ByteString networkId) throws IOException {
+  private static CallFindings.Source readSource(Path path, ByteString networkId)
+      throws IOException {
     try (var file = new HistoryFile(path)) {
       HistoryHeader header = file.readHeader();
       if (!header.getNetworkId().equals(networkId)) {
@@ -84,7 +88,10 @@ public final class HistoryChecker implements AuditObserver {
     List<Future<String>> descriptions = new ArrayList<>();
     try (ExecutorService executor =
         Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
-      for (int index = 0; index < callFindings.sources().size(); index++) { int fileIndex = index; descriptions.add(executor.submit(() -> loadFile(fileIndex))); }
+      for (int index = 0; index < callFindings.sources().size(); index++) {
+        int fileIndex = index;
+        descriptions.add(executor.submit(() -> loadFile(fileIndex)));
+      }
       for (Future<String> description : descriptions) {
         progress.accept(description.get());
       }
@@ -98,7 +105,7 @@ public final class HistoryChecker implements AuditObserver {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while loading the histories");
     }
-    }
+  }
 
   private String loadFile(int fileIndex) throws IOException {
     try (var file = new HistoryFile(callFindings.sources().get(fileIndex).path())) {
@@ -135,7 +142,14 @@ public final class HistoryChecker implements AuditObserver {
 
   @Override
   public void onFinish(long height) {
-    try { checks.awaitChecks(); operations.checkOperations(height); reads.checkRemainingReads(height); } finally { deleteFiles(); } Findings historyFindings = callFindings.findings();
+    try {
+      checks.awaitChecks();
+      operations.checkOperations(height);
+      reads.checkRemainingReads(height);
+    } finally {
+      deleteFiles();
+    }
+    Findings historyFindings = callFindings.findings();
     Findings findings = requireStarted(auditFindings);
     historyFindings.getFailures().forEach(f -> findings.addFailure(null, f.height(), f.message()));
     historyFindings.getWarnings().forEach(f -> findings.addWarning(null, f.message()));

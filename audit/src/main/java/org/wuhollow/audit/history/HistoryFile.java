@@ -22,7 +22,8 @@ final class HistoryFile implements AutoCloseable {
 
   HistoryFile(Path path) throws IOException {
     if (!Files.isRegularFile(path)) {
-      throw new IOException(path + " is not a regular file; name a file that bench --history wrote");
+      throw new IOException(
+          path + " is not a regular file; name a file that bench --history wrote");
     }
     this.path = path;
     this.input = new BufferedInputStream(Files.newInputStream(path), 1 << 16);

@@ -1,25 +1,23 @@
 package org.wuhollow.audit.history;
 
-import java.nio.file.Path;
-import org.wuhollow.protocol.ValidityFlag;
-import java.util.LinkedHashSet;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.audit.Findings;
 import org.wuhollow.audit.ReadAhead;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.HistoryEvent;
 import org.wuhollow.protocol.HistoryEvent.Result;
 import org.wuhollow.protocol.HistoryEvent.Result.Kind;
+import org.wuhollow.protocol.ValidityFlag;
 
 /**
  * Passes one file's events to the checkers. It checks itself that heights never fall, since that
@@ -28,7 +26,9 @@ import org.wuhollow.protocol.HistoryEvent.Result.Kind;
 final class HistoryLoader {
   private static final int BATCH_BYTES = 32 << 10;
 
-  /** A repeated status can follow the last final one, so that many finished calls stay in memory. */
+  /**
+   * A repeated status can follow the last final one, so that many finished calls stay in memory.
+   */
   private static final int RETAINED_CALL_COUNT = 4096;
 
   /** The digest is that of a request or of an answer. */
@@ -52,11 +52,17 @@ final class HistoryLoader {
   private final SequencedSet<Long> retainedCallIds = new LinkedHashSet<>();
 
   private final Map<Integer, Long> heightsByInstance = new HashMap<>();
-  private long operationCount; private long readCount;
+  private long operationCount;
+  private long readCount;
   private boolean hasEnded;
   private boolean isAtEndOfFile;
 
-  HistoryLoader(HistoryFile file, int fileIndex, OperationJoin operations, ReadChecker reads, CallFindings findings) {
+  HistoryLoader(
+      HistoryFile file,
+      int fileIndex,
+      OperationJoin operations,
+      ReadChecker reads,
+      CallFindings findings) {
     this.file = file;
     this.fileIndex = fileIndex;
     this.findings = findings;
@@ -75,8 +81,13 @@ final class HistoryLoader {
         addEvent(parsed.event, parsed.digest);
       }
     }
-    trackers.values().forEach(tracker -> tracker.storeRecords(callWriter)); callWriter.flush(); readWriter.flush(); if (!hasEnded) { findings.findings().addWarning(
-          null, "history " + path + " is cut short, and checked as far as it goes");
+    trackers.values().forEach(tracker -> tracker.storeRecords(callWriter));
+    callWriter.flush();
+    readWriter.flush();
+    if (!hasEnded) {
+      findings
+          .findings()
+          .addWarning(null, "history " + path + " is cut short, and checked as far as it goes");
     }
     return String.format(
         Locale.ROOT, "history %s: %d operations, %d reads", path, operationCount, readCount);
@@ -101,11 +112,18 @@ final class HistoryLoader {
     List<ParsedEvent> events = new ArrayList<>(messages.size());
     for (byte[] message : messages) {
       HistoryEvent event = file.parseEvent(message);
-      if (event.getResult().getKind() == Kind.UNRECOGNIZED || event.getStatus().getFlag() == ValidityFlag.UNRECOGNIZED) {
-        throw file.createDamageError("call " + event.getCallId() + " has an unknown outcome or flag");
+      if (event.getResult().getKind() == Kind.UNRECOGNIZED
+          || event.getStatus().getFlag() == ValidityFlag.UNRECOGNIZED) {
+        throw file.createDamageError(
+            "call " + event.getCallId() + " has an unknown outcome or flag");
       }
-      long digest = switch (event.getEventCase()) {
-            case CALL -> JoinKey.digestRequest(contract.getId(), event.getCall().getFunctionId(), event.getCall().getArgumentsList());
+      long digest =
+          switch (event.getEventCase()) {
+            case CALL ->
+                JoinKey.digestRequest(
+                    contract.getId(),
+                    event.getCall().getFunctionId(),
+                    event.getCall().getArgumentsList());
             case RESULT -> AnswerDigest.digestResult(event.getResult());
             default -> 0;
           };
@@ -114,12 +132,12 @@ final class HistoryLoader {
     return events;
   }
 
-
   private void addEvent(HistoryEvent event, long digest) throws IOException {
     long callId = event.getCallId();
     switch (event.getEventCase()) {
       case CALL -> addCall(callId, event.getCall(), digest);
-      case SUBMITTED_TRANSACTION_ID -> getTracker(callId).addSubmission(event.getSubmittedTransactionId());
+      case SUBMITTED_TRANSACTION_ID ->
+          getTracker(callId).addSubmission(event.getSubmittedTransactionId());
       case STATUS -> {
         getTracker(callId).addStatus(event.getStatus());
         retireIfFinished(callId);
@@ -131,7 +149,9 @@ final class HistoryLoader {
   }
 
   private void addCall(long callId, HistoryEvent.Call call, long requestDigest) throws IOException {
-    if (Integer.compareUnsigned(call.getFunctionId(), contract.getFunctionsCount()) >= 0 || openCalls.containsKey(callId) || trackers.containsKey(callId)) {
+    if (Integer.compareUnsigned(call.getFunctionId(), contract.getFunctionsCount()) >= 0
+        || openCalls.containsKey(callId)
+        || trackers.containsKey(callId)) {
       throw file.createDamageError("call " + callId + " is repeated or names no function");
     }
     var name = new CallName(fileIndex, callId, call.getFunctionId());
@@ -154,14 +174,17 @@ final class HistoryLoader {
       tracker.addResult(result);
       if ((kind == Kind.COMMITTED || kind == Kind.REJECTED) && tracker.hasOwnResult()) {
         // The block of a commit is newer than anything that was known before the call.
-        checkHeight(open, result.getHeight(), result.getHeight() - (kind == Kind.COMMITTED ? 1 : 0));
+        checkHeight(
+            open, result.getHeight(), result.getHeight() - (kind == Kind.COMMITTED ? 1 : 0));
       } else if (kind == Kind.ALREADY_COMMITTED) {
         heightsByInstance.merge(open.call.getSdkInstance(), result.getHeight(), Math::max);
       }
       retireIfFinished(callId);
     } else if (kind == Kind.ANSWERED || kind == Kind.REJECTED) {
       readCount++;
-      readWriter.appendRecord(result.getHeight(), new ReadChecker.Read(open.name, open.call.getArgumentsList(), answerDigest));
+      readWriter.appendRecord(
+          result.getHeight(),
+          new ReadChecker.Read(open.name, open.call.getArgumentsList(), answerDigest));
       checkHeight(open, result.getHeight(), result.getHeight());
     }
   }
@@ -171,13 +194,22 @@ final class HistoryLoader {
       retainedCallIds.add(callId);
     }
     if (retainedCallIds.size() > RETAINED_CALL_COUNT) {
-      Objects.requireNonNull(trackers.remove(retainedCallIds.removeFirst())).storeRecords(callWriter);
+      Objects.requireNonNull(trackers.remove(retainedCallIds.removeFirst()))
+          .storeRecords(callWriter);
     }
   }
 
   private void checkHeight(OpenCall open, long reportedHeight, long observedHeight) {
     if (observedHeight < Math.max(open.priorHeight, open.call.getMinHeight())) {
-      findings.addFailure(open.name, reportedHeight, String.format(Locale.ROOT, "its height fell: SDK instance %d had reported %d, and min_height was %d", open.call.getSdkInstance(), open.priorHeight, open.call.getMinHeight()));
+      findings.addFailure(
+          open.name,
+          reportedHeight,
+          String.format(
+              Locale.ROOT,
+              "its height fell: SDK instance %d had reported %d, and min_height was %d",
+              open.call.getSdkInstance(),
+              open.priorHeight,
+              open.call.getMinHeight()));
     }
     heightsByInstance.merge(open.call.getSdkInstance(), reportedHeight, Math::max);
   }
@@ -185,7 +217,8 @@ final class HistoryLoader {
   private CallTracker getTracker(long callId) throws IOException {
     CallTracker tracker = trackers.get(callId);
     if (tracker == null) {
-      throw file.createDamageError("call " + callId + " has a transaction or a status, but is a read or has long finished");
+      throw file.createDamageError(
+          "call " + callId + " has a transaction or a status, but is a read or has long finished");
     }
     return tracker;
   }

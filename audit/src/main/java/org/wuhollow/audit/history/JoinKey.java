@@ -1,15 +1,17 @@
 package org.wuhollow.audit.history;
 
-import com.google.protobuf.CodedOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.List;
-import java.util.Arrays;
-import org.wuhollow.audit.format.Digest;
-import java.nio.ByteBuffer;
-import com.google.protobuf.CodedInputStream;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.format.Digest;
+
 /** 128 bits that identify a transaction, a reference or a request. */
 record JoinKey(long high, long low) implements SpillFile.Encodable {
   static final JoinKey NONE = new JoinKey(0, 0);
@@ -33,12 +35,18 @@ record JoinKey(long high, long low) implements SpillFile.Encodable {
   }
 
   /** Returns 64 bits of a request's hash. An empty argument equals an omitted one. */
-  static long digestRequest(int contractId, int functionId, List<? extends @Nullable String> arguments) {
+  static long digestRequest(
+      int contractId, int functionId, List<? extends @Nullable String> arguments) {
     var text = new StringBuilder().append(contractId).append(' ').append(functionId);
     for (int i = 0; i < arguments.size(); i++) {
       String argument = arguments.get(i);
       if (argument != null && !argument.isEmpty()) {
-        text.append(' ').append(i).append(' ').append(argument.length()).append(' ').append(argument);
+        text.append(' ')
+            .append(i)
+            .append(' ')
+            .append(argument.length())
+            .append(' ')
+            .append(argument);
       }
     }
     var digest = new Digest(Digest.AUDIT_SUMMARY);

@@ -1,22 +1,31 @@
 package org.wuhollow.audit.history;
 
-import org.wuhollow.audit.format.Proposal;
-import com.google.protobuf.CodedOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.StringJoiner;
-import org.wuhollow.audit.validate.Transaction;
-import org.wuhollow.protocol.ValidityFlag;
+
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
-import org.wuhollow.audit.validate.ValidatedTransaction;
+import java.util.StringJoiner;
+import org.wuhollow.audit.format.Proposal;
 import org.wuhollow.audit.validate.AppliedChange;
+import org.wuhollow.audit.validate.Transaction;
+import org.wuhollow.audit.validate.ValidatedTransaction;
+import org.wuhollow.protocol.ValidityFlag;
+
 /**
  * A transaction with a final flag in the ledger.
  *
  * @param takenReference the reference that it took, or {@link JoinKey#NONE}
  * @param changedTypes the first segments of the keys that it changed, in key order
  */
-record LedgerEntry(JoinKey transactionId, Decision decision, JoinKey takenReference, String caller, long requestDigest, String changedTypes) implements SpillFile.Encodable {
+record LedgerEntry(
+    JoinKey transactionId,
+    Decision decision,
+    JoinKey takenReference,
+    String caller,
+    long requestDigest,
+    String changedTypes)
+    implements SpillFile.Encodable {
   static LedgerEntry summarizeTransaction(ValidatedTransaction validated, Transaction transaction) {
     Proposal proposal = transaction.proposal();
     ValidityFlag flag = validated.verdict().flag();
@@ -37,14 +46,22 @@ record LedgerEntry(JoinKey transactionId, Decision decision, JoinKey takenRefere
     return new LedgerEntry(
         JoinKey.ofHash(transaction.id()),
         new Decision(flag, validated.height(), validated.index()),
-        takesReference ? JoinKey.ofReference(proposal.organizationId(), proposal.reference()) : JoinKey.NONE,
+        takesReference
+            ? JoinKey.ofReference(proposal.organizationId(), proposal.reference())
+            : JoinKey.NONE,
         RecordedCall.formatCaller(proposal.organizationId(), proposal.identity()),
         JoinKey.digestRequest(proposal.contractId(), proposal.functionId(), proposal.arguments()),
         changedTypes.toString());
   }
 
   static LedgerEntry readFrom(CodedInputStream input) throws IOException {
-    return new LedgerEntry(JoinKey.readFrom(input), Decision.readFrom(input), JoinKey.readFrom(input), input.readString(), input.readFixed64(), input.readString());
+    return new LedgerEntry(
+        JoinKey.readFrom(input),
+        Decision.readFrom(input),
+        JoinKey.readFrom(input),
+        input.readString(),
+        input.readFixed64(),
+        input.readString());
   }
 
   @Override

@@ -1,16 +1,16 @@
 package org.wuhollow.audit.history;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.ArrayList;
-import com.google.protobuf.CodedInputStream;
-import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.protocol.HistoryEvent.Result.Kind;
+import org.wuhollow.protocol.ValidityFlag;
 
 /** Judges what all calls of one operation were told against its entries in the ledger. */
 final class OperationChecker {
@@ -32,9 +32,13 @@ final class OperationChecker {
    *
    * @param submitter null if no history shows the submission
    */
-  record Entry(JoinKey operationKey, LedgerEntry transaction, @Nullable CallName submitter) implements SpillFile.Encodable {
+  record Entry(JoinKey operationKey, LedgerEntry transaction, @Nullable CallName submitter)
+      implements SpillFile.Encodable {
     static Entry readFrom(CodedInputStream input) throws IOException {
-      return new Entry(JoinKey.readFrom(input), LedgerEntry.readFrom(input), input.readBool() ? CallName.readFrom(input) : null);
+      return new Entry(
+          JoinKey.readFrom(input),
+          LedgerEntry.readFrom(input),
+          input.readBool() ? CallName.readFrom(input) : null);
     }
 
     @Override
@@ -69,7 +73,8 @@ final class OperationChecker {
   }
 
   void checkOperation() {
-    entries.sort(Comparator.comparing(entry -> entry.transaction.decision(), Decision.LEDGER_ORDER));
+    entries.sort(
+        Comparator.comparing(entry -> entry.transaction.decision(), Decision.LEDGER_ORDER));
     entries.forEach(this::checkEntry);
     calls.forEach(this::checkOutcome);
   }
@@ -79,9 +84,13 @@ final class OperationChecker {
     boolean isValid = transaction.decision().isValid();
     boolean takesReference = transaction.takenReference().equals(entry.operationKey);
     if (isValid && application != null) {
-      addFailure(calls.getFirst(), transaction, "applied twice; it was already " + application.decision());
+      addFailure(
+          calls.getFirst(), transaction, "applied twice; it was already " + application.decision());
     } else if (takesReference && holder != null) {
-      addFailure(calls.getFirst(), transaction, "its reference was taken again after " + holder.decision());
+      addFailure(
+          calls.getFirst(),
+          transaction,
+          "its reference was taken again after " + holder.decision());
     }
     if (takesReference && holder == null) {
       holder = transaction;
@@ -108,7 +117,8 @@ final class OperationChecker {
       }
     }
     if (origin == null) {
-      addFailure(calls.getFirst(), transaction, "applied with another caller, function or arguments");
+      addFailure(
+          calls.getFirst(), transaction, "applied with another caller, function or arguments");
       return;
     }
     if (origin.hasReference() && !transaction.takenReference().equals(entry.operationKey)) {
@@ -116,7 +126,11 @@ final class OperationChecker {
     }
     String expectedTypes = CHANGED_TYPES.get(findings.getFunctionName(origin.name()));
     if (expectedTypes != null && !expectedTypes.equals(transaction.changedTypes())) {
-      addFailure(origin, transaction, "applied partly: it changed [%s] instead of [%s]".formatted(transaction.changedTypes(), expectedTypes));
+      addFailure(
+          origin,
+          transaction,
+          "applied partly: it changed [%s] instead of [%s]"
+              .formatted(transaction.changedTypes(), expectedTypes));
     }
   }
 
@@ -155,7 +169,9 @@ final class OperationChecker {
     boolean isCancelled = call.outcome() == Kind.CANCELLED;
     if (application != null) {
       addFailure(call, application, "reported as " + call.outcome() + ", but applied");
-    } else if (!call.hasReference() || holder == null) { return; } else if ( holder.decision().height() > call.height()
+    } else if (!call.hasReference() || holder == null) {
+      return;
+    } else if (holder.decision().height() > call.height()
         || isCancelled != (holder.decision().flag() == ValidityFlag.REFERENCE_CANCELLED)) {
       // Without the record, another call could have committed, even if none did.
       reportHolder(call);
@@ -171,7 +187,15 @@ final class OperationChecker {
   }
 
   private void reportHolder(RecordedCall call) {
-    findings.addFailure(call.name(), call.height(), "reported as %s, but %s".formatted(call.outcome(), holder == null ? "no transaction took its reference" : "its reference is " + holder.decision()));
+    findings.addFailure(
+        call.name(),
+        call.height(),
+        "reported as %s, but %s"
+            .formatted(
+                call.outcome(),
+                holder == null
+                    ? "no transaction took its reference"
+                    : "its reference is " + holder.decision()));
   }
 
   private void addFailure(RecordedCall call, LedgerEntry transaction, String message) {

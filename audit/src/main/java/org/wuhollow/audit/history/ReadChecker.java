@@ -1,17 +1,18 @@
 package org.wuhollow.audit.history;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.CheckQueue;
 import org.wuhollow.audit.format.BadDataException;
-import java.util.List;
-import java.util.stream.Stream;
-import com.google.protobuf.CodedInputStream;
-import java.util.concurrent.ForkJoinPool;
-import java.util.ArrayList;
 import org.wuhollow.audit.grain.QueryAnswers;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import com.google.protobuf.CodedOutputStream;
-import com.fasterxml.jackson.databind.JsonNode;
+
 /** Compares each read with the state at the height that it reported. */
 final class ReadChecker implements AutoCloseable {
   private static final int MAX_QUOTED_LENGTH = 400;
@@ -21,7 +22,8 @@ final class ReadChecker implements AutoCloseable {
   private static final int MIN_PARALLEL_BATCH_SIZE = 32;
 
   /** A read that was answered or rejected. */
-  record Read(CallName name, List<String> arguments, long answerDigest) implements SpillFile.Encodable {
+  record Read(CallName name, List<String> arguments, long answerDigest)
+      implements SpillFile.Encodable {
     static Read readFrom(CodedInputStream input) throws IOException {
       CallName name = CallName.readFrom(input);
       List<String> arguments = new ArrayList<>();
@@ -60,18 +62,21 @@ final class ReadChecker implements AutoCloseable {
 
   void checkReadsAt(long height, QueryAnswers answers) {
     List<Read> batch = new ArrayList<>();
-    readsByHeight.takeRecords(height, input -> {
-      batch.add(Read.readFrom(input));
-      if (batch.size() == BATCH_SIZE) {
-        submitChecks(batch, height, answers);
-        batch.clear();
-      }
-    });
+    readsByHeight.takeRecords(
+        height,
+        input -> {
+          batch.add(Read.readFrom(input));
+          if (batch.size() == BATCH_SIZE) {
+            submitChecks(batch, height, answers);
+            batch.clear();
+          }
+        });
     submitChecks(batch, height, answers);
   }
 
   private void submitChecks(List<Read> reads, long height, QueryAnswers answers) {
-    Stream<Read> stream = reads.size() < MIN_PARALLEL_BATCH_SIZE ? reads.stream() : reads.parallelStream();
+    Stream<Read> stream =
+        reads.size() < MIN_PARALLEL_BATCH_SIZE ? reads.stream() : reads.parallelStream();
     for (Check check : stream.map(read -> prepareCheck(read, height, answers)).toList()) {
       checks.submitCheck(check.task, check.weight);
     }
@@ -79,7 +84,8 @@ final class ReadChecker implements AutoCloseable {
 
   private Check prepareCheck(Read read, long height, QueryAnswers answers) {
     try {
-      QueryAnswers.Answer answer = answers.prepareAnswer(findings.getFunctionName(read.name), read.arguments);
+      QueryAnswers.Answer answer =
+          answers.prepareAnswer(findings.getFunctionName(read.name), read.arguments);
       return new Check(() -> checkRead(read, height, answer), answer.recordCount());
     } catch (BadDataException e) {
       return new Check(() -> reportUncheckedRead(read, height, e), 1);
@@ -106,7 +112,8 @@ final class ReadChecker implements AutoCloseable {
     checks.awaitChecks();
     String message = "read at this height, but the ledger ends at block " + ledgerHeight;
     for (long height : readsByHeight.listPartitions()) {
-      readsByHeight.takeRecords(height, input -> findings.addFailure(Read.readFrom(input).name, height, message));
+      readsByHeight.takeRecords(
+          height, input -> findings.addFailure(Read.readFrom(input).name, height, message));
     }
   }
 
@@ -115,7 +122,8 @@ final class ReadChecker implements AutoCloseable {
       return "the answer is not JSON";
     }
     String text = expected == null ? "a rejection" : expected.toString();
-    return "the read of %s differs from the state, which gives %s".formatted(read.arguments, text.substring(0, Math.min(text.length(), MAX_QUOTED_LENGTH)));
+    return "the read of %s differs from the state, which gives %s"
+        .formatted(read.arguments, text.substring(0, Math.min(text.length(), MAX_QUOTED_LENGTH)));
   }
 
   @Override

@@ -1,12 +1,19 @@
 package org.wuhollow.audit.history;
 
-import java.io.IOException;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+
 /** A transaction that a call submitted, and the final status that its client was told. */
-record RecordedAttempt(JoinKey transactionId, CallName call, JoinKey operationKey, Decision reported) implements SpillFile.Encodable {
+record RecordedAttempt(
+    JoinKey transactionId, CallName call, JoinKey operationKey, Decision reported)
+    implements SpillFile.Encodable {
   static RecordedAttempt readFrom(CodedInputStream input) throws IOException {
-    return new RecordedAttempt(JoinKey.readFrom(input), CallName.readFrom(input), JoinKey.readFrom(input), Decision.readFrom(input));
+    return new RecordedAttempt(
+        JoinKey.readFrom(input),
+        CallName.readFrom(input),
+        JoinKey.readFrom(input),
+        Decision.readFrom(input));
   }
 
   @Override

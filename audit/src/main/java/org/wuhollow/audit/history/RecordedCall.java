@@ -1,7 +1,7 @@
 package org.wuhollow.audit.history;
 
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import org.wuhollow.protocol.HistoryEvent.Result.Kind;
 
@@ -12,13 +12,36 @@ import org.wuhollow.protocol.HistoryEvent.Result.Kind;
  * @param caller the organization's ID and the identity
  * @param deniesApplication whether the message says that the operation was not applied
  */
-record RecordedCall(JoinKey operationKey, CallName name, String caller, long requestDigest, boolean hasReference, boolean isCancellation, Kind outcome, boolean deniesApplication, JoinKey transactionId, long height, int index) implements SpillFile.Encodable {
+record RecordedCall(
+    JoinKey operationKey,
+    CallName name,
+    String caller,
+    long requestDigest,
+    boolean hasReference,
+    boolean isCancellation,
+    Kind outcome,
+    boolean deniesApplication,
+    JoinKey transactionId,
+    long height,
+    int index)
+    implements SpillFile.Encodable {
   static String formatCaller(int organizationId, String identity) {
     return organizationId + "/" + identity;
   }
 
   static RecordedCall readFrom(CodedInputStream input) throws IOException {
-    return new RecordedCall(JoinKey.readFrom(input), CallName.readFrom(input), input.readString(), input.readFixed64(), input.readBool(), input.readBool(), Kind.forNumber(input.readUInt32()), input.readBool(), JoinKey.readFrom(input), input.readUInt64(), input.readUInt32());
+    return new RecordedCall(
+        JoinKey.readFrom(input),
+        CallName.readFrom(input),
+        input.readString(),
+        input.readFixed64(),
+        input.readBool(),
+        input.readBool(),
+        Kind.forNumber(input.readUInt32()),
+        input.readBool(),
+        JoinKey.readFrom(input),
+        input.readUInt64(),
+        input.readUInt32());
   }
 
   @Override

@@ -1,22 +1,22 @@
 package org.wuhollow.audit.history;
 
-import java.util.List;
-import java.io.ByteArrayOutputStream;
-import java.util.Objects;
-import java.nio.file.Files;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.io.UncheckedIOException;
-import java.util.Map;
-import java.nio.file.StandardOpenOption;
-import java.util.concurrent.atomic.AtomicLong;
-import java.nio.ByteBuffer;
-import java.util.HashMap;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Records grouped by partition in a temporary file, which has no name once it is open. The heap
@@ -78,7 +78,12 @@ final class SpillFile implements AutoCloseable {
 
   SpillFile() {
     try {
-      channel = FileChannel.open(Files.createTempFile("wuhollow-audit", ".tmp"), StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+      channel =
+          FileChannel.open(
+              Files.createTempFile("wuhollow-audit", ".tmp"),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
     } catch (IOException e) {
       throw describeFailure(e);
     }
@@ -96,7 +101,8 @@ final class SpillFile implements AutoCloseable {
   /** Reads the records of a partition in no particular order, and removes them. */
   void takeRecords(long partition, RecordReader reader) {
     try {
-      for (Chunk chunk : Objects.requireNonNullElse(chunksByPartition.remove(partition), List.<Chunk>of())) {
+      for (Chunk chunk :
+          Objects.requireNonNullElse(chunksByPartition.remove(partition), List.<Chunk>of())) {
         ByteBuffer bytes = ByteBuffer.allocate(chunk.length);
         while (bytes.hasRemaining()) {
           if (channel.read(bytes, chunk.offset + bytes.position()) < 0) {
@@ -120,7 +126,9 @@ final class SpillFile implements AutoCloseable {
       while (bytes.hasRemaining()) {
         channel.write(bytes, chunk.offset + bytes.position());
       }
-      chunksByPartition.computeIfAbsent(partition, _ -> Collections.synchronizedList(new ArrayList<>())).add(chunk);
+      chunksByPartition
+          .computeIfAbsent(partition, _ -> Collections.synchronizedList(new ArrayList<>()))
+          .add(chunk);
     } catch (IOException e) {
       throw describeFailure(e);
     }
@@ -136,7 +144,9 @@ final class SpillFile implements AutoCloseable {
   }
 
   private static UncheckedIOException describeFailure(IOException cause) {
-    String message = "cannot use a temporary file in %s (%s); name another directory with WUHOLLOW_JAVA_OPTIONS=-Djava.io.tmpdir=D".formatted(System.getProperty("java.io.tmpdir"), cause.getMessage());
+    String message =
+        "cannot use a temporary file in %s (%s); name another directory with WUHOLLOW_JAVA_OPTIONS=-Djava.io.tmpdir=D"
+            .formatted(System.getProperty("java.io.tmpdir"), cause.getMessage());
     return new UncheckedIOException(new IOException(message, cause));
   }
 }

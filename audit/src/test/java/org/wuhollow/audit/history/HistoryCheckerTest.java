@@ -1,6 +1,5 @@
 package org.wuhollow.audit.history;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.wuhollow.audit.Findings;
 import org.wuhollow.audit.format.Authorization;
@@ -171,14 +171,16 @@ class HistoryCheckerTest {
   void findsAPartlyAppliedOperation() throws IOException {
     addOperation(3, "third");
     ledger.add(
-        createTransaction("third", "", ValidityFlag.VALID, 3, ARGUMENTS, CHANGED_KEYS.subList(0, 1)));
+        createTransaction(
+            "third", "", ValidityFlag.VALID, 3, ARGUMENTS, CHANGED_KEYS.subList(0, 1)));
     assertFailure("applied partly: it changed [balance] instead of [balance, receipt]");
   }
 
   @Test
   void findsAnOperationAppliedWithOtherArguments() throws IOException {
     addOperation(3, "third");
-    ledger.add(createTransaction("third", "", ValidityFlag.VALID, 3, List.of("2", "8"), CHANGED_KEYS));
+    ledger.add(
+        createTransaction("third", "", ValidityFlag.VALID, 3, List.of("2", "8"), CHANGED_KEYS));
     assertFailure("another caller, function or arguments");
   }
 
@@ -188,8 +190,11 @@ class HistoryCheckerTest {
     addRequest("paid", Kind.UNRESOLVED);
     addRequest("paid", Kind.FAILED);
     addRequest("paid", Kind.ALREADY_COMMITTED);
-    addRequest(createRequest("paid").setIsCancellation(true), createResult("paid", Kind.ALREADY_COMMITTED));
-    addRequest(createRequest("paid").setArguments(1, "8"), createResult("paid", Kind.REFERENCE_REUSED));
+    addRequest(
+        createRequest("paid").setIsCancellation(true),
+        createResult("paid", Kind.ALREADY_COMMITTED));
+    addRequest(
+        createRequest("paid").setArguments(1, "8"), createResult("paid", Kind.REFERENCE_REUSED));
     addHolder("overdrawn", ValidityFlag.DELTA_OUT_OF_BOUNDS, 2);
     addRequest("overdrawn", Kind.REJECTED);
     addHolder("withdrawn", ValidityFlag.REFERENCE_CANCELLED, 2);
@@ -205,14 +210,19 @@ class HistoryCheckerTest {
     Path firstHost = writeHistory("first-host");
     events.clear();
     addRequest("paid", outcome);
-    assertThat(runChecker(firstHost, writeHistory("second-host")).getFailures()).singleElement().asString().contains("second-host", outcome + ", but applied");
+    assertThat(runChecker(firstHost, writeHistory("second-host")).getFailures())
+        .singleElement()
+        .asString()
+        .contains("second-host", outcome + ", but applied");
   }
 
   @Test
   void findsARefusedRepeatWhoseMessageDeniesTheCommit() throws IOException {
     addHolder("paid", ValidityFlag.VALID, 2);
     addRequest("paid", Kind.UNRESOLVED);
-    addRequest(createRequest("paid"), createResult("paid", Kind.FAILED).setMessage("not applied: REFERENCE_USED"));
+    addRequest(
+        createRequest("paid"),
+        createResult("paid", Kind.FAILED).setMessage("not applied: REFERENCE_USED"));
     assertFailure("\"not applied\", but it is applied");
   }
 
@@ -222,14 +232,22 @@ class HistoryCheckerTest {
     addEvent(3, HistoryEvent.newBuilder().setSubmittedTransactionId(toId("paid3")));
     addResult(3, Result.newBuilder().setKind(Kind.UNRESOLVED));
     addRequest("paid", Kind.REJECTED);
-    
+
     addHolder("paid", ValidityFlag.VALID, 3);
     assertFailure("reported as REJECTED, but applied");
   }
 
   @ParameterizedTest
-  @CsvSource({"COMMITTED, VALID, 3", "ALREADY_COMMITTED, REJECTED, 2", "REJECTED, REJECTED, 3", "REJECTED, REFERENCE_CANCELLED, 2", "CANCELLED, REJECTED, 2", "REFERENCE_REUSED, VALID, 2"})
-  void findsAnOutcomeThatDiffersFromTheHolder(Kind outcome, ValidityFlag flag, long height) throws IOException {
+  @CsvSource({
+    "COMMITTED, VALID, 3",
+    "ALREADY_COMMITTED, REJECTED, 2",
+    "REJECTED, REJECTED, 3",
+    "REJECTED, REFERENCE_CANCELLED, 2",
+    "CANCELLED, REJECTED, 2",
+    "REFERENCE_REUSED, VALID, 2"
+  })
+  void findsAnOutcomeThatDiffersFromTheHolder(Kind outcome, ValidityFlag flag, long height)
+      throws IOException {
     addHolder("paid", flag, height);
     addRequest("paid", outcome);
     assertFailure("but its reference is " + flag + " at block " + height);
@@ -239,13 +257,15 @@ class HistoryCheckerTest {
   void findsAnOperationThatAReusedReferenceDropped() throws IOException {
     addHolder("paid", ValidityFlag.VALID, 2);
     addRequest("paid", Kind.COMMITTED);
-    addRequest(createRequest("paid").setArguments(1, "8"), createResult("paid", Kind.ALREADY_COMMITTED));
+    addRequest(
+        createRequest("paid").setArguments(1, "8"), createResult("paid", Kind.ALREADY_COMMITTED));
     assertFailure("got the outcome of another request");
   }
 
   @ParameterizedTest
   @CsvSource({"VALID, applied twice", "REJECTED, taken again"})
-  void findsAReferenceThatIsTakenTwice(ValidityFlag firstFlag, String expectedMessage) throws IOException {
+  void findsAReferenceThatIsTakenTwice(ValidityFlag firstFlag, String expectedMessage)
+      throws IOException {
     addHolder("paid", firstFlag, 2);
     addHolder("paid", ValidityFlag.VALID, 3);
     addRequest("paid", Kind.UNRESOLVED);
@@ -390,7 +410,13 @@ class HistoryCheckerTest {
   }
 
   private static HistoryEvent.Call.Builder createRequest(String reference) {
-    return HistoryEvent.Call.newBuilder().setIsViaGateway(true).setSdkInstance(9).setOrganizationId(1).setIdentity("b0").addAllArguments(ARGUMENTS).setReference(reference);
+    return HistoryEvent.Call.newBuilder()
+        .setIsViaGateway(true)
+        .setSdkInstance(9)
+        .setOrganizationId(1)
+        .setIdentity("b0")
+        .addAllArguments(ARGUMENTS)
+        .setReference(reference);
   }
 
   /** A commit names the transaction that {@link #addHolder} adds at height 2. */
@@ -409,7 +435,8 @@ class HistoryCheckerTest {
   }
 
   private void addHolder(String reference, ValidityFlag flag, long height) {
-    ledger.add(createTransaction(reference + height, reference, flag, height, ARGUMENTS, CHANGED_KEYS));
+    ledger.add(
+        createTransaction(reference + height, reference, flag, height, ARGUMENTS, CHANGED_KEYS));
   }
 
   private void addStatus(long callId, State state, ValidityFlag flag, long height) {
@@ -456,8 +483,24 @@ class HistoryCheckerTest {
   }
 
   private static ValidatedTransaction createTransaction(
-      String name, String reference, ValidityFlag flag, long height, List<String> arguments, List<String> keys) {
-    var proposal = new Proposal(1, "b0", 1, 0, arguments, List.of(), toId(reference), 0, 10, reference.isEmpty() ? -1 : 0);
+      String name,
+      String reference,
+      ValidityFlag flag,
+      long height,
+      List<String> arguments,
+      List<String> keys) {
+    var proposal =
+        new Proposal(
+            1,
+            "b0",
+            1,
+            0,
+            arguments,
+            List.of(),
+            toId(reference),
+            0,
+            10,
+            reference.isEmpty() ? -1 : 0);
     return new ValidatedTransaction(
         height,
         0,

@@ -7,9 +7,7 @@ import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.ErrorCode;
-import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Outcome;
-import org.wuhollow.client.QueryResult;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.HistoryEvent;
 import org.wuhollow.protocol.HistoryEvent.Result;
@@ -44,13 +42,23 @@ public final class CallHistory implements AttemptListener {
   /** Converts an outcome of the SDK. */
   public static Result.Builder describeOutcome(Outcome outcome) {
     return switch (outcome) {
-          case Outcome.Committed commit -> createCommit(Kind.COMMITTED, commit.transactionId(), commit.height(), commit.index());
-          case Outcome.AlreadyCommitted commit -> createCommit(Kind.ALREADY_COMMITTED, commit.transactionId(), commit.height(), commit.index());
-          case Outcome.Rejected rejection -> createResult(rejection.isCancellation() ? Kind.CANCELLED : Kind.REJECTED, rejection.message()).setHeight(rejection.height());
-          case Outcome.Failed(var code, var message, _) -> createResult(code == ErrorCode.REFERENCE_REUSED ? Kind.REFERENCE_REUSED : Kind.FAILED, code + ": " + message);
-          case Outcome.Refused(var code, var message, _) -> createResult(Kind.FAILED, code + ": " + message);
-          case Outcome.Unresolved unresolved -> createResult(Kind.UNRESOLVED, unresolved.message());
-        };
+      case Outcome.Committed commit ->
+          createCommit(Kind.COMMITTED, commit.transactionId(), commit.height(), commit.index());
+      case Outcome.AlreadyCommitted commit ->
+          createCommit(
+              Kind.ALREADY_COMMITTED, commit.transactionId(), commit.height(), commit.index());
+      case Outcome.Rejected rejection ->
+          createResult(
+                  rejection.isCancellation() ? Kind.CANCELLED : Kind.REJECTED, rejection.message())
+              .setHeight(rejection.height());
+      case Outcome.Failed(var code, var message, _) ->
+          createResult(
+              code == ErrorCode.REFERENCE_REUSED ? Kind.REFERENCE_REUSED : Kind.FAILED,
+              code + ": " + message);
+      case Outcome.Refused(var code, var message, _) ->
+          createResult(Kind.FAILED, code + ": " + message);
+      case Outcome.Unresolved unresolved -> createResult(Kind.UNRESOLVED, unresolved.message());
+    };
   }
 
   /** Abbreviates and compresses fields of {@code result} in place. */
@@ -62,8 +70,12 @@ public final class CallHistory implements AttemptListener {
     writer.writeMessage(createEvent().setResult(result).build());
   }
 
-  private static Result.Builder createCommit(Kind kind, Hash transactionId, long height, int index) {
-    return createResult(kind, "").setTransactionId(transactionId.toByteString()).setHeight(height).setIndex(index);
+  private static Result.Builder createCommit(
+      Kind kind, Hash transactionId, long height, int index) {
+    return createResult(kind, "")
+        .setTransactionId(transactionId.toByteString())
+        .setHeight(height)
+        .setIndex(index);
   }
 
   public static Result.Builder createResult(Kind kind, String message) {
@@ -77,8 +89,6 @@ public final class CallHistory implements AttemptListener {
   private HistoryEvent.Builder createEvent() {
     return HistoryEvent.newBuilder().setCallId(callId);
   }
-
-  
 
   private static ByteString compressValue(ByteString value) {
     ByteString.Output compressed = ByteString.newOutput();

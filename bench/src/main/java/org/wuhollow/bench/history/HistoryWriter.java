@@ -1,9 +1,8 @@
 package org.wuhollow.bench.history;
 
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -34,7 +33,8 @@ public final class HistoryWriter implements AutoCloseable {
   private final Path file;
   private final ContractDefinition contract;
   private final List<String> functionNames;
-  private final OutputStream output; private final CodedOutputStream encoder;
+  private final OutputStream output;
+  private final CodedOutputStream encoder;
   private final AtomicLong lastCallId = new AtomicLong();
 
   /** Lock-free, so that a descheduled SDK thread cannot delay the arrivals. */
@@ -49,7 +49,9 @@ public final class HistoryWriter implements AutoCloseable {
     this.file = file;
     this.contract = contract;
     functionNames = contract.getFunctionsList().stream().map(FunctionDefinition::getName).toList();
-    output = Files.newOutputStream(file); encoder = CodedOutputStream.newInstance(output, BUFFER_BYTES); encoder.writeRawBytes(MAGIC_AND_VERSION);
+    output = Files.newOutputStream(file);
+    encoder = CodedOutputStream.newInstance(output, BUFFER_BYTES);
+    encoder.writeRawBytes(MAGIC_AND_VERSION);
     ByteString id = networkId.toByteString();
     writeMessage(HistoryHeader.newBuilder().setNetworkId(id).setContract(contract).build());
     writerThread = Thread.ofPlatform().daemon().name("bench-history").start(this::writeUntilClosed);
@@ -87,7 +89,8 @@ public final class HistoryWriter implements AutoCloseable {
         LockSupport.parkNanos(WRITE_INTERVAL_NANOS);
       }
       writePendingMessages();
-      encoder.writeMessageNoTag(HistoryEvent.newBuilder().setEnd(true).build()); encoder.flush();
+      encoder.writeMessageNoTag(HistoryEvent.newBuilder().setEnd(true).build());
+      encoder.flush();
     } catch (IOException e) {
       failure = e;
       isClosed = true;

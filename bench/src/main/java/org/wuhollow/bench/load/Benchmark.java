@@ -1,7 +1,5 @@
 package org.wuhollow.bench.load;
 
-import java.util.SplittableRandom;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,9 +8,10 @@ import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +24,12 @@ import org.wuhollow.bench.preload.GrainRecords;
 import org.wuhollow.bench.preload.Members;
 import org.wuhollow.bench.preload.Population;
 import org.wuhollow.bench.preload.PreloadPlan;
-import org.wuhollow.bench.report.Report;
 import org.wuhollow.bench.report.Outcome;
+import org.wuhollow.bench.report.Report;
 import org.wuhollow.bench.report.RunDescription;
 import org.wuhollow.bench.report.RunStatistics;
 import org.wuhollow.bench.workload.Workload;
 import org.wuhollow.bench.workload.WorkloadParser;
-import org.wuhollow.client.LedgerClient;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
@@ -108,7 +106,8 @@ public final class Benchmark {
   }
 
   /** An organization that {@code gateways} names sends over HTTP, and any other through the SDK. */
- public Report runWorkload(Map<String, ? extends Gateways> gateways) throws IOException, InterruptedException {
+  public Report runWorkload(Map<String, ? extends Gateways> gateways)
+      throws IOException, InterruptedException {
     progress.accept(
         String.format(
             Locale.ROOT,
@@ -137,9 +136,11 @@ public final class Benchmark {
     return Math.max(options.sdkInstances(), organizations.size());
   }
 
-  private void openClients(ClientPool clients, Map<String, ? extends Gateways> gatewaysByName) throws IOException {
+  private void openClients(ClientPool clients, Map<String, ? extends Gateways> gatewaysByName)
+      throws IOException {
     int memberCount = population.getMembers().getCount();
-    int position = 0; var random = new SplittableRandom(workload.seed());
+    int position = 0;
+    var random = new SplittableRandom(workload.seed());
     for (var entry : organizations.entrySet()) {
       int organization = entry.getKey();
       Path directory = entry.getValue().getPath();
@@ -148,7 +149,9 @@ public final class Benchmark {
       Gateways gateways = gatewaysByName.get(entry.getValue().getName());
       if (gateways != null) {
         int id = population.getMembers().getId(organization);
-        clients.addClient(organization, new GatewayClient(gateways, entry.getValue(), id, identityCount, options.timeout()));
+        clients.addClient(
+            organization,
+            new GatewayClient(gateways, entry.getValue(), id, identityCount, options.timeout()));
         continue;
       }
       var client = new SdkClient(directory, identityCount, random, options.timeout());
@@ -163,7 +166,8 @@ public final class Benchmark {
   private long fetchHeight(ClientPool clients) {
     long height = -1;
     String problem = "";
-    Call probe = Call.createRead(CallKind.GET_BALANCE, 0, CallFactory.nameBalance(population, 0), 0);
+    Call probe =
+        Call.createRead(CallKind.GET_BALANCE, 0, CallFactory.nameBalance(population, 0), 0);
     for (var answer : clients.probeInstances(probe)) {
       CallResult result = answer.join();
       if (result.outcome() == Outcome.COMMITTED) {

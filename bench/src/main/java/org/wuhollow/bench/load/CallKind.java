@@ -33,9 +33,11 @@ enum CallKind {
     };
   }
 
-  boolean isRead() { return this == GET_RECEIPT || this == GET_BALANCE || this == LIST_RECEIPTS; }
+  boolean isRead() {
+    return this == GET_RECEIPT || this == GET_BALANCE || this == LIST_RECEIPTS;
+  }
 
- /** Returns whether it touches a warehouse balance. */
+  /** Returns whether it touches a warehouse balance. */
   boolean isHot() {
     return this == ISSUE_RECEIPT || this == REDEEM_RECEIPT || this == ADJUST_STOCK;
   }

@@ -1,10 +1,10 @@
 package org.wuhollow.bench.load;
 
-import org.wuhollow.bench.history.CallHistory;
-import org.wuhollow.protocol.HistoryEvent;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.bench.history.CallHistory;
 import org.wuhollow.bench.report.Outcome;
 import org.wuhollow.client.OperationTrace;
+import org.wuhollow.protocol.HistoryEvent;
 
 /**
  * How a call ended.
@@ -25,7 +25,12 @@ record CallResult(
   }
 
   /** Converts a result that has just arrived, and adds it to the history if there is one. */
- static CallResult finishCall(HistoryEvent.Result.Builder result, int orderedAttempts, @Nullable CallHistory history) { long nowNanos = System.nanoTime(); if (history != null) { history.recordResult(result); }
+  static CallResult finishCall(
+      HistoryEvent.Result.Builder result, int orderedAttempts, @Nullable CallHistory history) {
+    long nowNanos = System.nanoTime();
+    if (history != null) {
+      history.recordResult(result);
+    }
     Outcome outcome =
         switch (result.getKind()) {
           case COMMITTED, ALREADY_COMMITTED, ANSWERED -> Outcome.COMMITTED;
@@ -33,7 +38,8 @@ record CallResult(
           case FAILED, CANCELLED, REFERENCE_REUSED -> Outcome.REFUSED;
           default -> Outcome.UNRESOLVED;
         };
-    return new CallResult(outcome, result.getHeight(), orderedAttempts, result.getMessage(), nowNanos);
+    return new CallResult(
+        outcome, result.getHeight(), orderedAttempts, result.getMessage(), nowNanos);
   }
 
   CallResult withTrace(@Nullable OperationTrace newTrace) {

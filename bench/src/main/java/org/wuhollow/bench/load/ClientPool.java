@@ -1,13 +1,14 @@
 package org.wuhollow.bench.load;
 
-import org.wuhollow.bench.history.HistoryWriter;
-import java.util.List;
 import java.util.HashMap;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
-import org.wuhollow.bench.monitor.HeadTimeline;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.wuhollow.bench.history.HistoryWriter;
+import org.wuhollow.bench.monitor.HeadTimeline;
+
 /** The clients of the local organizations, by index. One thread sends through it. */
 final class ClientPool implements CallSender, AutoCloseable {
   private final Map<Integer, OrganizationClient> clients = new HashMap<>();
@@ -27,15 +28,23 @@ final class ClientPool implements CallSender, AutoCloseable {
   }
 
   List<CompletableFuture<CallResult>> probeInstances(Call read) {
-    return clients.values().stream().flatMap(client -> client.probeInstances(read).stream()).toList();
+    return clients.values().stream()
+        .flatMap(client -> client.probeInstances(read).stream())
+        .toList();
   }
 
   @Override
-  public void sendWrite(Call call, String reference, boolean isDuplicated, Consumer<CallResult> callback) {
-    getClient(call).sendWrite(call, reference, isDuplicated, result -> {
-      timeline.recordHeight(result.height(), result.completedNanos());
-      callback.accept(result);
-    });
+  public void sendWrite(
+      Call call, String reference, boolean isDuplicated, Consumer<CallResult> callback) {
+    getClient(call)
+        .sendWrite(
+            call,
+            reference,
+            isDuplicated,
+            result -> {
+              timeline.recordHeight(result.height(), result.completedNanos());
+              callback.accept(result);
+            });
   }
 
   @Override

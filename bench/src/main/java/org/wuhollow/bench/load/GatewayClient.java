@@ -1,26 +1,26 @@
 package org.wuhollow.bench.load;
 
-import org.wuhollow.transport.OrganizationDirectory;
-import org.wuhollow.protocol.HistoryEvent;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.wuhollow.bench.history.HistoryWriter;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.ArrayList;
-import org.wuhollow.bench.preload.BenchIdentities;
-import org.wuhollow.bench.BenchException;
 import java.io.IOException;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import org.wuhollow.bench.history.CallHistory;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.bench.BenchException;
+import org.wuhollow.bench.history.CallHistory;
+import org.wuhollow.bench.history.HistoryWriter;
+import org.wuhollow.bench.preload.BenchIdentities;
+import org.wuhollow.protocol.HistoryEvent;
 import org.wuhollow.protocol.HistoryEvent.Result;
 import org.wuhollow.protocol.HistoryEvent.Result.Kind;
+import org.wuhollow.transport.OrganizationDirectory;
 
 /**
  * Sends one organization's calls over HTTP. With one gateway, an operation is one request. With
@@ -28,7 +28,7 @@ import org.wuhollow.protocol.HistoryEvent.Result.Kind;
  * next gateway until it is settled; some are cancelled instead, and some repeated once more.
  */
 final class GatewayClient implements OrganizationClient {
-  private static final Duration MAX_SERVER_TIMEOUT = Duration.ofSeconds(300);
+  private static final Duration MAX_SERVER_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration SHORT_SERVER_TIMEOUT = Duration.ofSeconds(1);
 
   /** After its timeout, a gateway can take 3 s to cancel a pending transaction. */
@@ -57,16 +57,26 @@ final class GatewayClient implements OrganizationClient {
   private volatile @Nullable HistoryWriter history;
   private volatile boolean isClosed;
 
-  GatewayClient(Gateways gateways, OrganizationDirectory directory, int organizationId, int identityCount, Duration timeout) throws IOException {
+  GatewayClient(
+      Gateways gateways,
+      OrganizationDirectory directory,
+      int organizationId,
+      int identityCount,
+      Duration timeout)
+      throws IOException {
     if (timeout.compareTo(MAX_SERVER_TIMEOUT) > 0) {
       throw new BenchException("--timeout-s must be at most 300 with --via gateway");
     }
     this.gateways = gateways;
     this.organizationId = organizationId;
     this.timeout = timeout;
-    BenchIdentities keys = BenchIdentities.load(directory.getPath()); for (int index = 0; index < identityCount; index++) {
+    BenchIdentities keys = BenchIdentities.load(directory.getPath());
+    for (int index = 0; index < identityCount; index++) {
       String identity = BenchIdentities.getName(index);
-      if (!directory.hasIdentityKey(identity)) { directory.saveIdentityKey(identity, keys.deriveKey(index)); } signers.add(new Signer(identity, gateways.createToken(identity)));
+      if (!directory.hasIdentityKey(identity)) {
+        directory.saveIdentityKey(identity, keys.deriveKey(index));
+      }
+      signers.add(new Signer(identity, gateways.createToken(identity)));
     }
   }
 
@@ -77,25 +87,35 @@ final class GatewayClient implements OrganizationClient {
 
   @Override
   public List<CompletableFuture<CallResult>> probeInstances(Call read) {
-    return IntStream.range(0, gateways.getCount()).mapToObj(index -> sendRequest(createRequest(read, ""), index, false).thenApply(Response::result)).toList();
+    return IntStream.range(0, gateways.getCount())
+        .mapToObj(
+            index -> sendRequest(createRequest(read, ""), index, false).thenApply(Response::result))
+        .toList();
   }
 
   @Override
   public void sendRead(Call call, Consumer<CallResult> callback) {
-    var _ = sendRequest(createRequest(call, ""), drawGateway(), false).thenAccept(response -> callback.accept(response.result));
+    var _ =
+        sendRequest(createRequest(call, ""), drawGateway(), false)
+            .thenAccept(response -> callback.accept(response.result));
   }
 
   @Override
-  public void sendWrite(Call call, String reference, boolean isDuplicated, Consumer<CallResult> callback) {
+  public void sendWrite(
+      Call call, String reference, boolean isDuplicated, Consumer<CallResult> callback) {
     Request request = createRequest(call, reference);
     int gatewayIndex = drawGateway();
     CompletableFuture<Response> response = sendRequest(request, gatewayIndex, false);
     if (!reference.isEmpty() && isDuplicated) {
-      response = response.thenCombine(repeatRequest(request, gatewayIndex + 1), GatewayClient::selectResponse);
+      response =
+          response.thenCombine(
+              repeatRequest(request, gatewayIndex + 1), GatewayClient::selectResponse);
     }
     if (!reference.isEmpty() && gateways.getCount() > 1) {
       long deadlineNanos = System.nanoTime() + timeout.toNanos();
-      response = response.thenCompose(first -> repeatUntilSettled(request, first, gatewayIndex + 1, deadlineNanos));
+      response =
+          response.thenCompose(
+              first -> repeatUntilSettled(request, first, gatewayIndex + 1, deadlineNanos));
     }
     var _ = response.thenAccept(last -> callback.accept(last.result));
   }
@@ -105,31 +125,50 @@ final class GatewayClient implements OrganizationClient {
     return first.isSettled() || second.kind == Kind.FAILED ? first : second;
   }
 
-  private CompletableFuture<Response> repeatUntilSettled(Request request, Response previous, int gatewayIndex, long deadlineNanos) {
+  private CompletableFuture<Response> repeatUntilSettled(
+      Request request, Response previous, int gatewayIndex, long deadlineNanos) {
     if (previous.isSettled() && drawBoolean(REPEATED_AFTER_SETTLEMENT_FRACTION)) {
       var _ = repeatRequest(request, gatewayIndex);
     }
     if (previous.isSettled() || isClosed || System.nanoTime() - deadlineNanos > 0) {
       return CompletableFuture.completedFuture(previous);
     }
-    Executor delayed = CompletableFuture.delayedExecutor(ThreadLocalRandom.current().nextInt(MAX_REPEAT_DELAY_MS), TimeUnit.MILLISECONDS);
+    Executor delayed =
+        CompletableFuture.delayedExecutor(
+            ThreadLocalRandom.current().nextInt(MAX_REPEAT_DELAY_MS), TimeUnit.MILLISECONDS);
     return CompletableFuture.completedFuture(request)
         .thenComposeAsync(_ -> repeatRequest(request, gatewayIndex), delayed)
-        .thenCompose(next -> repeatUntilSettled(request, selectResponse(previous, next), gatewayIndex + 1, deadlineNanos));
+        .thenCompose(
+            next ->
+                repeatUntilSettled(
+                    request, selectResponse(previous, next), gatewayIndex + 1, deadlineNanos));
   }
 
   private CompletableFuture<Response> repeatRequest(Request request, int gatewayIndex) {
-    return sendRequest(request, gatewayIndex, gateways.getCount() > 1 && drawBoolean(CANCELLED_FRACTION));
+    return sendRequest(
+        request, gatewayIndex, gateways.getCount() > 1 && drawBoolean(CANCELLED_FRACTION));
   }
 
-  private CompletableFuture<Response> sendRequest(Request request, int gatewayIndex, boolean isCancellation) {
+  private CompletableFuture<Response> sendRequest(
+      Request request, int gatewayIndex, boolean isCancellation) {
     Gateways.Endpoint endpoint = gateways.getEndpoint(gatewayIndex % gateways.getCount());
     CallHistory callHistory = recordCall(request, endpoint, isCancellation);
     var response = new CompletableFuture<Response>();
-    var item = new GatewayConnection.Item(request.call, request.reference, request.signer.token, (status, body) -> {
-      Result.Builder result = request.call.kind().isRead() ? GatewayResponses.describeAnswer(status, body) : GatewayResponses.describeOutcome(status, body);
-      response.complete(new Response(result.getKind(), CallResult.finishCall(result, body.path("attempts").asInt(), callHistory)));
-    });
+    var item =
+        new GatewayConnection.Item(
+            request.call,
+            request.reference,
+            request.signer.token,
+            (status, body) -> {
+              Result.Builder result =
+                  request.call.kind().isRead()
+                      ? GatewayResponses.describeAnswer(status, body)
+                      : GatewayResponses.describeOutcome(status, body);
+              response.complete(
+                  new Response(
+                      result.getKind(),
+                      CallResult.finishCall(result, body.path("attempts").asInt(), callHistory)));
+            });
     GatewayConnection connection = connections.computeIfAbsent(endpoint, this::openConnection);
     if (isCancellation) {
       connection.cancelReference(item);
@@ -141,20 +180,32 @@ final class GatewayClient implements OrganizationClient {
 
   private GatewayConnection openConnection(Gateways.Endpoint endpoint) {
     Duration serverTimeout = gateways.getCount() > 1 ? SHORT_SERVER_TIMEOUT : timeout;
-    return new GatewayConnection(endpoint.url(), serverTimeout, serverTimeout.plus(RESPONSE_MARGIN));
+    return new GatewayConnection(
+        endpoint.url(), serverTimeout, serverTimeout.plus(RESPONSE_MARGIN));
   }
 
-  private @Nullable CallHistory recordCall(Request request, Gateways.Endpoint endpoint, boolean isCancellation) {
+  private @Nullable CallHistory recordCall(
+      Request request, Gateways.Endpoint endpoint, boolean isCancellation) {
     HistoryWriter writer = history;
     if (writer == null) {
       return null;
     }
-    var event = HistoryEvent.Call.newBuilder().setIsViaGateway(true).setSdkInstance(BenchOptions.MAX_SDK_INSTANCES + endpoint.instanceNumber()).setOrganizationId(organizationId).setIdentity(request.signer.identity).setMinHeight(request.call.minHeight()).setReference(request.reference).setIsCancellation(isCancellation);
-    return writer.recordCall(event, request.call.kind().getFunctionName(), request.call.arguments());
+    var event =
+        HistoryEvent.Call.newBuilder()
+            .setIsViaGateway(true)
+            .setSdkInstance(BenchOptions.MAX_SDK_INSTANCES + endpoint.instanceNumber())
+            .setOrganizationId(organizationId)
+            .setIdentity(request.signer.identity)
+            .setMinHeight(request.call.minHeight())
+            .setReference(request.reference)
+            .setIsCancellation(isCancellation);
+    return writer.recordCall(
+        event, request.call.kind().getFunctionName(), request.call.arguments());
   }
 
   private Request createRequest(Call call, String reference) {
-    return new Request(call, reference, signers.get(ThreadLocalRandom.current().nextInt(signers.size())));
+    return new Request(
+        call, reference, signers.get(ThreadLocalRandom.current().nextInt(signers.size())));
   }
 
   private int drawGateway() {

@@ -1,29 +1,29 @@
 package org.wuhollow.bench.load;
 
-import java.util.concurrent.BlockingQueue;
-import java.util.List;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.ByteArrayOutputStream;
-import java.util.concurrent.CompletableFuture;
-import java.net.http.HttpRequest;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import java.net.http.HttpClient;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import java.net.http.HttpResponse;
-import java.util.concurrent.locks.LockSupport;
-import java.io.UncheckedIOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import org.wuhollow.grain.GrainContract;
-import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import com.fasterxml.jackson.core.JsonGenerator;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.grain.GrainContract;
 
 /** Sends the calls for one gateway as batch requests. Thread-safe. */
 final class GatewayConnection implements AutoCloseable {
@@ -93,7 +93,12 @@ final class GatewayConnection implements AutoCloseable {
     }
   }
 
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY).executor(Runnable::run).build();
+  private final HttpClient http =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .executor(Runnable::run)
+          .build();
 
   /** Bounded by the arrivals of one interval, since sending never waits. */
   private final BlockingQueue<Item> queuedItems = new LinkedBlockingQueue<>();
@@ -116,21 +121,31 @@ final class GatewayConnection implements AutoCloseable {
   }
 
   void cancelReference(Item item) {
-    HttpRequest request = createRequest("/v1/references/cancel?key=" + item.reference, item.token).POST(HttpRequest.BodyPublishers.noBody()).build();
-    var _ = sendRequest(request, HttpResponse.BodyHandlers.ofString()).whenComplete((response, error) -> {
-      if (error == null) {
-        item.handler.handleResponse(response.statusCode(), parseJson(response.body()));
-      } else {
-        failItem(item, error.toString());
-      }
-    });
+    HttpRequest request =
+        createRequest("/v1/references/cancel?key=" + item.reference, item.token)
+            .POST(HttpRequest.BodyPublishers.noBody())
+            .build();
+    var _ =
+        sendRequest(request, HttpResponse.BodyHandlers.ofString())
+            .whenComplete(
+                (response, error) -> {
+                  if (error == null) {
+                    item.handler.handleResponse(response.statusCode(), parseJson(response.body()));
+                  } else {
+                    failItem(item, error.toString());
+                  }
+                });
   }
 
   private void sendBatches() {
     try {
       while (true) {
         sendBatch(queuedItems.take());
-        LockSupport.parkNanos(queuedItems.size() >= MAX_ITEM_COUNT ? 0 : Math.max(MIN_INTERVAL_NANOS, openRequestCount.get() * INTERVAL_NANOS_PER_OPEN_REQUEST));
+        LockSupport.parkNanos(
+            queuedItems.size() >= MAX_ITEM_COUNT
+                ? 0
+                : Math.max(
+                    MIN_INTERVAL_NANOS, openRequestCount.get() * INTERVAL_NANOS_PER_OPEN_REQUEST));
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -147,17 +162,27 @@ final class GatewayConnection implements AutoCloseable {
       for (Item item = firstItem; item != null; ) {
         items.add(item);
         writeItem(item, generator);
-        item = items.size() < MAX_ITEM_COUNT && body.size() < MAX_BODY_BYTES ? queuedItems.poll() : null;
+        item =
+            items.size() < MAX_ITEM_COUNT && body.size() < MAX_BODY_BYTES
+                ? queuedItems.poll()
+                : null;
       }
       generator.writeEndArray();
     }
-    HttpRequest request = createRequest("/v1/batch", firstItem.token).header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofByteArray(body.toByteArray())).build();
+    HttpRequest request =
+        createRequest("/v1/batch", firstItem.token)
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body.toByteArray()))
+            .build();
     var batch = new Batch(items);
     openRequestCount.incrementAndGet();
-    var _ = sendRequest(request, HttpResponse.BodyHandlers.fromLineSubscriber(batch)).whenComplete((_, error) -> {
-      openRequestCount.decrementAndGet();
-      batch.failOpenItems(error);
-    });
+    var _ =
+        sendRequest(request, HttpResponse.BodyHandlers.fromLineSubscriber(batch))
+            .whenComplete(
+                (_, error) -> {
+                  openRequestCount.decrementAndGet();
+                  batch.failOpenItems(error);
+                });
   }
 
   private static void writeItem(Item item, JsonGenerator generator) throws IOException {
@@ -181,13 +206,19 @@ final class GatewayConnection implements AutoCloseable {
   }
 
   private HttpRequest.Builder createRequest(String path, String token) {
-    return HttpRequest.newBuilder(url.resolve(path)).header("Authorization", "Bearer " + token).header("Timeout-Seconds", Long.toString(serverTimeout.toSeconds()));
+    return HttpRequest.newBuilder(url.resolve(path))
+        .header("Authorization", "Bearer " + token)
+        .header("Timeout-Seconds", Long.toString(serverTimeout.toSeconds()));
   }
 
   /** The timeout of an HttpRequest would end at the response's headers. */
-  private <T> CompletableFuture<HttpResponse<T>> sendRequest(HttpRequest request, HttpResponse.BodyHandler<T> handler) {
+  private <T> CompletableFuture<HttpResponse<T>> sendRequest(
+      HttpRequest request, HttpResponse.BodyHandler<T> handler) {
     CompletableFuture<HttpResponse<T>> exchange = http.sendAsync(request, handler);
-    return exchange.copy().orTimeout(responseTimeout.toMillis(), TimeUnit.MILLISECONDS).whenComplete((_, _) -> exchange.cancel(true));
+    return exchange
+        .copy()
+        .orTimeout(responseTimeout.toMillis(), TimeUnit.MILLISECONDS)
+        .whenComplete((_, _) -> exchange.cancel(true));
   }
 
   private static void failItem(Item item, String detail) {

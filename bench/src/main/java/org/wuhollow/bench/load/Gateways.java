@@ -1,7 +1,8 @@
 package org.wuhollow.bench.load;
 
-import java.net.URI;
 import java.io.IOException;
+import java.net.URI;
+
 /** The running gateways of one organization. Thread-safe. */
 public interface Gateways {
   /** A gateway's current process. No other process has had {@code instanceNumber}. */

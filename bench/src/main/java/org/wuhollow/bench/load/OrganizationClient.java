@@ -1,8 +1,9 @@
 package org.wuhollow.bench.load;
 
-import org.wuhollow.bench.history.HistoryWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.wuhollow.bench.history.HistoryWriter;
+
 /** Sends the calls of one organization. */
 interface OrganizationClient extends CallSender, AutoCloseable {
   /** Sends the read through every SDK instance or gateway, which connects each to a peer. */

@@ -1,36 +1,36 @@
 package org.wuhollow.bench.load;
 
-import org.wuhollow.protocol.HistoryEvent;
-import java.util.List;
-import org.wuhollow.client.internal.DuplicatingListener;
-import java.util.concurrent.CompletableFuture;
-import org.wuhollow.client.Query;
-import java.util.concurrent.CompletionException;
-import org.wuhollow.bench.history.HistoryWriter;
-import org.wuhollow.client.ErrorCode;
-import org.wuhollow.client.OperationTrace;
-import org.wuhollow.client.LedgerException;
-import java.util.ArrayList;
-import org.wuhollow.bench.preload.BenchIdentities;
 import java.io.IOException;
-import org.wuhollow.client.Operation;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.wuhollow.client.QueryResult;
-import java.util.concurrent.Executor;
-import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.client.AttemptListener;
-import org.wuhollow.client.LedgerClient;
-import org.wuhollow.client.ClientIdentity;
 import java.util.stream.IntStream;
-import org.wuhollow.protocol.TransactionStatus;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.bench.history.CallHistory;
+import org.wuhollow.bench.history.HistoryWriter;
+import org.wuhollow.bench.preload.BenchIdentities;
+import org.wuhollow.client.AttemptListener;
+import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.Operation;
+import org.wuhollow.client.OperationTrace;
+import org.wuhollow.client.Query;
+import org.wuhollow.client.QueryResult;
+import org.wuhollow.client.internal.DuplicatingListener;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.grain.GrainContract;
+import org.wuhollow.protocol.HistoryEvent;
 import org.wuhollow.protocol.HistoryEvent.Result;
 import org.wuhollow.protocol.HistoryEvent.Result.Kind;
+import org.wuhollow.protocol.TransactionStatus;
 
 /** The SDK instances and identities of one organization. One thread sends through it. */
 final class SdkClient implements OrganizationClient {
@@ -62,7 +62,6 @@ final class SdkClient implements OrganizationClient {
     }
   }
 
-
   private final List<Instance> instances = new ArrayList<>();
   private final List<ClientIdentity> identities;
   private final Path directory;
@@ -70,12 +69,17 @@ final class SdkClient implements OrganizationClient {
   private final Duration timeout;
   private @Nullable HistoryWriter history;
 
-  SdkClient(Path directory, int identityCount, RandomGenerator random, Duration timeout) throws IOException {
+  SdkClient(Path directory, int identityCount, RandomGenerator random, Duration timeout)
+      throws IOException {
     this.directory = directory;
     this.random = random;
     this.timeout = timeout;
     BenchIdentities keys = BenchIdentities.load(directory);
-    identities = IntStream.range(0, identityCount).parallel().mapToObj(i -> new ClientIdentity(BenchIdentities.getName(i), keys.deriveKey(i))).toList();
+    identities =
+        IntStream.range(0, identityCount)
+            .parallel()
+            .mapToObj(i -> new ClientIdentity(BenchIdentities.getName(i), keys.deriveKey(i)))
+            .toList();
   }
 
   void openInstance(int number) throws IOException {
@@ -94,14 +98,30 @@ final class SdkClient implements OrganizationClient {
   }
 
   @Override
-  public void sendWrite(Call call, String reference, boolean isDuplicated, Consumer<CallResult> callback) {
+  public void sendWrite(
+      Call call, String reference, boolean isDuplicated, Consumer<CallResult> callback) {
     Instance instance = drawElement(instances);
     ClientIdentity identity = drawElement(identities);
     CallHistory callHistory = recordCall(call, reference, instance, identity);
     var listener = new TraceCapture(callHistory == null ? AttemptListener.NONE : callHistory);
-    Operation operation = Operation.of(identity, GrainContract.NAME, call.kind().getFunctionName(), call.arguments()).withReference(reference).withTimeout(timeout).withMinHeight(call.minHeight()).withListener(listener);
-    var _ = instance.client.submit(isDuplicated ? DuplicatingListener.addTo(operation) : operation).thenAccept(
-        outcome -> callback.accept(CallResult.finishCall(CallHistory.describeOutcome(outcome), outcome.orderedAttemptCount(), callHistory).withTrace(listener.trace)));
+    Operation operation =
+        Operation.of(identity, GrainContract.NAME, call.kind().getFunctionName(), call.arguments())
+            .withReference(reference)
+            .withTimeout(timeout)
+            .withMinHeight(call.minHeight())
+            .withListener(listener);
+    var _ =
+        instance
+            .client
+            .submit(isDuplicated ? DuplicatingListener.addTo(operation) : operation)
+            .thenAccept(
+                outcome ->
+                    callback.accept(
+                        CallResult.finishCall(
+                                CallHistory.describeOutcome(outcome),
+                                outcome.orderedAttemptCount(),
+                                callHistory)
+                            .withTrace(listener.trace)));
   }
 
   @Override
@@ -112,30 +132,58 @@ final class SdkClient implements OrganizationClient {
   private CompletableFuture<CallResult> evaluateRead(Call call, Instance instance) {
     ClientIdentity identity = drawElement(identities);
     CallHistory callHistory = recordCall(call, "", instance, identity);
-    var query = new Query(identity, GrainContract.NAME, call.kind().getFunctionName(), call.arguments(), timeout, call.minHeight());
+    var query =
+        new Query(
+            identity,
+            GrainContract.NAME,
+            call.kind().getFunctionName(),
+            call.arguments(),
+            timeout,
+            call.minHeight());
     // Compressing the answer to a range read would delay the event loop.
-    Executor executor = call.kind() == CallKind.LIST_RECEIPTS ? Thread::startVirtualThread : Runnable::run;
-    return instance.client.evaluate(query).handleAsync((answer, error) -> CallResult.finishCall(error == null ? describeAnswer(answer) : describeReadFailure(error), 0, callHistory), executor);
+    Executor executor =
+        call.kind() == CallKind.LIST_RECEIPTS ? Thread::startVirtualThread : Runnable::run;
+    return instance
+        .client
+        .evaluate(query)
+        .handleAsync(
+            (answer, error) ->
+                CallResult.finishCall(
+                    error == null ? describeAnswer(answer) : describeReadFailure(error),
+                    0,
+                    callHistory),
+            executor);
   }
 
   private static Result.Builder describeAnswer(QueryResult answer) {
-    return CallHistory.createResult(Kind.ANSWERED, "").setHeight(answer.height()).setValue(answer.value());
+    return CallHistory.createResult(Kind.ANSWERED, "")
+        .setHeight(answer.height())
+        .setValue(answer.value());
   }
 
   private static Result.Builder describeReadFailure(Throwable error) {
     Throwable cause = error instanceof CompletionException ? error.getCause() : error;
-    LedgerException failure = cause instanceof LedgerException known ? known : new LedgerException(ErrorCode.UNAVAILABLE, error.toString());
+    LedgerException failure =
+        cause instanceof LedgerException known
+            ? known
+            : new LedgerException(ErrorCode.UNAVAILABLE, error.toString());
     Kind kind = failure.getCode() == ErrorCode.REJECTED ? Kind.REJECTED : Kind.FAILED;
-    return CallHistory.createResult(kind, failure.getCode() + ": " + failure.getMessage()).setHeight(failure.getHeight());
+    return CallHistory.createResult(kind, failure.getCode() + ": " + failure.getMessage())
+        .setHeight(failure.getHeight());
   }
 
-  
-
-  private @Nullable CallHistory recordCall(Call call, String reference, Instance instance, ClientIdentity identity) {
+  private @Nullable CallHistory recordCall(
+      Call call, String reference, Instance instance, ClientIdentity identity) {
     if (history == null) {
       return null;
     }
-    var event = HistoryEvent.Call.newBuilder().setSdkInstance(instance.number).setOrganizationId(instance.client.getOrganizationId()).setIdentity(identity.name()).setMinHeight(call.minHeight()).setReference(reference);
+    var event =
+        HistoryEvent.Call.newBuilder()
+            .setSdkInstance(instance.number)
+            .setOrganizationId(instance.client.getOrganizationId())
+            .setIdentity(identity.name())
+            .setMinHeight(call.minHeight())
+            .setReference(reference);
     return history.recordCall(event, call.kind().getFunctionName(), call.arguments());
   }
 

@@ -1,29 +1,31 @@
 package org.wuhollow.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.List;
-import java.util.Objects;
-import org.wuhollow.cli.governance.Endpoint;
-import java.net.http.HttpRequest;
-import java.nio.file.Files;
-import java.net.URI;
-import org.wuhollow.gateway.access.TokenStore;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.time.Duration;
+
 import java.io.BufferedReader;
-import java.nio.file.Path;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.net.http.HttpClient;
-import java.net.http.HttpResponse;
-import java.util.Map;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Queue;
+import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.wuhollow.bench.load.Gateways;
+import org.wuhollow.cli.governance.Endpoint;
+import org.wuhollow.gateway.access.TokenStore;
+
 /** Gateway processes of one organization on loopback. Closing kills them and revokes the tokens. */
 public final class LocalGateways implements Gateways, AutoCloseable {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
@@ -44,7 +46,8 @@ public final class LocalGateways implements Gateways, AutoCloseable {
   private final List<String> jvmOptions;
 
   /** Starts no process. Non-empty {@code jvmOptions} replace those of a gateway. */
-  public LocalGateways(Path organizationDirectory, int count, List<String> jvmOptions) throws IOException {
+  public LocalGateways(Path organizationDirectory, int count, List<String> jvmOptions)
+      throws IOException {
     this.directory = organizationDirectory.toAbsolutePath();
     this.count = count;
     this.jvmOptions = jvmOptions.isEmpty() ? NodeLauncher.readOptionFile("gateway") : jvmOptions;
@@ -59,7 +62,7 @@ public final class LocalGateways implements Gateways, AutoCloseable {
 
   @Override
   public Endpoint getEndpoint(int index) {
-    return Objects.requireNonNull(endpoints.get(index), "waitUntilReady must be called first");
+    return Objects.requireNonNull(endpoints.get(index), "waitUntilListening must be called first");
   }
 
   @Override
@@ -78,35 +81,57 @@ public final class LocalGateways implements Gateways, AutoCloseable {
     command.addAll(NodeLauncher.readOptionFile("common"));
     command.addAll(jvmOptions);
     command.addAll(NodeLauncher.readOptionVariable("WUHOLLOW_GATEWAY_JAVA_OPTIONS"));
-    command.addAll(List.of(NodeLauncher.MAIN_CLASS, "gateway", "--dir", directory.toString(), "--port", "0"));
-    var builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.appendTo(getLogFile(index).toFile()));
+    command.addAll(
+        List.of(NodeLauncher.MAIN_CLASS, "gateway", "--dir", directory.toString(), "--port", "0"));
+    var builder =
+        new ProcessBuilder(command)
+            .redirectError(ProcessBuilder.Redirect.appendTo(getLogFile(index).toFile()));
     builder.environment().put("CLASSPATH", NodeLauncher.getAbsoluteClassPath());
     processes.put(index, builder.start());
   }
 
   /** Call this once after each {@link #startProcess}. The endpoint changes when it returns. */
-  public void waitUntilReady(int index) throws IOException, InterruptedException {
-    Process process = getProcess(index);
-    BufferedReader output = process.inputReader(UTF_8);
-    long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
-    URI url = null;
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY).build()) {
-      while (url == null || !isReady(http, url)) {
-        if (!process.isAlive() || System.nanoTime() - deadlineNanos > 0) {
-          throw new IOException("a gateway did not become ready; check that the network runs, and read " + getLogFile(index));
-        }
-        Thread.sleep(POLL_INTERVAL);
-        if (url == null && output.ready()) {
-          url = URI.create(output.readLine());
-        }
+  public void waitUntilListening(int index) throws IOException, InterruptedException {
+    BufferedReader output = getProcess(index).inputReader(UTF_8);
+    for (long startNanos = System.nanoTime(); ; ) {
+      String line = output.ready() ? output.readLine() : null;
+      if (line == null) {
+        sleepBeforePoll(index, startNanos);
+      } else if (line.startsWith("http://")) {
+        endpoints.put(index, new Endpoint(URI.create(line), LAUNCH_COUNT.getAndIncrement()));
+        Thread.ofPlatform().daemon().start(() -> copyToLog(output, getLogFile(index)));
+        return;
       }
     }
-    endpoints.put(index, new Endpoint(url, LAUNCH_COUNT.getAndIncrement()));
-    Thread.ofPlatform().daemon().start(() -> copyToLog(output, getLogFile(index)));
+  }
+
+  public void waitUntilReady(int index) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    try (HttpClient http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build()) {
+      while (!isReady(http, getEndpoint(index).url())) {
+        sleepBeforePoll(index, startNanos);
+      }
+    }
+  }
+
+  private void sleepBeforePoll(int index, long startNanos)
+      throws IOException, InterruptedException {
+    if (getProcess(index).waitFor(POLL_INTERVAL)) {
+      throw new IOException("a gateway exited; its log is " + getLogFile(index));
+    }
+    if (System.nanoTime() - startNanos > READY_TIMEOUT.toNanos()) {
+      throw new IOException(
+          "a gateway is not ready; check that the network runs, and read " + getLogFile(index));
+    }
   }
 
   private static boolean isReady(HttpClient http, URI url) throws InterruptedException {
-    HttpRequest request = HttpRequest.newBuilder(url.resolve("/readyz")).timeout(Duration.ofSeconds(10)).build();
+    HttpRequest request =
+        HttpRequest.newBuilder(url.resolve("/readyz")).timeout(Duration.ofSeconds(10)).build();
     try {
       return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
     } catch (IOException _) {

@@ -17,7 +17,7 @@ import org.wuhollow.node.NodeSettings;
 /** Starts node processes that outlive this one, with JVM options for their share of the machine. */
 public final class NodeLauncher {
   static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
- static final String MAIN_CLASS = "org.wuhollow.cli.Main";
+  static final String MAIN_CLASS = "org.wuhollow.cli.Main";
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final long MIN_HEAP_MIB = 192;
   private static final long MAX_HEAP_MIB = 4096;
@@ -52,7 +52,10 @@ public final class NodeLauncher {
       command.add(SETSID.toString());
     }
     command.add(JAVA.toString());
-    List<String> overrides = Stream.concat(readOptionVariable("WUHOLLOW_NODE_JAVA_OPTIONS").stream(), extraJvmOptions.stream()).toList();
+    List<String> overrides =
+        Stream.concat(
+                readOptionVariable("WUHOLLOW_NODE_JAVA_OPTIONS").stream(), extraJvmOptions.stream())
+            .toList();
     command.addAll(createJvmOptions(settings, overrides));
     command.addAll(arguments);
 
@@ -91,7 +94,9 @@ public final class NodeLauncher {
   }
 
   static List<String> readOptionVariable(String name) {
-    return Stream.of(Objects.requireNonNullElse(System.getenv(name), "").split("\\s+")).filter(option -> !option.isEmpty()).toList();
+    return Stream.of(Objects.requireNonNullElse(System.getenv(name), "").split("\\s+"))
+        .filter(option -> !option.isEmpty())
+        .toList();
   }
 
   /** Reads the build's copy of {@code bin/jvm/NAME.options}. */

@@ -1,17 +1,14 @@
 package org.wuhollow.cli.command;
 
-import org.wuhollow.cli.cluster.ExitHooks;
-import org.wuhollow.cli.cluster.LocalGateways;
-import java.util.HashMap;
-import org.wuhollow.transport.OrganizationDirectory;
-import java.util.Map;
-import java.util.LinkedHashSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.bench.load.BenchOptions;
 import org.wuhollow.bench.load.Benchmark;
 import org.wuhollow.bench.report.Report;
+import org.wuhollow.cli.cluster.ExitHooks;
+import org.wuhollow.cli.cluster.LocalGateways;
+import org.wuhollow.transport.OrganizationDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -31,9 +31,12 @@ import picocli.CommandLine.Option;
     subcommands = {BenchMergeCommand.class, BenchPlotCommand.class, BenchValidateCommand.class})
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class BenchCommand implements Callable<Integer> {
-  private enum Route { SDK, GATEWAY }
+  private enum Route {
+    SDK,
+    GATEWAY
+  }
 
- private static final long SHUTDOWN_TIMEOUT_S = 20;
+  private static final long SHUTDOWN_TIMEOUT_S = 20;
 
   @Mixin private BenchTargetOptions target;
   @Mixin private BenchReportOptions reportOptions;
@@ -73,10 +76,13 @@ final class BenchCommand implements Callable<Integer> {
       description = "Timeout of each operation and read (default: ${DEFAULT-VALUE}).")
   private int timeoutSeconds = 30;
 
-  @Option(names = "--via", paramLabel = "sdk|gateway", description = "With gateway, start one per organization and send over HTTP (default: sdk).")
- private Route route = Route.SDK;
+  @Option(
+      names = "--via",
+      paramLabel = "sdk|gateway",
+      description = "With gateway, start one per organization and send over HTTP (default: sdk).")
+  private Route route = Route.SDK;
 
- @Option(
+  @Option(
       names = "--affected",
       paramLabel = "ORG",
       split = ",",
@@ -116,9 +122,11 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private void startGateways(List<Path> directories, Map<String, LocalGateways> gatewaysByName) throws IOException, InterruptedException {
+  private void startGateways(List<Path> directories, Map<String, LocalGateways> gatewaysByName)
+      throws IOException, InterruptedException {
     if (sdkInstances > directories.size()) {
-      throw new IllegalArgumentException("--via gateway has one SDK instance per organization; omit --sdk-instances");
+      throw new IllegalArgumentException(
+          "--via gateway has one SDK instance per organization; omit --sdk-instances");
     }
     output.printProgress("starting " + directories.size() + " gateways");
     for (Path directory : new LinkedHashSet<>(directories)) {
@@ -127,12 +135,14 @@ final class BenchCommand implements Callable<Integer> {
       gateways.startProcess(0);
     }
     for (LocalGateways gateways : gatewaysByName.values()) {
+      gateways.waitUntilListening(0);
       gateways.waitUntilReady(0);
     }
   }
 
   /** A signal ends the run early, but the report and the history are still written. */
-  private int runBenchmark(Benchmark benchmark, Map<String, LocalGateways> gateways) throws IOException, InterruptedException {
+  private int runBenchmark(Benchmark benchmark, Map<String, LocalGateways> gateways)
+      throws IOException, InterruptedException {
     var finished = new CountDownLatch(1);
     var exitHook = new Thread(() -> stopRun(benchmark, finished));
     Runtime.getRuntime().addShutdownHook(exitHook);
@@ -145,8 +155,6 @@ final class BenchCommand implements Callable<Integer> {
       ExitHooks.removeHook(exitHook);
     }
   }
-
-  
 
   private static void stopRun(Benchmark benchmark, CountDownLatch finished) {
     try {

@@ -15,7 +15,7 @@ import org.wuhollow.node.generator.NetworkSpecification;
 import picocli.CommandLine.Option;
 
 /** The options that describe a new network. */
-final class NetworkOptions {
+public final class NetworkOptions {
   private static final int MIN_ORGANIZATIONS = 3;
   private static final int MAX_NODES = 5000;
 
@@ -142,7 +142,7 @@ final class NetworkOptions {
     }
   }
 
-  static int checkCount(
+  public static int checkCount(
       String option, @Nullable Integer value, int defaultValue, int minimum, int maximum) {
     int count = Objects.requireNonNullElse(value, defaultValue);
     if (count < minimum || count > maximum) {

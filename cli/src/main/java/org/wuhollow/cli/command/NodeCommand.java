@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Clock;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.regex.Pattern;
@@ -22,9 +21,7 @@ import picocli.CommandLine.Option;
 
 /** Runs one node in the foreground, until a signal or a fatal error ends the process. */
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
-abstract class NodeCommand implements Callable<Integer> {
-  /** Shifts the node's wall clock, for tests of clock skew. */
-  private static final String CLOCK_OFFSET_PROPERTY = "wuhollow.clockOffsetMs";
+public abstract class NodeCommand implements Callable<Integer> {
 
   /** ACCP reports ENOSPC, EFBIG and EDQUOT only as text. */
   private static final Pattern FULL_DISK_ERROR =
@@ -50,12 +47,18 @@ abstract class NodeCommand implements Callable<Integer> {
           "%s has role %s; run 'wuhollow %s --dir %s'"
               .formatted(path, actualRole, actualRole, path));
     }
-    Clock clock =
-        Clock.offset(Clock.systemUTC(), Duration.ofMillis(Long.getLong(CLOCK_OFFSET_PROPERTY, 0)));
-    return runNode(directory, clock, LocalFileSystem.INSTANCE);
+    return runNode(directory, Clock.systemUTC(), LocalFileSystem.INSTANCE);
   }
 
-  final int runNode(NodeDirectory directory, Clock clock, FileSystem fileSystem)
+  /** Runs a node of either role with the caller's clock and file system. */
+  public static int runInEnvironment(NodeDirectory directory, Clock clock, FileSystem fileSystem)
+      throws IOException, InterruptedException {
+    NodeCommand command =
+        directory.loadSettings().role() == NodeRole.PEER ? new PeerCommand() : new OrdererCommand();
+    return command.runNode(directory, clock, fileSystem);
+  }
+
+  private int runNode(NodeDirectory directory, Clock clock, FileSystem fileSystem)
       throws IOException, InterruptedException {
     LoggingConfigurator.configureForNode();
     // A node without one of its threads would look alive and do nothing.

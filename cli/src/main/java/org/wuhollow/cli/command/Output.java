@@ -15,7 +15,7 @@ import picocli.CommandLine.Spec;
 
 /** The {@code --json} option, and the two output streams of a command. */
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
-final class Output {
+public final class Output {
   static final ObjectMapper JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
@@ -30,7 +30,7 @@ final class Output {
   private boolean isJson;
 
   /** Prints {@code document} with {@code --json}, and otherwise {@code text} unless it is empty. */
-  void printResult(Object document, String text) throws IOException {
+  public void printResult(Object document, String text) throws IOException {
     PrintWriter output = specification.commandLine().getOut();
     if (isJson) {
       output.println(JSON.writerWithDefaultPrettyPrinter().writeValueAsString(document));
@@ -54,7 +54,7 @@ final class Output {
     }
   }
 
-  void printProgress(String text) {
+  public void printProgress(String text) {
     specification.commandLine().getErr().println(text);
   }
 

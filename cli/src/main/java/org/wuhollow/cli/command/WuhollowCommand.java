@@ -9,8 +9,10 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
@@ -60,8 +62,7 @@ public final class WuhollowCommand {
           RestoreCommand.class,
           FetchSnapshotCommand.class,
           BenchCommand.class,
-          AuditCommand.class,
-          ChaosCommand.class);
+          AuditCommand.class);
 
   private WuhollowCommand() {}
 
@@ -114,10 +115,15 @@ public final class WuhollowCommand {
             .filter(type -> type.getAnnotation(Command.class).name().equals(name))
             .limit(1)
             .toList();
-    return matches.isEmpty() ? SUBCOMMANDS : matches;
+    if (!matches.isEmpty()) {
+      return matches;
+    }
+    Stream<Class<?>> extensions =
+        ServiceLoader.load(ExtensionCommand.class).stream().map(ServiceLoader.Provider::type);
+    return Stream.concat(SUBCOMMANDS.stream(), extensions).toList();
   }
 
-  static int reportFailure(Exception exception, PrintWriter error) {
+  public static int reportFailure(Exception exception, PrintWriter error) {
     Throwable failure = exception;
     while (isWrapper(failure) && failure.getCause() != null) {
       failure = failure.getCause();

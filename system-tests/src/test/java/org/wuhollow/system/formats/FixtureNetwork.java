@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import org.wuhollow.cli.chaos.node.ProxyNameResolverProvider;
+import org.wuhollow.chaos.node.ProxyNameResolverProvider;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;

@@ -1,0 +1,207 @@
+package org.wuhollow.chaos;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.wuhollow.audit.AuditOptions;
+import org.wuhollow.audit.AuditReport;
+import org.wuhollow.audit.Auditor;
+import org.wuhollow.audit.history.HistoryChecker;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.HashDomain;
+import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.transport.Transport;
+
+/** One run of a schedule, on a preloaded network whose nodes have never run. */
+public final class ChaosRun {
+  private final ClusterDirectory directory;
+  private final Path workloadFile;
+  private final Duration timeout;
+  private final Consumer<String> progress;
+  private final Violations violations;
+  private final Supervisor supervisor;
+  private final AnswerChecker answers;
+  private final List<PeerProbe> probes = new ArrayList<>();
+  private final List<Long> recoveryTimesMs = new ArrayList<>();
+
+  /** {@code timeout} limits each wait for the nodes to be ready, and for a commit. */
+  public ChaosRun(
+      ClusterDirectory directory, Path workloadFile, Duration timeout, Consumer<String> progress) {
+    this.directory = directory;
+    this.workloadFile = workloadFile;
+    this.timeout = timeout;
+    this.progress = progress;
+    violations = new Violations(progress);
+    supervisor = new Supervisor(violations, progress);
+    answers = new AnswerChecker(violations);
+  }
+
+  public ChaosReport runSchedule(Schedule schedule) throws IOException, InterruptedException {
+    FaultInjector injector;
+    int markerCount;
+    Path bankDirectory = directory.getOrganizationPath(MarkerWriter.getOrganizationName());
+    try (var cluster = new ChaosCluster(directory, supervisor, timeout, answers::recordLaunch);
+        var writer = new MarkerWriter(bankDirectory, violations)) {
+      injector = new FaultInjector(cluster.getNodes(), supervisor, progress);
+      cluster.startNodes();
+      writer.start();
+      startProbes(writer);
+      try {
+        runRounds(schedule, cluster, injector, writer);
+        writer.stopAndCheckBalance(timeout);
+        compareServedBlocks(cluster.waitUntilCaughtUp());
+      } catch (RecoveryException e) {
+        violations.add("round " + (recoveryTimesMs.size() + 1) + ": " + e.getMessage());
+      }
+      markerCount = writer.getMarkers().size();
+    } finally {
+      probes.forEach(PeerProbe::close);
+    }
+    AuditReport audit = auditLedgers(injector.listDamages());
+    return new ChaosReport(
+        recoveryTimesMs, markerCount, answers.getAnswerCount(), audit, violations.listMessages());
+  }
+
+  private void startProbes(MarkerWriter writer) throws IOException {
+    NetworkConfiguration genesis = directory.loadGenesisConfiguration();
+    for (NodeDefinition peer : genesis.getPeers()) {
+      Path credentialFile = directory.getNode(peer.getName()).getCredentialFile();
+      var transport = new Transport(credentialFile, () -> genesis, Clock.systemUTC());
+      probes.add(new PeerProbe(peer, transport, writer.getMarkers(), answers));
+      probes.getLast().start();
+    }
+  }
+
+  private void runRounds(
+      Schedule schedule, ChaosCluster cluster, FaultInjector injector, MarkerWriter writer)
+      throws IOException, InterruptedException {
+    try (var gateways = new ChaosGateways(directory, schedule.gateways(), violations);
+        var load = new ChaosLoad(directory, workloadFile, gateways.startGateways())) {
+      load.start();
+      cluster.waitForGrowth(writer.getMarkers(), 10, "nothing commits before the first fault");
+      for (List<Fault> round : schedule.rounds()) {
+        injectFaults(round, cluster.resolveTargets(), injector, gateways);
+        long startNanos = System.nanoTime();
+        cluster.waitUntilCaughtUp();
+        // The first marker may have been submitted before the faults ended.
+        cluster.waitForGrowth(writer.getMarkers(), 2, "all nodes are ready, but nothing commits");
+        long height = cluster.waitUntilCaughtUp();
+        gateways.waitUntilReady();
+        supervisor.endRound();
+        recoveryTimesMs.add(Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+        progress.accept(
+            String.format(
+                Locale.ROOT,
+                "Round %d: all nodes are at height %d after %d ms",
+                recoveryTimesMs.size(),
+                height,
+                recoveryTimesMs.getLast()));
+      }
+    }
+  }
+
+  private void injectFaults(
+      List<Fault> round,
+      Map<String, ChaosNode> nodes,
+      FaultInjector injector,
+      ChaosGateways gateways)
+      throws IOException, InterruptedException {
+    List<Callable<Void>> tasks = new ArrayList<>();
+    for (Fault fault : round) {
+      if (gateways.isTarget(fault)) {
+        tasks.add(
+            () -> {
+              gateways.injectFault(fault);
+              return null;
+            });
+        continue;
+      }
+      List<ChaosNode> targets =
+          fault.targets().stream().map(name -> Objects.requireNonNull(nodes.get(name))).toList();
+      progress.accept(
+          String.format(
+              Locale.ROOT,
+              "Round %d: %s %s",
+              recoveryTimesMs.size() + 1,
+              fault.kind(),
+              targets.stream().map(ChaosNode::getName).toList()));
+      tasks.add(
+          () -> {
+            injector.injectFault(fault, targets);
+            return null;
+          });
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Void> task : executor.invokeAll(tasks)) {
+        task.get();
+      }
+    } catch (ExecutionException e) {
+      throw new IOException("cannot inject a fault: " + e.getCause(), e);
+    }
+  }
+
+  /** The audit reads files, and so cannot see a peer that serves a damaged block. */
+  private void compareServedBlocks(long lastHeight) throws InterruptedException {
+    Map<Long, Hash> digests = new HashMap<>();
+    for (PeerProbe probe : probes) {
+      for (long next = 1; next <= lastHeight; next++) {
+        next =
+            probe.readBlocks(
+                next,
+                lastHeight,
+                (height, block) -> {
+                  Hash digest = digestBlock(block);
+                  if (!digests.computeIfAbsent(height, _ -> digest).equals(digest)) {
+                    violations.add(probe.getPeerName() + " serves another block " + height);
+                  }
+                });
+      }
+    }
+    if (digests.size() < lastHeight) {
+      violations.add(
+          String.format(
+              Locale.ROOT, "the peers serve only %d of %d blocks", digests.size(), lastHeight));
+    }
+  }
+
+  /** Leaves out the orderers' signatures, which differ between correct copies. */
+  private static Hash digestBlock(StoredBlock block) {
+    StoredBlock.Builder unsigned = block.toBuilder();
+    unsigned.getBlockBuilder().getSignedHeaderBuilder().clearSignatures();
+    return Hash.compute(HashDomain.PAYLOAD, unsigned.build().toByteString());
+  }
+
+  private AuditReport auditLedgers(List<FileDamage> damages) throws IOException {
+    for (FileDamage damage : damages.reversed()) {
+      if (damage.revertIfUntouched()) {
+        progress.accept("Reverted before the audit: " + damage);
+      }
+    }
+    List<Path> histories =
+        List.of(ChaosLoad.getHistoryFile(directory)).stream().filter(Files::exists).toList();
+    AuditReport audit =
+        Auditor.audit(
+            AuditOptions.of(directory.path())
+                .withObservers(
+                    List.of(HistoryChecker.load(directory.path(), histories, progress))));
+    audit.failures().forEach(failure -> violations.add("audit: " + failure));
+    return audit;
+  }
+}

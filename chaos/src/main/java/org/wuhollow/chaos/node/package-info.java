@@ -1,0 +1,2 @@
+/** The clock, disk and name resolution of a node that the chaos command launches. */
+package org.wuhollow.chaos.node;

@@ -1,2 +1,0 @@
-/** The clock, disk and name resolution of a node that the chaos command launches. */
-package org.wuhollow.cli.chaos.node;
