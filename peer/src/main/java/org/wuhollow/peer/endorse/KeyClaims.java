@@ -18,6 +18,7 @@ import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.endorse.KeyQueue.Claim;
+import org.wuhollow.peer.endorse.KeyQueue.Mode;
 import org.wuhollow.peer.endorse.KeyQueue.OperationId;
 import org.wuhollow.peer.endorse.KeyQueue.Waiter;
 import org.wuhollow.peer.ledger.CommittedBlock;
@@ -162,10 +163,16 @@ public final class KeyClaims {
       if (isRead && key.hasSeenDelta()) {
         exactReaderEndNanos = nowNanos + EXACT_READER_MEMORY_NANOS;
       }
+      Mode mode = selectMode(access.entry(), key);
       if (isRead
-          ? !key.admitsRead(operation, attempt.snapshotHeight(), nowNanos)
+          ? !key.admitsRead(operation, mode, attempt.snapshotHeight(), nowNanos)
           : !key.admitsDelta(operation, nowNanos) && !hasTurn(waiter, key, nowNanos)) {
-        enqueueOperation(attempt, operation, key, isRead, nowNanos);
+        enqueueOperation(
+            attempt,
+            operation,
+            key,
+            mayHoldClaims(operation, nowNanos) ? mode : Mode.UNCLAIMED,
+            nowNanos);
         conflicts.recordBusy(access.entry().stateKey());
         throw new RequestFailure(
             Failure.Code.KEY_BUSY,
@@ -177,6 +184,14 @@ public final class KeyClaims {
     if (mayHoldClaims(operation, nowNanos)) {
       addClaims(attempt.transactionId(), operation, accesses, nowNanos);
     }
+  }
+
+  /** Reads without a change need no turn, unless deltas would starve them. */
+  private static Mode selectMode(KeyEntry entry, KeyQueue key) {
+    if (!entry.isRead()) {
+      return Mode.DELTA;
+    }
+    return entry.change() != null || key.hasSeenDelta() ? Mode.EXCLUSIVE : Mode.UNCLAIMED;
   }
 
   private static boolean hasTurn(@Nullable Waiter waiter, KeyQueue key, long nowNanos) {
@@ -220,19 +235,16 @@ public final class KeyClaims {
   }
 
   private void enqueueOperation(
-      Attempt attempt, OperationId operation, KeyQueue key, boolean isRead, long nowNanos) {
-    // An organization without claims is notified with the deltas, and so delays nobody.
-    boolean isExclusive = isRead && mayHoldClaims(operation, nowNanos);
+      Attempt attempt, OperationId operation, KeyQueue key, Mode mode, long nowNanos) {
     Waiter waiter = waiters.get(operation);
-    if (waiter == null || !waiter.key.equals(key) || waiter.turn != null) {
+    if (waiter == null || !waiter.key.equals(key) || waiter.mode != mode || waiter.turn != null) {
       Member member =
           members.computeIfAbsent(operation.organizationId(), _ -> new Member(nowNanos));
       if (waiter == null && member.waiterCount >= MAX_WAITERS_PER_ORGANIZATION) {
         return;
       }
       Waiter replaced = waiter;
-      waiter =
-          new Waiter(key, operation, isExclusive, attempt.requester(), attempt.transactionId());
+      waiter = new Waiter(key, operation, mode, attempt.requester(), attempt.transactionId());
       key.addWaiter(waiter);
       member.waiterCount++;
       removeWaiter(replaced);
@@ -294,11 +306,11 @@ public final class KeyClaims {
     for (KeyQueue key : contendedKeys) {
       chargeLapses(key, nowNanos);
       for (Waiter waiter : key.pollTurns(nowNanos)) {
-        boolean isHeld = mayHoldClaims(waiter.operation, nowNanos);
+        boolean isHeld = waiter.mode != Mode.UNCLAIMED && mayHoldClaims(waiter.operation, nowNanos);
         long endNanos = nowNanos + (isHeld ? Math.max(MIN_TIMEOUT_NANOS, meanCommitNanos) : 0);
         waiter.turn = new Claim(key, waiter.operation, endNanos, endNanos);
         if (isHeld) {
-          key.addClaim(waiter.turn, waiter.isExclusive);
+          key.addClaim(waiter.turn, waiter.mode == Mode.EXCLUSIVE);
         }
         turns.computeIfAbsent(waiter.requester, _ -> new ArrayList<>()).add(waiter.transactionId);
       }

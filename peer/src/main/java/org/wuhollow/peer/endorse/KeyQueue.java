@@ -22,6 +22,14 @@ final class KeyQueue {
   /** Equal for all attempts of one operation. */
   record OperationId(int organizationId, int hash) {}
 
+  /** What an operation gets when its turn comes. */
+  enum Mode {
+    EXCLUSIVE,
+    DELTA,
+    /** Only a notification, together with the deltas. */
+    UNCLAIMED
+  }
+
   /** The hold of an endorsed transaction, or of a waiter whose turn has come. */
   static final class Claim {
     final KeyQueue key;
@@ -50,21 +58,17 @@ final class KeyQueue {
   static final class Waiter {
     final KeyQueue key;
     final OperationId operation;
-    final boolean isExclusive;
+    final Mode mode;
     Requester requester;
     Hash transactionId;
     long expiryNanos;
     @Nullable Claim turn;
 
     Waiter(
-        KeyQueue key,
-        OperationId operation,
-        boolean isExclusive,
-        Requester requester,
-        Hash transactionId) {
+        KeyQueue key, OperationId operation, Mode mode, Requester requester, Hash transactionId) {
       this.key = key;
       this.operation = operation;
-      this.isExclusive = isExclusive;
+      this.mode = mode;
       this.requester = requester;
       this.transactionId = transactionId;
     }
@@ -109,11 +113,11 @@ final class KeyQueue {
   }
 
   /** A request that began before the key's last decision was published has read a stale value. */
-  boolean admitsRead(OperationId operation, long snapshotHeight, long nowNanos) {
+  boolean admitsRead(OperationId operation, Mode mode, long snapshotHeight, long nowNanos) {
     return snapshotHeight >= decidedHeight
         && !hasLiveDelta(nowNanos)
         && (findExclusiveClaim(operation, nowNanos) != null
-            || (!hasWaiters() && !hasLiveClaim(nowNanos)));
+            || ((mode == Mode.UNCLAIMED || !hasWaiters()) && !hasLiveClaim(nowNanos)));
   }
 
   @Nullable Claim findExclusiveClaim(OperationId operation, long nowNanos) {
@@ -180,7 +184,8 @@ final class KeyQueue {
   void addWaiter(Waiter waiter) {
     WaitLists lists = getWaitLists();
     lists.organizationIds().add(waiter.operation.organizationId());
-    if (waiter.isExclusive) {
+    hasSeenDelta |= waiter.mode == Mode.DELTA;
+    if (waiter.mode == Mode.EXCLUSIVE) {
       lists
           .exclusive()
           .computeIfAbsent(waiter.operation.organizationId(), _ -> new LinkedHashSet<>())
@@ -206,7 +211,7 @@ final class KeyQueue {
   /** Removes and returns the waiters whose turn has come. */
   List<Waiter> pollTurns(long nowNanos) {
     WaitLists lists = getWaitLists();
-    if (excludesDeltas(nowNanos)) {
+    if (hasSeenDelta ? excludesDeltas(nowNanos) : hasLiveClaim(nowNanos)) {
       return List.of();
     }
     boolean isSharedPhase = isSharedPhaseNext || !hasExclusiveWaiters();

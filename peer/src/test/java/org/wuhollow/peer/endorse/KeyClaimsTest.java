@@ -116,6 +116,33 @@ class KeyClaimsTest {
   }
 
   @Test
+  void releasesAllReadsWithoutAChangeTogether() {
+    var read = new KeyEntry(KEY, 1, null);
+    tryClaim(1, "update", UPDATE);
+    assertThat(tryClaim(2, "readA", read)).isFalse();
+    assertThat(tryClaim(3, "readB", read)).isFalse();
+    advanceTime(200);
+    assertTurns();
+    commitTransaction(1);
+    assertTurns(2, 3);
+    assertThat(tryClaim(4, "readC", read)).isTrue();
+  }
+
+  @Test
+  void creationsThatHaveBecomeDeltasNeedNoTurnEach() {
+    for (int id = 1; id <= 100; id++) {
+      tryClaim(id, "issue" + id, UPDATE);
+    }
+    commitTransaction(1);
+    for (int id = 100; id > 1; id--) {
+      tryClaim(100 + id, "issue" + id, DELTA);
+    }
+    for (int id = 100; id > 2; id--) {
+      assertThat(tryClaim(200 + id, "issue" + id, DELTA)).isTrue();
+    }
+  }
+
+  @Test
   void releasesDeltasOnceTheExactReadIsHalfwayToItsCommit() {
     tryClaim(1, "count", UPDATE);
     assertThat(tryClaim(2, "delta", DELTA)).isFalse();
