@@ -28,7 +28,7 @@
       <plugin>
         <artifactId>maven-javadoc-plugin</artifactId>
         <configuration>
-          <excludePackageNames>*.connection:*.engine:*.grpc:*.routing:*.runtime:*.submission</excludePackageNames>
+          <excludePackageNames>*.internal:*.internal.*</excludePackageNames>
         </configuration>
       </plugin>
     </plugins>

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.wuhollow.client.grpc.ClientFactory;
+import org.wuhollow.client.internal.grpc.ClientFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
@@ -34,6 +34,12 @@ public interface LedgerClient extends AutoCloseable {
       throws IOException {
     return ClientFactory.openClient(organizationDirectory, callbackExecutor);
   }
+
+  /**
+   * Opens the connections that the first operations would wait for: to a peer of every organization
+   * and to an orderer. It completes once a peer of this organization has answered.
+   */
+  CompletableFuture<Void> connect();
 
   /** Endorses and orders {@code operation}, with retries, and applies it at most once. */
   CompletableFuture<Outcome> submit(Operation operation);

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
@@ -18,9 +18,10 @@ import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.EndorsementVerifier;
-import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
@@ -31,6 +32,7 @@ import org.wuhollow.protocol.ValidityFlag;
 /** Orders and validates bundles for a contract of counters. Asserts that every bundle is sound. */
 final class FakeLedger {
   static final long BLOCK_INTERVAL_MS = 25;
+  private static final long MAX_AGE_MS = 360_000;
 
   record Counter(long value, long version) {}
 
@@ -39,12 +41,15 @@ final class FakeLedger {
   final List<SignedHeader> updateHeaders = new ArrayList<>();
   final Map<ByteString, Hash> referenceHolders = new HashMap<>();
   final Map<Hash, TransactionStatus> verdicts = new HashMap<>();
+  final Map<Long, BundleEntry.Transaction> transactionsByPosition = new HashMap<>();
 
   /** Verdicts to give, in turn, to transactions that would be valid. */
   final Queue<ValidityFlag> scriptedFlags = new ArrayDeque<>();
 
   NetworkConfiguration configuration = TestConfigurations.GENESIS;
   long height;
+  long identityVersion = Versions.INITIAL;
+  long referenceHorizon;
   int blockCapacity = 2_000;
 
   private final EventLoop loop;
@@ -54,7 +59,7 @@ final class FakeLedger {
   private final Queue<ByteString> backlog = new ArrayDeque<>();
   private int availableCapacity;
   private boolean isBlockScheduled;
-  private boolean isStalled;
+  boolean isStalled;
 
   FakeLedger(EventLoop loop, Runnable commitListener) {
     this.loop = loop;
@@ -162,14 +167,24 @@ final class FakeLedger {
     ValidityFlag flag = ValidityFlag.CANCELLED;
     if (!transaction.isCancellation()) {
       TransactionResult result = TransactionResult.decode(proposal, transaction.result());
-      ContractDefinition contract = configuration.findContract(proposal.contractId());
-      if (result.contractVersion() != contract.getVersion()) {
+      if (Math.abs(loop.getWallClockMs() - proposal.timestampMs()) > MAX_AGE_MS
+          || (!proposal.reference().isEmpty() && proposal.checkedHeight() < referenceHorizon)) {
         return;
       }
-      assertThat(endorsers.containsAll(result.requiredOrganizations())).isTrue();
-      assertThat(configuration.isSatisfied(contract.getPolicy(), endorsers)).isTrue();
-      flag = applyTransaction(id, proposal, result.keys().getFirst(), index);
+      if (result.kind() == ResultKind.EXECUTION) {
+        ContractDefinition contract = configuration.findContract(proposal.contractId());
+        if (result.contractVersion() != contract.getVersion()) {
+          return;
+        }
+        assertThat(endorsers.containsAll(result.requiredOrganizations())).isTrue();
+        assertThat(configuration.isSatisfied(contract.getPolicy(), endorsers)).isTrue();
+      }
+      flag = applyTransaction(proposal, result, index);
+      if (!proposal.reference().isEmpty() && ValidityFlags.takesReference(flag, 2)) {
+        referenceHolders.put(proposal.reference(), id);
+      }
     }
+    transactionsByPosition.put(Versions.of(height, index), transaction);
     verdicts.put(
         id,
         TransactionStatus.newBuilder()
@@ -181,22 +196,22 @@ final class FakeLedger {
             .build());
   }
 
-  private ValidityFlag applyTransaction(Hash id, Proposal proposal, KeyEntry entry, int index) {
-    String key = proposal.arguments().getFirst().orElseThrow().toStringUtf8();
-    Counter counter = getCounter(key);
+  private ValidityFlag applyTransaction(Proposal proposal, TransactionResult result, int index) {
     if (referenceHolders.containsKey(proposal.reference())) {
       return ValidityFlag.REFERENCE_USED;
     }
-    if (entry.readVersion() != counter.version()) {
+    if (result.kind() != ResultKind.EXECUTION) {
+      return proposal.isReferenceCall() ? ValidityFlag.REFERENCE_CANCELLED : ValidityFlag.REJECTED;
+    }
+    String key = proposal.arguments().getFirst().orElseThrow().toStringUtf8();
+    Counter counter = getCounter(key);
+    if (result.keys().getFirst().readVersion() != counter.version()) {
       return ValidityFlag.READ_CONFLICT;
     }
     if (!scriptedFlags.isEmpty()) {
       return scriptedFlags.remove();
     }
     counters.put(key, new Counter(counter.value() + 1, Versions.of(height, index)));
-    if (!proposal.reference().isEmpty()) {
-      referenceHolders.put(proposal.reference(), id);
-    }
     return ValidityFlag.VALID;
   }
 }

@@ -2,8 +2,8 @@ package org.wuhollow.client;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.wuhollow.client.connection.Connector;
-import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.client.internal.connection.Connector;
+import org.wuhollow.client.internal.runtime.EventLoop;
 
 /** The streams, latency and liveness of a scripted node. */
 abstract class FakeNode<Q, R> {

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.protocol.SubmitRequest;
 import org.wuhollow.protocol.SubmitResponse;
 

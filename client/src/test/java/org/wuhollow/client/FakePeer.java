@@ -1,22 +1,30 @@
 package org.wuhollow.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.crypto.VerifyingKey;
+import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Delegation;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.SessionSignature;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
@@ -53,6 +61,12 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   long heightExaggeration;
   boolean signsWrongly;
   boolean alwaysMismatches;
+  boolean hasWrongClock;
+  boolean lacksOldBlocks;
+
+  /** How long after KEY_BUSY the peer announces the turn. At 0, that overtakes the refusal. */
+  long keyTurnDelayMs = 50;
+
   int proposalCount;
   int queryCount;
   int bundlingWindowMs;
@@ -61,6 +75,8 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   private final int peerId;
   private final SigningKey key;
   private final List<Watch> watches = new ArrayList<>();
+  private final Map<ByteString, VerifyingKey> sessionKeys = new HashMap<>();
+  private final Map<Delegation, ByteString> delegationSignatures = new HashMap<>();
 
   FakePeer(EventLoop loop, FakeLedger ledger, int peerId) {
     super(loop);
@@ -99,7 +115,7 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
     } else if (request.hasEndorse() && requestFailure != null) {
       response.setFailure(createFailure(requestFailure));
     } else if (request.hasEndorse()) {
-      response.setEndorse(endorse(request.getEndorse()));
+      response.setEndorse(endorse(request.getEndorse(), session));
     } else if (request.hasQuery()) {
       request
           .getQuery()
@@ -159,28 +175,50 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
 
   private QueryOutcome evaluate(SignedQuery query) {
     queryCount++;
-    String counterKey =
-        Proposal.decode(query.getQuery()).arguments().getFirst().orElseThrow().toStringUtf8();
+    Proposal proposal = Proposal.decode(query.getQuery());
+    if (hasWrongClock || proposal.isReferenceCall()) {
+      Failure.Builder failure =
+          hasWrongClock ? createFailure(Failure.Code.CLOCK_SKEW) : findHolder(proposal);
+      return failure == null
+          ? QueryOutcome.getDefaultInstance()
+          : QueryOutcome.newBuilder().setFailure(failure).build();
+    }
+    String counterKey = proposal.arguments().getFirst().orElseThrow().toStringUtf8();
     long value = ledger.getCounter(counterKey).value();
     return value == 0
         ? QueryOutcome.newBuilder().setFailure(createFailure(Failure.Code.REJECTED)).build()
         : QueryOutcome.newBuilder().setValue(ByteString.copyFromUtf8(Long.toString(value))).build();
   }
 
-  private EndorseResponse endorse(EndorseRequest request) {
+  private EndorseResponse endorse(EndorseRequest request, Session session) {
     Hash networkId = ledger.configuration.getNetworkId();
     EndorseResponse.Builder response = EndorseResponse.newBuilder();
     List<Hash> leafHashes = new ArrayList<>();
+    List<Hash> delegatedIds = new ArrayList<>();
     for (SignedProposal signed : request.getProposalsList()) {
       proposalCount++;
       Hash id =
           Proposal.computeTransactionId(
               networkId, Hash.fromBytes(signed.getNonce()), signed.getProposal());
       ProposalOutcome.Builder outcome = execute(signed);
-      Hash leafHash = BundleEntry.computeLeafHash(id, signed.getSignature(), outcome.getResult());
+      Authorization authorization = new Authorization.Direct(signed.getSignature());
+      if (!signed.getDelegation().isEmpty()) {
+        authorization = Authorization.decode(signed.getDelegation());
+        delegatedIds.add(id);
+        if (!isDelegationValid(
+            Proposal.decode(signed.getProposal()), authorization, request.getSession())) {
+          outcome.setFailure(createFailure(Failure.Code.UNAUTHORIZED));
+        }
+      }
+      if (outcome.getFailure().getCode() == Failure.Code.KEY_BUSY) {
+        announceTurn(id, session);
+      }
+      Hash leafHash = BundleEntry.computeLeafHash(id, authorization, outcome.getResult());
       if (!signed.getExpectedLeafHash().isEmpty()) {
         outcome.clearResult();
-        if (alwaysMismatches || !signed.getExpectedLeafHash().equals(leafHash.toByteString())) {
+        if (!outcome.hasFailure()
+            && (alwaysMismatches
+                || !signed.getExpectedLeafHash().equals(leafHash.toByteString()))) {
           outcome.setFailure(createFailure(Failure.Code.RESULT_MISMATCH));
         }
       } else if (!signed.getIsCancellation()) {
@@ -192,7 +230,11 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
       response.addOutcomes(outcome);
     }
     if (!leafHashes.isEmpty()) {
-      Hash root = signsWrongly ? networkId : Endorsement.computeSubsetDigest(leafHashes);
+      Hash root =
+          signsWrongly
+              ? networkId
+              : Endorsement.computeSubsetDigest(
+                  verifySession(request.getSession(), delegatedIds), leafHashes);
       response
           .getRootSignatureBuilder()
           .setPeerId(peerId)
@@ -202,26 +244,120 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
     return response.build();
   }
 
+  private void announceTurn(Hash id, Session session) {
+    Runnable announcement =
+        () -> session.respond(createResponse().addKeyTurns(id.toByteString()).build());
+    if (keyTurnDelayMs == 0) {
+      announcement.run();
+    } else {
+      loop.schedule(keyTurnDelayMs, announcement);
+    }
+  }
+
+  /** Returns the session digest, or null without a session. */
+  private Hash verifySession(ByteString bytes, List<Hash> delegatedIds) {
+    if (bytes.isEmpty()) {
+      assertThat(delegatedIds).isEmpty();
+      return null;
+    }
+    SessionSignature session = SessionSignature.decode(delegatedIds.size(), bytes);
+    Hash idsDigest = session.computeIdsDigest(delegatedIds);
+    VerifyingKey sessionKey =
+        sessionKeys.computeIfAbsent(session.sessionKey(), VerifyingKey::fromBytes);
+    assertThat(
+            sessionKey.verify(
+                SignatureDomain.SESSION,
+                ledger.configuration.getNetworkId(),
+                idsDigest,
+                session.signature()))
+        .isTrue();
+    return session.computeSessionDigest(idsDigest);
+  }
+
+  private boolean isDelegationValid(
+      Proposal proposal, Authorization authorization, ByteString session) {
+    if (authorization instanceof Authorization.RecordedDelegation(long position)) {
+      assertThat(Versions.getHeight(position)).isLessThanOrEqualTo(getHeight());
+      return !lacksOldBlocks
+          && isDelegationValid(
+              proposal, ledger.transactionsByPosition.get(position).authorization(), session);
+    }
+    var inline = (Authorization.InlineDelegation) authorization;
+    Delegation delegation =
+        new Delegation(
+            proposal.organizationId(),
+            proposal.identity(),
+            ledger.identityVersion,
+            session.substring(0, VerifyingKey.BYTES),
+            inline.expiryMs());
+    // Ed25519 is deterministic.
+    ByteString expectedSignature =
+        delegationSignatures.computeIfAbsent(
+            delegation,
+            _ ->
+                FakeNetwork.IDENTITY
+                    .signingKey()
+                    .sign(
+                        SignatureDomain.DELEGATION,
+                        ledger.configuration.getNetworkId(),
+                        delegation.encode()));
+    return delegation.isValidAt(proposal.timestampMs())
+        && expectedSignature.equals(inline.signature());
+  }
+
+  /** Returns null if the proposal's reference is free. */
+  private Failure.Builder findHolder(Proposal proposal) {
+    Hash holderId = ledger.referenceHolders.get(proposal.reference());
+    if (holderId == null) {
+      return null;
+    }
+    TransactionStatus status = ledger.verdicts.get(holderId);
+    var holder =
+        ledger.transactionsByPosition.get(Versions.of(status.getHeight(), status.getIndex()));
+    Proposal earlier = Proposal.decode(holder.proposal());
+    return createFailure(Failure.Code.REFERENCE_COMMITTED)
+        .setReferenceHolder(status)
+        .setIsOtherRequest(
+            !earlier.isReferenceCall()
+                && !earlier.computeRequestHash().equals(proposal.computeRequestHash()))
+        .setHolderProposal(holder.proposal())
+        .setHolderResult(holder.result());
+  }
+
+  private ByteString createRecord(ResultKind kind, Proposal proposal, String message) {
+    return TransactionResult.createRecord(
+            kind, proposal.organizationId(), ledger.identityVersion, message)
+        .encode();
+  }
+
   private ProposalOutcome.Builder execute(SignedProposal signed) {
     ProposalOutcome.Builder outcome = ProposalOutcome.newBuilder();
     if (signed.getIsCancellation()) {
       return outcome;
     }
     Proposal proposal = Proposal.decode(signed.getProposal());
-    ContractDefinition contract = ledger.configuration.findContract(proposal.contractId());
-    Map<String, String> arguments =
-        proposal.getNamedArguments(contract.getFunctions(proposal.functionId()));
-    Hash holderId = ledger.referenceHolders.get(proposal.reference());
+    if (hasWrongClock) {
+      return outcome.setFailure(createFailure(Failure.Code.CLOCK_SKEW));
+    }
     if (!scriptedFailures.isEmpty()) {
       return outcome.setFailure(createFailure(scriptedFailures.remove()));
     }
     if (proposal.expiryHeight() <= getHeight()) {
       return outcome.setFailure(createFailure(Failure.Code.RESULT_MISMATCH));
     }
-    if (holderId != null) {
-      return outcome.setFailure(
-          createFailure(Failure.Code.REFERENCE_COMMITTED)
-              .setReferenceHolder(ledger.verdicts.get(holderId)));
+    Failure.Builder holder = signed.getExpectedLeafHash().isEmpty() ? findHolder(proposal) : null;
+    if (holder != null) {
+      return outcome.setFailure(holder);
+    }
+    if (proposal.isReferenceCall()) {
+      return outcome.setResult(createRecord(ResultKind.REFERENCE_CANCELLATION, proposal, ""));
+    }
+    ContractDefinition contract = ledger.configuration.findContract(proposal.contractId());
+    Map<String, String> arguments =
+        proposal.getNamedArguments(contract.getFunctions(proposal.functionId()));
+    if (arguments.containsKey("refusal") && signed.getRecordsRejection()) {
+      return outcome.setResult(
+          createRecord(ResultKind.REJECTION, proposal, arguments.get("refusal")));
     }
     if (arguments.containsKey("refusal")) {
       return outcome.setFailure(
@@ -243,7 +379,7 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
             new Change.Write(value, null));
     return new TransactionResult(
         contract.getVersion(),
-        Versions.INITIAL,
+        ledger.identityVersion,
         OrganizationSet.of(proposal.organizationId(), guardId),
         List.of(entry),
         List.of(),

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.testsupport.EventQueue;
 
 /** Runs tasks on the test's thread, in simulated time. */
-final class SimulatedEventLoop implements EventLoop {
+public final class SimulatedEventLoop implements EventLoop {
   private static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
   private static final long AWAIT_TIMEOUT_MS = 600_000;
 
@@ -60,7 +60,7 @@ final class SimulatedEventLoop implements EventLoop {
     return liveTasks.size();
   }
 
-  void advanceTime(long durationMs) {
+  public void advanceTime(long durationMs) {
     queue.runFor(durationMs);
   }
 

@@ -4,18 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.client.FakeNetwork.createIncrement;
 import static org.wuhollow.client.FakeNetwork.createQuery;
 
-import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.client.FakeNetwork.Completion;
 import org.wuhollow.client.internal.DuplicatingListener;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.Policies;
-import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.Policy;
@@ -117,10 +117,21 @@ class SubmissionTest extends SimulatedClientTest {
   @Test
   void namesConflictingKeyWhenBudgetRunsOut() {
     ledger.scriptedFlags.addAll(Collections.nCopies(20, ValidityFlag.READ_CONFLICT));
-    Outcome.Failed failed = runExpecting(Outcome.Failed.class, createIncrement("hot"));
-    assertThat(failed.code()).isEqualTo(ErrorCode.CONFLICT);
-    assertThat(failed.message()).contains("counter/hot");
-    assertThat(failed.orderedAttemptCount()).isEqualTo(10);
+    Outcome.Refused refused = runExpecting(Outcome.Refused.class, createIncrement("hot"));
+    assertThat(refused.code()).isEqualTo(ErrorCode.CONFLICT);
+    assertThat(refused.message()).contains("counter/hot");
+    assertThat(refused.orderedAttemptCount()).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 50", "300, 350", "60000, 1050"})
+  void waitsForTurnOnBusyKeyWithoutPolling(long turnDelayMs, long maxLatencyMs) {
+    FakePeer arbiter = network.getPeer(21);
+    arbiter.keyTurnDelayMs = turnDelayMs;
+    arbiter.scriptedFailures.add(Failure.Code.KEY_BUSY);
+    assertAllCommitted(
+        List.of(network.run(client, createIncrement("a", "guard", "2"))), maxLatencyMs);
+    assertThat(arbiter.proposalCount).isEqualTo(2);
   }
 
   @Test
@@ -142,21 +153,6 @@ class SubmissionTest extends SimulatedClientTest {
     network.getPeer(11).scriptedFailures.add(Failure.Code.UNAUTHORIZED);
     assertThat(runExpecting(Outcome.Failed.class, createIncrement("a")).code())
         .isEqualTo(ErrorCode.UNAUTHORIZED);
-  }
-
-  @Test
-  void reportsHolderOfReferenceForRacingAndLaterOperations() {
-    CompletableFuture<Outcome> first =
-        client.submit(createIncrement("a").withReference("ticket-7"));
-    var racing =
-        runExpecting(
-            Outcome.AlreadyCommitted.class, createIncrement("b").withReference("ticket-7"));
-    var later =
-        runExpecting(
-            Outcome.AlreadyCommitted.class, createIncrement("c").withReference("ticket-7"));
-    Hash holderId = ((Outcome.Committed) loop.await(first)).transactionId();
-    assertThat(racing).isEqualTo(new Outcome.AlreadyCommitted(holderId, 1, 0, ByteString.EMPTY, 1));
-    assertThat(later).isEqualTo(new Outcome.AlreadyCommitted(holderId, 1, 0, ByteString.EMPTY, 0));
   }
 
   @Test

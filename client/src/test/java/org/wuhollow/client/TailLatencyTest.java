@@ -5,8 +5,6 @@ import static org.wuhollow.client.SimulatedClientTest.assertAllCommitted;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.client.FakeNetwork.Completion;
 
 class TailLatencyTest {
@@ -59,16 +57,14 @@ class TailLatencyTest {
     assertThat(network.getPeer(22).proposalCount).isGreaterThan(30);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void manyClientsKeepGoodputUnderOverload(boolean isWarmingUp) {
+  @Test
+  void manyClientsKeepGoodputUnderOverload() {
     TimedNetwork network =
         new TimedNetwork(4, /* clientCount= */ 18, /* bundlingWindowMs= */ 0, /* seed= */ 1);
     // A quarter of the clients get a quarter of each peer: 100 proposals a second per organization.
     for (TimedPeer peer : network.peers) {
       peer.sessionCount = 72;
       peer.serviceTimePerProposalMs = 40;
-      peer.isWarmingUp = isWarmingUp;
     }
     network.runLoad(12, 10);
     List<Completion> lastTenSeconds = network.runLoad(216, 40).subList(216 * 30, 216 * 40);

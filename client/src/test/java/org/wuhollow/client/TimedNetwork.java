@@ -23,7 +23,7 @@ final class TimedNetwork {
   final List<TimedPeer> peers = new ArrayList<>();
   private final int organizationCount;
   private final SplittableRandom random;
-  private final List<LedgerClient> clients;
+  final List<LedgerClient> clients;
   private int operationCount;
 
   TimedNetwork(int organizationCount, int clientCount, int bundlingWindowMs, long seed) {
@@ -75,7 +75,8 @@ final class TimedNetwork {
 
   /** Adds the blocks that the clients of other organizations would cause. */
   private void deliverBlocks(long deliveredHeight) {
-    long height = Math.max(network.ledger.height, deliveredHeight + 1);
+    long height =
+        Math.max(network.ledger.height, deliveredHeight + (network.ledger.isStalled ? 0 : 1));
     network.ledger.height = height;
     peers.forEach(peer -> peer.receiveBlock(height));
     loop.schedule(FakeLedger.BLOCK_INTERVAL_MS, () -> deliverBlocks(height));

@@ -2,8 +2,8 @@ package org.wuhollow.client;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.wuhollow.client.connection.Connector;
-import org.wuhollow.client.runtime.EventLoop;
+import org.wuhollow.client.internal.connection.Connector;
+import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.config.RootWindows;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
@@ -25,7 +25,6 @@ final class TimedPeer extends FakePeer {
   long queueDelayMs;
   int utilizationPercent;
   int sessionCount = 1;
-  boolean isWarmingUp;
 
   private final FakeLedger ledger;
   private final Map<Session, Long> handshakeEndTimesMs = new HashMap<>();
@@ -83,7 +82,7 @@ final class TimedPeer extends FakePeer {
   void sendResponse(SessionResponse.Builder response, Session session) {
     long nowMs = loop.getTimeMs();
     response.setUtilizationPercent(utilizationPercent);
-    response.getLoadBuilder().setSessionCount(sessionCount).setIsWarmingUp(isWarmingUp);
+    response.getLoadBuilder().setSessionCount(sessionCount);
     // Other clients keep the root window running.
     long windowMs = RootWindows.computeMaxWindowMs(ledger.configuration);
     if (rootTimeMs < nowMs) {

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -83,11 +85,57 @@ class SdkTest {
                 committed.transactionId(),
                 committed.height(),
                 committed.index(),
-                ByteString.EMPTY,
+                committed.returnValue(),
                 0));
     assertThat(client.getStatus(committed.transactionId(), 0).join().getFlag())
         .isEqualTo(ValidityFlag.VALID);
     assertThat(readBalance("once")).isEqualTo("1.00");
+  }
+
+  @Test
+  void recordedRejectionAndCancellationOutlastTheirCause() throws IOException {
+    Operation deposit = createDeposit("late").withReference("slip-2");
+    var rejected = (Outcome.Rejected) client.submit(deposit).join();
+    var cancelled = (Outcome.Rejected) client.cancel(admin, "slip-3").join();
+    awaitCommit(client.submit(createOpening(admin, "late")));
+
+    var expected = new Outcome.Rejected(rejected.message(), rejected.height(), false, 0);
+    assertThat(client.submit(deposit).join()).isEqualTo(expected);
+    assertThat(client.findOutcome(admin, "slip-2").join()).contains(expected);
+    assertThat(client.findOutcome(admin, "slip-4").join()).isEmpty();
+    assertThat(client.submit(deposit.withReference("slip-3")).join())
+        .isEqualTo(new Outcome.Rejected(cancelled.message(), cancelled.height(), true, 0));
+    var reused =
+        (Outcome.Failed) client.submit(createDeposit("other").withReference("slip-2")).join();
+    assertThat(reused.code()).isEqualTo(ErrorCode.REFERENCE_REUSED);
+    try (LedgerClient newClient = LedgerClient.open(getOrganizationDirectory(BANK))) {
+      assertThat(
+              newClient.simulate(deposit.withMinHeight(client.getHeight())).join().result().keys())
+          .isNotEmpty();
+      newClient.connect().join();
+    }
+    assertThat(readBalance("late")).isEqualTo("0.00");
+  }
+
+  @Test
+  void revocationEndsADelegation() throws IOException {
+    IdentityAdministration identities = new IdentityAdministration(client, admin);
+    ClientIdentity cashier = new ClientIdentity("cashier", SigningKey.generate());
+    awaitCommit(
+        identities.enrollIdentity(
+            "cashier", cashier.signingKey().getVerifyingKey(), List.of("bank")));
+    awaitCommit(client.submit(createOpening(admin, "till")));
+    Operation deposit = createOperation(cashier, "deposit_cash", createDeposit("till").arguments());
+    Supplier<List<CompletableFuture<Outcome>>> submitBundle =
+        () -> Stream.generate(() -> client.submit(deposit)).limit(50).toList();
+    // Signed directly, then under an inline delegation, then under a recorded one.
+    for (int count = 0; count < 3; count++) {
+      submitBundle.get().forEach(SdkTest::awaitCommit);
+    }
+    awaitCommit(identities.revokeIdentity("cashier"));
+    assertThat(submitBundle.get().stream().map(CompletableFuture::join))
+        .hasOnlyElementsOfType(Outcome.Failed.class);
+    assertThat(readBalance("till")).isEqualTo("150.00");
   }
 
   @Test

@@ -105,15 +105,15 @@ class InstalledContractTest {
           .isInstanceOf(Outcome.Committed.class);
       assertThat(failure.join())
           .isInstanceOfSatisfying(
-              Outcome.Failed.class,
-              failed -> {
-                assertThat(failed.code()).isEqualTo(ErrorCode.CONTRACT_FAILED);
-                assertThat(failed.message()).contains(expected[1]);
+              Outcome.Refused.class,
+              refused -> {
+                assertThat(refused.code()).isEqualTo(ErrorCode.CONTRACT_FAILED);
+                assertThat(refused.message()).contains(expected[1]);
               });
     }
     Outcome outcome =
         submitSample(client, "misbehave", "mode", "random", Duration.ofSeconds(5)).join();
-    assertThat(outcome).isInstanceOfAny(Outcome.Failed.class, Outcome.Refused.class);
+    assertThat(outcome).isInstanceOf(Outcome.Refused.class);
     assertThat(outcome.orderedAttemptCount()).isZero();
   }
 
@@ -148,7 +148,10 @@ class InstalledContractTest {
     assertThat(grainClient.submit(createOpening("last")).join())
         .isInstanceOf(Outcome.Committed.class);
     assertThat(blocked)
-        .filteredOn(future -> future.getNow(null) instanceof Outcome.Failed)
+        .filteredOn(
+            future ->
+                future.getNow(null) instanceof Outcome.Refused refused
+                    && refused.code() == ErrorCode.CONTRACT_FAILED)
         .hasSizeLessThan(8);
     for (NodeDirectory peer : peers) {
       long pid = cluster.getProcesses().findPid(peer.loadSettings().name()).orElseThrow();

@@ -1,2 +1,0 @@
-/** Assembles the client from its parts, and serves its reads. */
-package org.wuhollow.client.engine;

@@ -1,2 +1,0 @@
-/** Binds the client to gRPC and to an organization directory. */
-package org.wuhollow.client.grpc;

@@ -1,0 +1,44 @@
+package org.wuhollow.client.internal.connection;
+
+import java.util.concurrent.CompletableFuture;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.SubmitRequest;
+import org.wuhollow.protocol.SubmitResponse;
+
+/** The client's only access to the network. No method blocks. */
+public interface Connector {
+  /** The sending half of a stream. */
+  interface RequestStream<Q> {
+    /** Returns false, and sends nothing, if the stream's buffer is full. */
+    boolean trySend(Q request);
+
+    void close();
+  }
+
+  /** The receiving half of a stream. Called from any thread. */
+  interface StreamListener<R> {
+    void onResponse(R response);
+
+    void onClose(String reason);
+  }
+
+  RequestStream<SessionRequest> openSession(
+      NodeDefinition peer, StreamListener<SessionResponse> listener);
+
+  RequestStream<SubmitRequest> openSubmitStream(
+      NodeDefinition orderer, StreamListener<SubmitResponse> listener);
+
+  /** Fails with a {@code LedgerException}: {@code REJECTED} if the orderer refused the update. */
+  CompletableFuture<Long> submitConfigurationUpdate(
+      NodeDefinition orderer, SignedConfigurationUpdate update, long timeoutMs);
+
+  /** Authenticates nodes against {@code configuration} from now on. */
+  void updateConfiguration(NetworkConfiguration configuration);
+
+  /** Closes all connections. */
+  void close();
+}

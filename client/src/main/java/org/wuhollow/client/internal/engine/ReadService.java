@@ -1,0 +1,309 @@
+package org.wuhollow.client.internal.engine;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.ObjLongConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.Outcome;
+import org.wuhollow.client.QueryResult;
+import org.wuhollow.client.Simulation;
+import org.wuhollow.client.internal.routing.ConfigurationFollower;
+import org.wuhollow.client.internal.routing.Peer;
+import org.wuhollow.client.internal.routing.PeerCall;
+import org.wuhollow.client.internal.routing.RetryingCall;
+import org.wuhollow.client.internal.routing.Topology;
+import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.client.internal.runtime.ParallelMapper;
+import org.wuhollow.client.internal.submission.ContractCall;
+import org.wuhollow.client.internal.submission.Outcomes;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.protocol.EndorseRequest;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.ProposalOutcome;
+import org.wuhollow.protocol.QueryOutcome;
+import org.wuhollow.protocol.QueryRequest;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+import org.wuhollow.protocol.SignedProposal;
+import org.wuhollow.protocol.SignedQuery;
+import org.wuhollow.protocol.StatusRequest;
+import org.wuhollow.protocol.TransactionLocator;
+import org.wuhollow.protocol.TransactionStatus;
+import org.wuhollow.transport.BatchingWindow;
+
+/** Sends queries in batches, and status requests, to the client's own peers in rotation. */
+final class ReadService {
+  // A range query can return 1,000 rows, and a peer answers a batch as a whole.
+  private static final int MAX_BATCH_SIZE = 32;
+  private static final Duration BATCH_INTERVAL = Duration.ofMillis(2);
+  private static final long RETRY_DELAY_MS = 100;
+
+  /** {@code handler} gets the peer's outcome and its height. */
+  private record OpenQuery(
+      ContractCall contractCall, OpenCall<?> call, ObjLongConsumer<QueryOutcome> handler) {}
+
+  private record Item(OpenQuery query, SignedQuery message) {}
+
+  private final EventLoop loop;
+  private final Topology topology;
+  private final ConfigurationFollower follower;
+  private final BatchingWindow<OpenQuery> window;
+  private int nextPeerIndex;
+
+  ReadService(Topology topology, ConfigurationFollower follower, RandomGenerator random) {
+    this.loop = topology.getLoop();
+    this.topology = topology;
+    this.follower = follower;
+    this.window =
+        loop.createWindow(
+            MAX_BATCH_SIZE,
+            queries ->
+                ContractCall.groupByRuntime(
+                        queries, OpenQuery::contractCall, topology.getConfiguration())
+                    .forEach(this::signQueries));
+    // Short-lived clients would otherwise all ask the same peer.
+    this.nextPeerIndex = random.nextInt(Short.MAX_VALUE);
+    window.setInterval(BATCH_INTERVAL);
+  }
+
+  void evaluate(ContractCall contractCall, OpenCall<QueryResult> call) {
+    ObjLongConsumer<QueryOutcome> handler =
+        (outcome, height) -> {
+          if (!outcome.hasFailure()) {
+            call.complete(new QueryResult(outcome.getValue(), height));
+          }
+        };
+    window.add(new OpenQuery(contractCall, call, handler));
+  }
+
+  void findOutcome(ContractCall referenceCall, OpenCall<Optional<Outcome.Settled>> call) {
+    ObjLongConsumer<QueryOutcome> handler =
+        (outcome, height) -> {
+          Failure failure = outcome.getFailure();
+          if (!outcome.hasFailure()) {
+            call.complete(Optional.empty());
+          } else if (failure.getCode() == Failure.Code.REFERENCE_COMMITTED) {
+            call.complete(
+                Optional.of(Outcomes.fromHolder(failure, topology.getConfiguration(), 0)));
+          }
+        };
+    window.add(new OpenQuery(referenceCall, call, handler));
+  }
+
+  void simulate(ContractCall contractCall, OpenCall<Simulation> call) {
+    new SimulationCall(contractCall, call).start();
+  }
+
+  void requestStatus(Hash transactionId, long expiryHeight, OpenCall<TransactionStatus> call) {
+    TransactionLocator locator =
+        TransactionLocator.newBuilder()
+            .setTransactionId(transactionId.toByteString())
+            .setExpiryHeight(expiryHeight)
+            .build();
+    new StatusCall(locator, call).start();
+  }
+
+  private PeerCall.Route createContractRoute(ContractCall contractCall) {
+    return topology
+        .createReadRoute(nextPeerIndex++)
+        .withInstalledContract(contractCall.isInstalled(topology.getConfiguration()));
+  }
+
+  private void signQueries(List<OpenQuery> queries) {
+    Hash networkId = topology.getConfiguration().getNetworkId();
+    int organizationId = topology.getOrganizationId();
+    long timestampMs = loop.getWallClockMs();
+    ParallelMapper.mapIndexes(
+        loop,
+        queries.size(),
+        queries.size() > 2,
+        index -> {
+          OpenQuery query = queries.get(index);
+          ByteString bytes =
+              query.contractCall().createProposal(organizationId, timestampMs, 0, 0).encode();
+          SigningKey key = query.contractCall().identity().signingKey();
+          ByteString signature = key.sign(SignatureDomain.QUERY, networkId, bytes);
+          return new Item(
+              query, SignedQuery.newBuilder().setQuery(bytes).setSignature(signature).build());
+        },
+        items -> new QueryCall(items).start());
+  }
+
+  private final class QueryCall extends RetryingCall {
+    private List<Item> items;
+
+    QueryCall(List<Item> items) {
+      super(loop);
+      this.items = items;
+    }
+
+    @Override
+    protected @Nullable SessionRequest createRequest() {
+      items = items.stream().filter(item -> item.query().call().isOpen()).toList();
+      QueryRequest.Builder request = QueryRequest.newBuilder();
+      items.forEach(item -> request.addQueries(item.message()));
+      return items.isEmpty() ? null : topology.createRequest().setQuery(request).build();
+    }
+
+    @Override
+    protected PeerCall.Route createRoute() {
+      return createContractRoute(items.getFirst().query().contractCall());
+    }
+
+    @Override
+    public boolean isValid(Peer peer, SessionResponse response) {
+      return response.getQuery().getOutcomesCount() == items.size();
+    }
+
+    @Override
+    public void onSuccess(Peer peer, SessionResponse response) {
+      boolean needsRetry = false;
+      for (int index = 0; index < items.size(); index++) {
+        QueryOutcome outcome = response.getQuery().getOutcomes(index);
+        OpenQuery query = items.get(index).query();
+        query.handler().accept(outcome, response.getHeight());
+        if (query.call().isOpen()) {
+          query
+              .call()
+              .handleFailure(
+                  topology.getOwnGroup().interpretClockSkew(peer, outcome.getFailure()),
+                  response.getHeight());
+          needsRetry |= query.call().isOpen();
+        }
+      }
+      if (needsRetry) {
+        loop.schedule(RETRY_DELAY_MS, this::start);
+      }
+    }
+
+    @Override
+    protected void onRetry(Failure failure) {
+      follower.refreshInBackground();
+      items.forEach(item -> item.query().call().handleFailure(failure, 0));
+    }
+  }
+
+  /** The proposal's nonce is the hash of no known salt, so nobody can order it. */
+  private final class SimulationCall extends RetryingCall {
+    private final ContractCall contractCall;
+    private final OpenCall<Simulation> call;
+    private @Nullable Proposal proposal;
+
+    SimulationCall(ContractCall contractCall, OpenCall<Simulation> call) {
+      super(loop);
+      this.contractCall = contractCall;
+      this.call = call;
+    }
+
+    @Override
+    protected @Nullable SessionRequest createRequest() {
+      if (!call.isOpen()) {
+        return null;
+      }
+      proposal =
+          contractCall.createProposal(
+              topology.getOrganizationId(),
+              loop.getWallClockMs(),
+              topology.computeExpiryHeight(),
+              0);
+      Hash networkId = topology.getConfiguration().getNetworkId();
+      Hash nonce = new Hash(0, 0, 0, 0);
+      ByteString bytes = proposal.encode();
+      Hash id = Proposal.computeTransactionId(networkId, nonce, bytes);
+      SignedProposal.Builder signed =
+          SignedProposal.newBuilder()
+              .setNonce(nonce.toByteString())
+              .setProposal(bytes)
+              .setSignature(
+                  contractCall
+                      .identity()
+                      .signingKey()
+                      .sign(SignatureDomain.PROPOSAL, networkId, id))
+              .setIsSimulation(true);
+      return topology
+          .createRequest()
+          .setEndorse(EndorseRequest.newBuilder().addProposals(signed))
+          .build();
+    }
+
+    @Override
+    protected PeerCall.Route createRoute() {
+      return createContractRoute(contractCall);
+    }
+
+    @Override
+    public boolean isValid(Peer peer, SessionResponse response) {
+      return response.getEndorse().getOutcomesCount() == 1;
+    }
+
+    @Override
+    public void onSuccess(Peer peer, SessionResponse response) {
+      Proposal executed = Objects.requireNonNull(proposal);
+      ProposalOutcome outcome = response.getEndorse().getOutcomes(0);
+      if (!outcome.hasFailure()) {
+        call.complete(
+            new Simulation(
+                TransactionResult.decode(executed, outcome.getResult()), response.getHeight()));
+      } else if (executed.expiryHeight() <= response.getHeight()) {
+        // A new client has only now learned the height.
+        start();
+      } else {
+        call.handleFailure(
+            topology.getOwnGroup().interpretClockSkew(peer, outcome.getFailure()),
+            response.getHeight());
+        loop.schedule(RETRY_DELAY_MS, this::start);
+      }
+    }
+
+    @Override
+    protected void onRetry(Failure failure) {
+      call.handleFailure(failure, 0);
+    }
+  }
+
+  private final class StatusCall extends RetryingCall {
+    private final TransactionLocator locator;
+    private final OpenCall<TransactionStatus> call;
+
+    StatusCall(TransactionLocator locator, OpenCall<TransactionStatus> call) {
+      super(loop);
+      this.locator = locator;
+      this.call = call;
+    }
+
+    @Override
+    protected @Nullable SessionRequest createRequest() {
+      StatusRequest request = StatusRequest.newBuilder().addTransactions(locator).build();
+      return call.isOpen() ? topology.createRequest().setStatus(request).build() : null;
+    }
+
+    @Override
+    protected PeerCall.Route createRoute() {
+      return topology.createReadRoute(nextPeerIndex++);
+    }
+
+    @Override
+    public boolean isValid(Peer peer, SessionResponse response) {
+      return response.getStatus().getStatusesCount() == 1;
+    }
+
+    @Override
+    public void onSuccess(Peer peer, SessionResponse response) {
+      call.complete(response.getStatus().getStatuses(0));
+    }
+
+    @Override
+    protected void onRetry(Failure failure) {
+      follower.refreshInBackground();
+      call.handleFailure(failure, 0);
+    }
+  }
+}

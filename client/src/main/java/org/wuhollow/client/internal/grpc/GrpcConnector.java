@@ -1,0 +1,104 @@
+package org.wuhollow.client.internal.grpc;
+
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.internal.connection.Connector;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.protocol.ConfigurationUpdateResponse;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.OrderingServiceGrpc;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+import org.wuhollow.protocol.SessionServiceGrpc;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.SubmitRequest;
+import org.wuhollow.protocol.SubmitResponse;
+import org.wuhollow.transport.OrganizationDirectory;
+import org.wuhollow.transport.Transport;
+import org.wuhollow.transport.UpdatesFile;
+
+/** Reaches nodes over gRPC with mutual TLS, on one connection per node. */
+final class GrpcConnector implements Connector {
+  private final AtomicReference<NetworkConfiguration> configuration;
+  private final Transport transport;
+  private final Path directoryPath;
+
+  GrpcConnector(OrganizationDirectory directory, NetworkConfiguration initial) throws IOException {
+    this.configuration = new AtomicReference<>(initial);
+    this.directoryPath = directory.getPath();
+    this.transport = directory.openTransport(configuration::get);
+    transport.findExpiryWarning().ifPresent(LoggerFactory.getLogger(GrpcConnector.class)::warn);
+  }
+
+  @Override
+  public RequestStream<SessionRequest> openSession(
+      NodeDefinition peer, StreamListener<SessionResponse> listener) {
+    var stream = new GrpcStream<SessionRequest, SessionResponse>(listener);
+    SessionServiceGrpc.newStub(transport.getChannel(peer.getId()))
+        .withOption(Transport.IS_IDLE_BETWEEN_REQUESTS, true)
+        .openSession(stream);
+    return stream;
+  }
+
+  @Override
+  public RequestStream<SubmitRequest> openSubmitStream(
+      NodeDefinition orderer, StreamListener<SubmitResponse> listener) {
+    var stream = new GrpcStream<SubmitRequest, SubmitResponse>(listener);
+    OrderingServiceGrpc.newStub(transport.getChannel(orderer.getId()))
+        .withOption(Transport.IS_IDLE_BETWEEN_REQUESTS, true)
+        .submit(stream);
+    return stream;
+  }
+
+  @Override
+  public CompletableFuture<Long> submitConfigurationUpdate(
+      NodeDefinition orderer, SignedConfigurationUpdate update, long timeoutMs) {
+    CompletableFuture<Long> height = new CompletableFuture<>();
+    OrderingServiceGrpc.newStub(transport.getChannel(orderer.getId()))
+        .withDeadlineAfter(Duration.ofMillis(timeoutMs))
+        .submitConfigurationUpdate(
+            update,
+            new StreamObserver<>() {
+              @Override
+              public void onNext(ConfigurationUpdateResponse response) {
+                height.complete(response.getHeight());
+              }
+
+              @Override
+              public void onError(Throwable error) {
+                height.completeExceptionally(toLedgerException(Status.fromThrowable(error)));
+              }
+
+              @Override
+              public void onCompleted() {}
+            });
+    return height;
+  }
+
+  @Override
+  public void updateConfiguration(NetworkConfiguration next) {
+    if (configuration.getAndSet(next).getNumber() < next.getNumber()) {
+      // The next start then finds the network even if all nodes known so far are replaced.
+      UpdatesFile.recordUpdates(directoryPath, next);
+    }
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  private static LedgerException toLedgerException(Status status) {
+    return status.getCode() == Status.Code.FAILED_PRECONDITION
+        ? new LedgerException(ErrorCode.REJECTED, String.valueOf(status.getDescription()))
+        : new LedgerException(ErrorCode.UNAVAILABLE, GrpcStream.describeStatus(status));
+  }
+}

@@ -1,0 +1,148 @@
+package org.wuhollow.client.internal.routing;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.BlockVerifier;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.ConfigurationException;
+import org.wuhollow.core.config.UnsupportedVersionException;
+import org.wuhollow.protocol.ConfigurationRequest;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+import org.wuhollow.protocol.SignedHeader;
+
+/**
+ * Follows the configuration from the genesis. Each update is verified against the one before, so
+ * any organization can supply it: that is how a client finds its own peers if they have all moved.
+ * Approvals do not prove that an update was ordered, so another organization's peer must add the
+ * final header of its block.
+ */
+public final class ConfigurationFollower implements Peer.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(ConfigurationFollower.class);
+  private static final long BACKGROUND_INTERVAL_MS = 2_000;
+
+  private final EventLoop loop;
+  private final Topology topology;
+  private long backgroundTimeMs;
+  private int fallbackIndex;
+
+  public ConfigurationFollower(Topology topology) {
+    this.loop = topology.getLoop();
+    this.topology = topology;
+  }
+
+  /** Fetches updates, with retries while {@code isNeeded}, and then runs {@code callback}. */
+  public void refresh(BooleanSupplier isNeeded, Runnable callback) {
+    new Fetch(isNeeded, callback).start();
+  }
+
+  /** Starts a refresh unless one started recently. */
+  public void refreshInBackground() {
+    if (loop.getTimeMs() >= backgroundTimeMs) {
+      long endTimeMs = loop.getTimeMs() + BACKGROUND_INTERVAL_MS;
+      backgroundTimeMs = endTimeMs;
+      refresh(() -> loop.getTimeMs() < endTimeMs, () -> {});
+    }
+  }
+
+  @Override
+  public void onMessage(Peer peer, SessionResponse response) {
+    if (response.getConfigurationNumber() > getNumber()) {
+      refreshInBackground();
+    }
+  }
+
+  private long getNumber() {
+    return topology.getConfiguration().getNumber();
+  }
+
+  private void requireOrdered(ByteString update, SignedHeader signedHeader) {
+    BlockHeader header = BlockVerifier.verifyHeader(topology.getConfiguration(), signedHeader);
+    if (header.kind() != BlockHeader.Kind.CONFIGURATION
+        || !header.payloadDigests().equals(List.of(BlockHeader.computePayloadDigest(update)))) {
+      throw new MalformedDataException("block " + header.height() + " does not install the update");
+    }
+  }
+
+  private final class Fetch extends RetryingCall {
+    private final BooleanSupplier isNeeded;
+    private final Runnable callback;
+    private long knownNumber;
+    private boolean hasFailed;
+
+    Fetch(BooleanSupplier isNeeded, Runnable callback) {
+      super(loop);
+      this.isNeeded = isNeeded;
+      this.callback = callback;
+    }
+
+    @Override
+    protected @Nullable SessionRequest createRequest() {
+      if (!isNeeded.getAsBoolean()) {
+        return null;
+      }
+      knownNumber = getNumber();
+      return topology
+          .createRequest()
+          .setConfiguration(ConfigurationRequest.newBuilder().setKnownNumber(knownNumber))
+          .build();
+    }
+
+    @Override
+    protected PeerCall.Route createRoute() {
+      if (!hasFailed || topology.getOwnGroup().checkAvailability()) {
+        return topology.createReadRoute(0);
+      }
+      List<Organization> organizations = topology.getConfiguration().getOrganizations();
+      int id = organizations.get(Math.floorMod(fallbackIndex++, organizations.size())).getId();
+      return new PeerCall.Route(topology.getGroup(id), new LatencyEstimator(), 0);
+    }
+
+    @Override
+    protected void onRetry(Failure failure) {
+      hasFailed = true;
+    }
+
+    @Override
+    public boolean isValid(Peer peer, SessionResponse response) {
+      List<ByteString> updates = response.getConfiguration().getUpdatesList();
+      boolean isTrusted = peer.getDefinition().getOrganizationId() == topology.getOrganizationId();
+      List<SignedHeader> headers = response.getConfiguration().getHeadersList();
+      int usableCount = isTrusted ? updates.size() : Math.min(updates.size(), headers.size());
+      try {
+        // A concurrent fetch can have applied some of them.
+        for (int index = (int) (getNumber() - knownNumber); index < usableCount; index++) {
+          if (!isTrusted) {
+            requireOrdered(updates.get(index), headers.get(index));
+          }
+          topology.updateConfiguration(topology.getConfiguration().applyUpdate(updates.get(index)));
+        }
+      } catch (ConfigurationException | MalformedDataException | UnsupportedVersionException e) {
+        LOG.warn(
+            "Refused configuration {} from peer {}: {}",
+            getNumber() + 1,
+            peer.getDefinition().getName(),
+            e.getMessage());
+        return false;
+      }
+      return updates.isEmpty() ? response.getConfigurationNumber() <= getNumber() : usableCount > 0;
+    }
+
+    @Override
+    public void onSuccess(Peer peer, SessionResponse response) {
+      if (response.getConfigurationNumber() > getNumber()) {
+        start();
+      } else {
+        callback.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package org.wuhollow.client.internal.routing;
+
+import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
+import org.wuhollow.client.internal.connection.Connector;
+import org.wuhollow.client.internal.connection.OrdererConnection;
+import org.wuhollow.client.internal.runtime.Backoff;
+import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SubmitResponse;
+
+/**
+ * An orderer's connection and condition. An orderer can accept a bundle and then drop or delay it,
+ * so its score is the time to the commit, and its probe is a real bundle.
+ */
+public final class Orderer extends Node {
+  private static final Backoff PROBE_BACKOFF = new Backoff(1_000, 32_000);
+
+  private final OrdererConnection connection;
+  private long lastDisconnectMs = -1;
+
+  Orderer(EventLoop loop, Connector connector, NodeDefinition definition) {
+    super(loop, definition, PROBE_BACKOFF);
+    this.connection = new OrdererConnection(loop, connector, definition, this::onDisconnect);
+  }
+
+  public void submitBundle(ByteString bundle, Consumer<SubmitResponse> handler) {
+    connection.submitBundle(bundle, handler);
+  }
+
+  public boolean hasDisconnectedSince(long timeMs) {
+    return lastDisconnectMs >= timeMs;
+  }
+
+  /** Records the commit of a bundle whose only accepted copy was sent at {@code sendTimeMs}. */
+  public void recordCommit(long sendTimeMs) {
+    long nowMs = loop.getTimeMs();
+    score.recordSample(nowMs - sendTimeMs, nowMs);
+    breaker.recordSuccess(sendTimeMs, nowMs);
+  }
+
+  @Override
+  boolean isProbeCheap() {
+    return false;
+  }
+
+  void openConnection() {
+    connection.connect();
+  }
+
+  void close(String reason) {
+    connection.close(reason);
+  }
+
+  private void onDisconnect() {
+    lastDisconnectMs = loop.getTimeMs();
+    recordFailure();
+  }
+}

@@ -1,0 +1,77 @@
+package org.wuhollow.client.internal.routing;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.wuhollow.client.internal.connection.Connector;
+import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.protocol.NodeDefinition;
+
+/**
+ * Selects orderers: those at the client's site first, rotated per organization to spread the load.
+ */
+public final class OrdererRouter {
+  private static final long TOLERANCE_MS = 250;
+
+  private final EventLoop loop;
+  private final Connector connector;
+  private final RandomGenerator random;
+  private NodeSelector<Orderer> selector;
+
+  OrdererRouter(EventLoop loop, Connector connector, RandomGenerator random) {
+    this.loop = loop;
+    this.connector = connector;
+    this.random = random;
+    this.selector = new NodeSelector<>(List.of(), TOLERANCE_MS, random);
+  }
+
+  /** Returns all orderers, in order of preference. */
+  public List<Orderer> getOrderers() {
+    return selector.getNodes();
+  }
+
+  /** Selects for a new bundle. Now and then that is the probe of another orderer. */
+  public Orderer selectOrderer() {
+    Orderer orderer = selectExcept(List.of());
+    return Objects.requireNonNullElse(selector.selectProbe(orderer), orderer);
+  }
+
+  /** Returns an orderer other than {@code previous}, unless the network has only that one. */
+  public Orderer selectAlternative(Orderer previous) {
+    return selectExcept(List.of(previous));
+  }
+
+  private Orderer selectExcept(List<Orderer> excludedOrderers) {
+    Orderer selected = selector.selectNode(0, Affinity.PREFERRED, excludedOrderers);
+    return selected != null
+        ? selected
+        : Collections.min(
+            getOrderers(),
+            Comparator.<Orderer, Boolean>comparing(excludedOrderers::contains)
+                .thenComparingLong(orderer -> orderer.breaker.getLastFailureMs()));
+  }
+
+  void updateOrderers(List<NodeDefinition> definitions, String site, int indexAtSite) {
+    List<Orderer> previousOrderers = getOrderers();
+    List<Orderer> orderers = new ArrayList<>();
+    List<Orderer> farOrderers = new ArrayList<>();
+    for (NodeDefinition definition : definitions) {
+      Orderer orderer =
+          previousOrderers.stream()
+              .filter(known -> known.getDefinition().equals(definition))
+              .findFirst()
+              .orElseGet(() -> new Orderer(loop, connector, definition));
+      (definition.getSite().equals(site) ? orderers : farOrderers).add(orderer);
+    }
+    Collections.rotate(orderers, -indexAtSite);
+    Collections.rotate(farOrderers, -indexAtSite);
+    orderers.addAll(farOrderers);
+    selector = new NodeSelector<>(List.copyOf(orderers), TOLERANCE_MS, random);
+    previousOrderers.stream()
+        .filter(orderer -> !orderers.contains(orderer))
+        .forEach(orderer -> orderer.close("the configuration has changed"));
+  }
+}

@@ -1,0 +1,116 @@
+package org.wuhollow.client.internal.routing;
+
+import java.util.function.Consumer;
+import org.wuhollow.client.internal.connection.Connector;
+import org.wuhollow.client.internal.connection.PeerConnection;
+import org.wuhollow.client.internal.runtime.Backoff;
+import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.protocol.ConfigurationRequest;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+
+/** A peer's connection and condition. */
+public final class Peer extends Node {
+  private static final Backoff PROBE_BACKOFF = new Backoff(250, 1_000);
+  // Each further endorser adds signatures for all peers to verify, so load spreads only above this.
+  private static final double SPILLOVER_UTILIZATION_PERCENT = 15;
+
+  /** Observes everything that a peer sends, and the loss of its session. */
+  public interface Listener {
+    void onMessage(Peer peer, SessionResponse response);
+
+    default void onDisconnect(Peer peer) {}
+  }
+
+  private final PeerConnection connection;
+  private long lastMessageTimeMs = -1;
+  private int utilizationPercent;
+  private boolean isProbeOpen;
+
+  Peer(EventLoop loop, Connector connector, NodeDefinition definition, Listener listener) {
+    super(loop, definition, PROBE_BACKOFF);
+    this.connection =
+        new PeerConnection(
+            loop,
+            connector,
+            definition,
+            response -> {
+              lastMessageTimeMs = loop.getTimeMs();
+              if (response.hasEndorse() || response.hasQuery()) {
+                utilizationPercent = Math.min(100, response.getUtilizationPercent());
+              }
+              listener.onMessage(this, response);
+            },
+            () -> {
+              recordFailure();
+              score.clearSamples();
+              listener.onDisconnect(this);
+            });
+  }
+
+  @Override
+  boolean isProbeCheap() {
+    return true;
+  }
+
+  @Override
+  double getShare() {
+    double ratio = SPILLOVER_UTILIZATION_PERCENT / Math.max(1, utilizationPercent);
+    return super.getShare() * Math.min(1, ratio * ratio);
+  }
+
+  /** Sends a request whose latency counts towards the peer's score. */
+  void sendMeasured(SessionRequest request, Consumer<SessionResponse> handler) {
+    NodeScore.Measurement measurement = score.startMeasurement(loop.getTimeMs());
+    connection.send(
+        request,
+        response -> {
+          if (!response.hasFailure()) {
+            measurement.finish(loop.getTimeMs());
+          } else if (response.getFailure().getCode() == Failure.Code.OVERLOADED) {
+            score.recordSample(NodeSelector.FULL_QUEUE_MS, loop.getTimeMs());
+          }
+          measurement.discard();
+          handler.accept(response);
+        });
+  }
+
+  long getLastMessageTimeMs() {
+    return lastMessageTimeMs;
+  }
+
+  PeerConnection getConnection() {
+    return connection;
+  }
+
+  /** Measures the peer, and closes its breaker if it is serving at {@code minHeight}. */
+  void sendProbe(long minHeight, long configurationNumber) {
+    if (isProbeOpen) {
+      return;
+    }
+    isProbeOpen = true;
+    long sendTimeMs = loop.getTimeMs();
+    sendMeasured(
+        createHeightRequest(minHeight, configurationNumber),
+        response -> {
+          isProbeOpen = false;
+          if (!response.hasFailure()) {
+            breaker.recordSuccess(sendTimeMs, loop.getTimeMs());
+          }
+        });
+  }
+
+  /** Sends the cheapest request that makes the peer wait for {@code minHeight}. */
+  void requestHeight(long minHeight, long configurationNumber) {
+    connection.send(createHeightRequest(minHeight, configurationNumber), response -> {});
+  }
+
+  private static SessionRequest createHeightRequest(long minHeight, long configurationNumber) {
+    return SessionRequest.newBuilder()
+        .setMinHeight(minHeight)
+        .setConfiguration(ConfigurationRequest.newBuilder().setKnownNumber(configurationNumber))
+        .build();
+  }
+}

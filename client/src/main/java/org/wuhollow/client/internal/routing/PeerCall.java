@@ -1,0 +1,232 @@
+package org.wuhollow.client.internal.routing;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+
+/**
+ * One request to an organization. It fails over from a peer that fails, is hedged to a faster peer
+ * when one is slow or overloaded, and ends with the first valid response.
+ */
+public final class PeerCall {
+  private static final long MIN_HEDGE_DELAY_MS = 250;
+  private static final long MAX_HEDGE_DELAY_MS = 2_000;
+  // The first request to a peer takes four round trips. Counts from the start of the call.
+  private static final long HANDSHAKE_HEDGE_DELAY_MS = 750;
+  // A call of an installed contract is slow by its own doing as long as the peer answers pings.
+  // The connection's request timeout bounds that wait.
+  private static final long PING_INTERVAL_MS = 1_000;
+  private static final long MAX_SILENCE_MS = 2_500;
+
+  /** Gets one call of onSuccess or onFailure, unless the call is cancelled. */
+  public interface Listener {
+    /** A response that is not valid counts as a failure of its peer. */
+    default boolean isValid(Peer peer, SessionResponse response) {
+      return true;
+    }
+
+    void onSuccess(Peer peer, SessionResponse response);
+
+    /** The failure is that of the last peer, and its message names that peer. */
+    void onFailure(Failure failure);
+
+    /** A hedge delay has passed without a response. */
+    default void onSlow() {}
+
+    /**
+     * Replaces onFailure on a route without failover, if another peer should get a new request.
+     *
+     * @param peerIndex the index of that peer in its group
+     */
+    default void onReroute(Failure failure, int peerIndex) {
+      onFailure(failure);
+    }
+  }
+
+  /**
+   * Which peers to ask.
+   *
+   * @param latency the history of this kind of request, which sets the hedge delay
+   * @param startIndex where to start in the group's order; taken modulo the peer count
+   * @param allowsFailover false confines the request to one peer
+   * @param callsInstalledContract true if the latency depends on the contract more than on the peer
+   */
+  public record Route(
+      PeerGroup group,
+      LatencyEstimator latency,
+      int startIndex,
+      Affinity affinity,
+      boolean allowsFailover,
+      boolean callsInstalledContract) {
+
+    public Route(PeerGroup group, LatencyEstimator latency, int startIndex) {
+      this(group, latency, startIndex, Affinity.PREFERRED, true, false);
+    }
+
+    public Route withInstalledContract(boolean isInstalled) {
+      return new Route(group, latency, startIndex, affinity, allowsFailover, isInstalled);
+    }
+
+    public Route withStartIndex(int index) {
+      return new Route(group, latency, index, affinity, allowsFailover, callsInstalledContract);
+    }
+  }
+
+  private final EventLoop loop;
+  private final Route route;
+  private final SessionRequest request;
+  private final Listener listener;
+  private final long startTimeMs;
+  private final List<Peer> askedPeers = new ArrayList<>(2);
+  private final List<Peer> awaitedPeers = new ArrayList<>(2);
+  private EventLoop.Timer hedgeTimer = EventLoop.Timer.NONE;
+  private long lastSendTimeMs;
+  private boolean isDone;
+
+  private PeerCall(EventLoop loop, Route route, SessionRequest request, Listener listener) {
+    this.loop = loop;
+    this.route = route;
+    this.request = request;
+    this.listener = listener;
+    this.startTimeMs = loop.getTimeMs();
+  }
+
+  /** Never calls {@code listener} before it returns. */
+  public static PeerCall start(
+      EventLoop loop, Route route, SessionRequest request, Listener listener) {
+    PeerCall call = new PeerCall(loop, route, request, listener);
+    Peer peer = route.group().selectPeer(route.startIndex(), route.affinity());
+    if (peer == null) {
+      loop.execute(() -> call.fail(createUnavailable("the configuration lists no peer of it")));
+    } else {
+      call.sendTo(peer);
+    }
+    return call;
+  }
+
+  public void cancel() {
+    isDone = true;
+    hedgeTimer.cancel();
+  }
+
+  /** Returns "" if the organization has no peer. */
+  public String getFirstPeerName() {
+    return askedPeers.isEmpty() ? "" : askedPeers.getFirst().getDefinition().getName();
+  }
+
+  public int getHedgeCount() {
+    return Math.max(0, askedPeers.size() - 1);
+  }
+
+  private void sendTo(Peer peer) {
+    askedPeers.add(peer);
+    awaitedPeers.add(peer);
+    long sendTimeMs = loop.getTimeMs();
+    lastSendTimeMs = sendTimeMs;
+    Consumer<SessionResponse> handler = response -> onResponse(peer, sendTimeMs, response);
+    if (route.callsInstalledContract()) {
+      peer.getConnection().send(request, handler);
+      scheduleHedge(PING_INTERVAL_MS);
+      return;
+    }
+    peer.sendMeasured(request, handler);
+    LatencyEstimator latency = route.latency();
+    long delayMs = Math.clamp(latency.getUpperBoundMs(), MIN_HEDGE_DELAY_MS, MAX_HEDGE_DELAY_MS);
+    scheduleHedge(
+        latency.hasSample() && peer.score.hasSample()
+            ? delayMs
+            : Math.max(delayMs, startTimeMs + HANDSHAKE_HEDGE_DELAY_MS - sendTimeMs));
+  }
+
+  private void scheduleHedge(long delayMs) {
+    hedgeTimer.cancel();
+    hedgeTimer = loop.schedule(delayMs, this::onHedgeDelay);
+  }
+
+  private void onHedgeDelay() {
+    Peer slowPeer = awaitedPeers.getLast();
+    long nowMs = loop.getTimeMs();
+    if (route.callsInstalledContract()) {
+      if (nowMs - Math.max(lastSendTimeMs, slowPeer.getLastMessageTimeMs()) < MAX_SILENCE_MS) {
+        slowPeer.requestHeight(0, Long.MAX_VALUE);
+        scheduleHedge(PING_INTERVAL_MS);
+        return;
+      }
+      slowPeer.recordFailure();
+    }
+    scheduleHedge(MIN_HEDGE_DELAY_MS);
+    // A peer that failed earlier, for example while it was behind, can have recovered by now.
+    Peer nextPeer = route.group().selectHedge(awaitedPeers, (nowMs - startTimeMs) / 2);
+    if (nextPeer != null) {
+      continueAt(nextPeer, addPeerName(slowPeer, createUnavailable("no response yet")));
+    }
+    if (!isDone && (nextPeer == null || askedPeers.size() > 2)) {
+      listener.onSlow();
+    }
+  }
+
+  private void onResponse(Peer peer, long sendTimeMs, SessionResponse response) {
+    awaitedPeers.remove(peer);
+    if (isDone) {
+      return;
+    }
+    if (response.hasFailure()) {
+      onPeerFailure(peer, response.getFailure());
+    } else if (!listener.isValid(peer, response)) {
+      onPeerFailure(peer, createUnavailable("the response is malformed or wrongly signed"));
+    } else {
+      cancel();
+      peer.breaker.recordSuccess(sendTimeMs, loop.getTimeMs());
+      route.group().recordResponse(peer, response);
+      if (!route.callsInstalledContract()) {
+        route.latency().recordSample(loop.getTimeMs() - sendTimeMs);
+      }
+      listener.onSuccess(peer, response);
+    }
+  }
+
+  private void onPeerFailure(Peer peer, Failure failure) {
+    Peer nextPeer;
+    if (failure.getCode() == Failure.Code.OVERLOADED) {
+      // An open breaker would move all load to the other peers, and overload them in turn.
+      nextPeer = route.group().selectHedge(askedPeers, NodeSelector.FULL_QUEUE_MS / 2);
+    } else {
+      peer.recordFailure();
+      nextPeer = route.group().selectFailover(askedPeers);
+    }
+    if (nextPeer != null) {
+      continueAt(nextPeer, addPeerName(peer, failure));
+    } else if (awaitedPeers.isEmpty()) {
+      fail(addPeerName(peer, failure));
+    }
+  }
+
+  private void continueAt(Peer nextPeer, Failure cause) {
+    if (route.allowsFailover()) {
+      sendTo(nextPeer);
+    } else {
+      cancel();
+      listener.onReroute(cause, route.group().getIndex(nextPeer));
+    }
+  }
+
+  private void fail(Failure failure) {
+    if (!isDone) {
+      cancel();
+      listener.onFailure(failure);
+    }
+  }
+
+  private static Failure addPeerName(Peer peer, Failure failure) {
+    String message = "peer " + peer.getDefinition().getName() + ": " + failure.getMessage();
+    return failure.toBuilder().setMessage(message).build();
+  }
+
+  private static Failure createUnavailable(String message) {
+    return Failure.newBuilder().setCode(Failure.Code.UNAVAILABLE).setMessage(message).build();
+  }
+}

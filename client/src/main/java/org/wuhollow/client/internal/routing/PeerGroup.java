@@ -1,0 +1,212 @@
+package org.wuhollow.client.internal.routing;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.internal.admission.GradientLimit;
+import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.core.rate.DecayingRate;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.SessionResponse;
+
+/**
+ * The peers of one organization, by ascending node ID. Every client uses that order, so claims on
+ * hot keys meet at one peer and few peers sign Merkle roots.
+ */
+public final class PeerGroup {
+  private static final long OUTAGE_PROBE_INTERVAL_MS = 250;
+  private static final long PREFERENCE_DURATION_MS = 10_000;
+  private static final long MIN_TOLERANCE_MS = 100;
+  private static final int MIN_REQUESTS_BEFORE_SECOND_CONNECTION = 256;
+  private static final double MAX_REFUSED_FRACTION = 0.1;
+  private static final long REFUSAL_MEMORY_MS = 10_000;
+
+  private final EventLoop loop;
+  private final String name;
+  private final List<Peer> peers;
+  private final NodeSelector<Peer> selector;
+  private final Consumer<Peer> prober;
+  private final HedgeBudget hedgeBudget = new HedgeBudget();
+  private final LatencyEstimator endorsementLatency = new LatencyEstimator();
+  private final GradientLimit endorsementLimit = new GradientLimit();
+  private final DecayingRate proposalRate = new DecayingRate(REFUSAL_MEMORY_MS);
+  private final DecayingRate refusalRate = new DecayingRate(REFUSAL_MEMORY_MS);
+  // Those whose last answer refused a timestamp.
+  private final Set<Peer> skewedPeers = new HashSet<>();
+  private long requestsBeforeSecondConnection;
+  private long outageProbeTimeMs;
+  private long preferenceEndMs;
+  private boolean hasExactReaders;
+
+  PeerGroup(
+      EventLoop loop,
+      String name,
+      List<Peer> peers,
+      long rootWindowMs,
+      RandomGenerator random,
+      Consumer<Peer> prober) {
+    this.loop = loop;
+    this.name = name;
+    this.peers = peers;
+    // The wait for a root is no sign of a queue.
+    this.selector = new NodeSelector<>(peers, Math.max(MIN_TOLERANCE_MS, 2 * rootWindowMs), random);
+    this.prober = prober;
+    this.requestsBeforeSecondConnection =
+        MIN_REQUESTS_BEFORE_SECOND_CONNECTION
+            + random.nextLong(MIN_REQUESTS_BEFORE_SECOND_CONNECTION);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Returns the site of the first peer, or "" if there is no peer. */
+  public String getSite() {
+    return peers.isEmpty() ? "" : peers.getFirst().getDefinition().getSite();
+  }
+
+  public LatencyEstimator getEndorsementLatency() {
+    return endorsementLatency;
+  }
+
+  /** Returns the limit on the proposals that a client of another organization has open here. */
+  public GradientLimit getEndorsementLimit() {
+    return endorsementLimit;
+  }
+
+  public void recordEndorsements(int proposalCount, int refusalCount) {
+    proposalRate.add(proposalCount, loop.getTimeMs());
+    refusalRate.add(refusalCount, loop.getTimeMs());
+  }
+
+  /** Returns whether the organization has lately refused too much to serve as a mere witness. */
+  public boolean isRefusing() {
+    long nowMs = loop.getTimeMs();
+    // The extra proposal per second ends this state for an organization that is no longer asked.
+    return refusalRate.getPerSecond(nowMs)
+        > MAX_REFUSED_FRACTION * (proposalRate.getPerSecond(nowMs) + 1);
+  }
+
+  /** Returns the delay that is no sign of a fault. */
+  public long getToleranceMs() {
+    return selector.getToleranceMs();
+  }
+
+  public boolean isMuchSlowerThan(PeerGroup other) {
+    return getLatencyMs() > 2 * (other.getLatencyMs() + getToleranceMs());
+  }
+
+  private long getLatencyMs() {
+    return Math.max(
+        endorsementLatency.getSmoothedMs(), selector.findMinimum(Node::getLatencyMs, List.of()));
+  }
+
+  /** Returns the route of an endorsement. One that {@code needsClaims} stays at the first peer. */
+  public PeerCall.Route createEndorsementRoute(boolean needsClaims, boolean allowsFailover) {
+    Affinity affinity = prefersFirstPeer() ? Affinity.PREFERRED : Affinity.NONE;
+    return new PeerCall.Route(
+        this,
+        endorsementLatency,
+        0,
+        needsClaims ? Affinity.PINNED : affinity,
+        allowsFailover,
+        /* callsInstalledContract= */ false);
+  }
+
+  /** Stops spreading endorsements for a while, so that their key claims meet at the first peer. */
+  public void preferFirstPeer() {
+    preferenceEndMs = loop.getTimeMs() + PREFERENCE_DURATION_MS;
+  }
+
+  public boolean prefersFirstPeer() {
+    return loop.getTimeMs() < preferenceEndMs;
+  }
+
+  /** Returns whether deltas must pass the first peer, so that it can give exact reads a turn. */
+  public boolean hasExactReaders() {
+    return hasExactReaders;
+  }
+
+  /**
+   * Leaves a peer that refuses the client's timestamp. If all peers do, the client's own clock is
+   * wrong, and the result is {@code failure} as {@code INVALID_REQUEST}.
+   */
+  public Failure interpretClockSkew(Peer peer, Failure failure) {
+    if (failure.getCode() != Failure.Code.CLOCK_SKEW) {
+      return failure;
+    }
+    peer.recordFailure();
+    skewedPeers.add(peer);
+    return skewedPeers.size() < peers.size()
+        ? failure
+        : failure.toBuilder().setCode(Failure.Code.INVALID_REQUEST).build();
+  }
+
+  void recordResponse(Peer peer, SessionResponse response) {
+    skewedPeers.remove(peer);
+    // A later peer holds the claims only while the first one is away.
+    if (peer == peers.getFirst() || response.getHasExactReaders()) {
+      hasExactReaders = response.getHasExactReaders();
+    }
+  }
+
+  /** Returns whether some peer's breaker is closed. If none is, probes all at a bounded rate. */
+  public boolean checkAvailability() {
+    for (Peer peer : peers) {
+      if (!peer.breaker.isOpen()) {
+        return true;
+      }
+    }
+    if (loop.getTimeMs() >= outageProbeTimeMs) {
+      outageProbeTimeMs = loop.getTimeMs() + OUTAGE_PROBE_INTERVAL_MS;
+      peers.forEach(prober);
+    }
+    return false;
+  }
+
+  /**
+   * Selects the peer for a new request. If all breakers are open, that is the peer that was heard
+   * from last. Null only if there is no peer.
+   */
+  @Nullable Peer selectPeer(int startIndex, Affinity affinity) {
+    hedgeBudget.recordRequest();
+    Peer peer = checkAvailability() ? selector.selectNode(startIndex, affinity, List.of()) : null;
+    if (peer == null) {
+      return peers.stream().max(Comparator.comparingLong(Peer::getLastMessageTimeMs)).orElse(null);
+    }
+    // A hedge over a new connection would take four round trips.
+    Peer probedPeer =
+        --requestsBeforeSecondConnection == 0
+            ? selectFailover(List.of(peer))
+            : selector.selectProbe(peer);
+    if (probedPeer != null) {
+      prober.accept(probedPeer);
+    }
+    return peer;
+  }
+
+  /** Returns the peer to ask after {@code failedPeers}, or null. */
+  @Nullable Peer selectFailover(Collection<Peer> failedPeers) {
+    return selector.selectNode(0, Affinity.PREFERRED, failedPeers);
+  }
+
+  /**
+   * Returns a peer other than {@code slowPeers} whose score is under {@code maxLatencyMs}, and
+   * charges the hedge budget. Null if there is no such peer or no budget.
+   */
+  public @Nullable Peer selectHedge(Collection<Peer> slowPeers, long maxLatencyMs) {
+    Peer peer = selectFailover(slowPeers);
+    return peer != null && peer.getLatencyMs() < maxLatencyMs && hedgeBudget.tryAcquire()
+        ? peer
+        : null;
+  }
+
+  public int getIndex(Peer peer) {
+    return peers.indexOf(peer);
+  }
+}

@@ -1,0 +1,210 @@
+package org.wuhollow.client.internal.routing;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.wuhollow.client.internal.connection.Connector;
+import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RootWindows;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+
+/**
+ * The client's view of the network: the configuration, the height, and the nodes. Only peers of the
+ * client's own organization move the height, since another's could report any number.
+ */
+public final class Topology {
+  private static final int MAX_ENDORSER_LAG_BLOCKS = 64;
+
+  private final EventLoop loop;
+  private final Connector connector;
+  private final String organizationName;
+  private final OrdererRouter ordererRouter;
+  private final LatencyEstimator readLatency = new LatencyEstimator();
+  private final RandomGenerator random;
+  private final List<Peer.Listener> peerListeners = new ArrayList<>();
+  private final List<Peer.Listener> ownPeerListeners = new ArrayList<>();
+  private final Map<NodeDefinition, Peer> peers = new LinkedHashMap<>();
+  private final Map<Integer, PeerGroup> groups = new HashMap<>();
+  // These three are written on the event loop and read from any thread.
+  private volatile NetworkConfiguration configuration;
+  private volatile int organizationId;
+  private volatile long height;
+  private long reportedConfigurationNumber;
+  private long heightAdvanceTimeMs;
+
+  public Topology(
+      EventLoop loop,
+      Connector connector,
+      NetworkConfiguration configuration,
+      String organizationName,
+      RandomGenerator random) {
+    this.random = random;
+    this.loop = loop;
+    this.connector = connector;
+    this.organizationName = organizationName;
+    this.ordererRouter = new OrdererRouter(loop, connector, random);
+    this.configuration = configuration;
+    updateConfiguration(configuration);
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  public NetworkConfiguration getConfiguration() {
+    return configuration;
+  }
+
+  /** Returns 0 until a configuration lists the organization. */
+  public int getOrganizationId() {
+    return organizationId;
+  }
+
+  public long getHeight() {
+    return height;
+  }
+
+  /** Returns by how many blocks an endorser may be behind the client. */
+  public int getMaxEndorserLag() {
+    return Math.min(MAX_ENDORSER_LAG_BLOCKS, configuration.getLimits().getExpiryWindowBlocks() / 4);
+  }
+
+  /** Returns the highest expiry height that all endorsers accept. */
+  public long computeExpiryHeight() {
+    return height + configuration.getLimits().getExpiryWindowBlocks() - getMaxEndorserLag();
+  }
+
+  public long getHeightAdvanceTimeMs() {
+    return heightAdvanceTimeMs;
+  }
+
+  public OrdererRouter getOrdererRouter() {
+    return ordererRouter;
+  }
+
+  /** Returns whether the client's height is at or above the block that installed {@code known}. */
+  public boolean hasHeightOf(NetworkConfiguration known) {
+    return reportedConfigurationNumber >= known.getNumber();
+  }
+
+  /** Adds a listener for the messages of all organizations' peers. */
+  public void addPeerListener(Peer.Listener listener) {
+    peerListeners.add(listener);
+  }
+
+  public void addOwnPeerListener(Peer.Listener listener) {
+    ownPeerListeners.add(listener);
+  }
+
+  public void openConnections() {
+    for (Organization organization : configuration.getOrganizations()) {
+      Peer peer = getGroup(organization.getId()).selectPeer(0, Affinity.PREFERRED);
+      if (peer != null) {
+        peer.requestHeight(0, configuration.getNumber());
+      }
+    }
+    ordererRouter.getOrderers().getFirst().openConnection();
+  }
+
+  public PeerGroup getOwnGroup() {
+    return getGroup(organizationId);
+  }
+
+  /** Returns an empty group for an organization that is not a member. */
+  public PeerGroup getGroup(int id) {
+    return groups.computeIfAbsent(id, this::createGroup);
+  }
+
+  /** Returns a route for a request that any peer of the client's organization can answer. */
+  public PeerCall.Route createReadRoute(int startIndex) {
+    return new PeerCall.Route(getOwnGroup(), readLatency, startIndex);
+  }
+
+  /** Starts a request that no peer answers from a lower height than the client has seen. */
+  public SessionRequest.Builder createRequest() {
+    return SessionRequest.newBuilder().setMinHeight(height);
+  }
+
+  void updateConfiguration(NetworkConfiguration next) {
+    configuration = next;
+    connector.updateConfiguration(next);
+    Organization organization = next.findOrganization(organizationName);
+    if (organizationId == 0 && organization != null) {
+      organizationId = organization.getId();
+    }
+    groups.clear();
+    for (Peer peer : List.copyOf(peers.values())) {
+      NodeDefinition definition = peer.getDefinition();
+      if (!definition.equals(next.findPeer(definition.getId()))) {
+        peers.remove(definition);
+        peer.getConnection().close("the configuration has changed");
+      }
+    }
+    String site = getOwnGroup().getSite();
+    ordererRouter.updateOrderers(next.getOrderers(), site, countEarlierOrganizationsAt(site));
+  }
+
+  private int countEarlierOrganizationsAt(String site) {
+    return (int)
+        configuration.getOrganizations().stream()
+            .map(Organization::getId)
+            .filter(id -> id < organizationId && getGroup(id).getSite().equals(site))
+            .count();
+  }
+
+  private PeerGroup createGroup(int id) {
+    List<Peer> members =
+        configuration.getPeers(id).stream()
+            .sorted(Comparator.comparingInt(NodeDefinition::getId))
+            .map(definition -> peers.computeIfAbsent(definition, this::createPeer))
+            .toList();
+    return new PeerGroup(
+        loop,
+        configuration.getOrganizationName(id),
+        members,
+        RootWindows.computeMaxWindowMs(configuration),
+        random,
+        peer -> peer.sendProbe(height, configuration.getNumber()));
+  }
+
+  private Peer createPeer(NodeDefinition definition) {
+    boolean isOwn = definition.getOrganizationId() == organizationId;
+    return new Peer(loop, connector, definition, new Dispatcher(isOwn));
+  }
+
+  private final class Dispatcher implements Peer.Listener {
+    private final boolean isOwn;
+
+    Dispatcher(boolean isOwn) {
+      this.isOwn = isOwn;
+    }
+
+    @Override
+    public void onMessage(Peer peer, SessionResponse response) {
+      if (isOwn) {
+        if (response.getHeight() > height) {
+          height = response.getHeight();
+          reportedConfigurationNumber = response.getConfigurationNumber();
+          heightAdvanceTimeMs = loop.getTimeMs();
+        }
+        ownPeerListeners.forEach(listener -> listener.onMessage(peer, response));
+      }
+      peerListeners.forEach(listener -> listener.onMessage(peer, response));
+    }
+
+    @Override
+    public void onDisconnect(Peer peer) {
+      if (isOwn) {
+        ownPeerListeners.forEach(listener -> listener.onDisconnect(peer));
+      }
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package org.wuhollow.client.internal.submission;
+
+import com.google.protobuf.ByteString;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.GuardRules;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.transaction.Authorization;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.protocol.SignedProposal;
+
+/** One transaction of an operation, with the result that the client's own organization endorsed. */
+final class Attempt {
+  final OpenOperation operation;
+  final SaltedProposal proposal;
+  final ByteString resultBytes;
+  final TransactionResult result;
+  final Hash leafHash;
+
+  /**
+   * While the attempt is pending: the bundle that is resubmitted for it, or for its cancellation.
+   */
+  @Nullable PendingBundle bundle;
+
+  boolean isAwaitingCancellationEndorsement;
+
+  private @Nullable SignedProposal endorsementMessage;
+
+  /** Throws {@link MalformedDataException} if {@code resultBytes} is not a result. */
+  Attempt(OpenOperation operation, SaltedProposal proposal, ByteString resultBytes) {
+    this(
+        operation,
+        proposal,
+        resultBytes,
+        TransactionResult.decode(proposal.content(), resultBytes));
+  }
+
+  private Attempt(
+      OpenOperation operation,
+      SaltedProposal proposal,
+      ByteString resultBytes,
+      TransactionResult result) {
+    this.operation = operation;
+    this.proposal = proposal;
+    this.resultBytes = resultBytes;
+    this.result = result;
+    this.leafHash = proposal.computeLeafHash(resultBytes);
+  }
+
+  /**
+   * Returns the entry with the same ID and empty result bytes. The identity signs it directly,
+   * since one bundle cancels the transactions of several sessions.
+   */
+  Attempt createCancellation(Hash networkId) {
+    SigningKey identityKey = operation.getCall().identity().signingKey();
+    SaltedProposal signed =
+        SaltedProposal.create(proposal.content(), proposal.salt(), networkId, identityKey, null);
+    return new Attempt(operation, signed, ByteString.EMPTY, result);
+  }
+
+  /** Returns the proposal as other organizations get it. */
+  SignedProposal getEndorsementMessage() {
+    if (endorsementMessage == null) {
+      endorsementMessage =
+          proposal.createMessage().setExpectedLeafHash(leafHash.toByteString()).build();
+    }
+    return endorsementMessage;
+  }
+
+  /** Returns a height from which another peer can be expected to compute the same result. */
+  long getReadHeight(long executionHeight) {
+    if (!result.ranges().isEmpty()) {
+      return executionHeight;
+    }
+    long version = Math.max(Versions.INITIAL, result.identityVersion());
+    if (proposal.authorization() instanceof Authorization.RecordedDelegation(long position)) {
+      version = Math.max(version, position);
+    }
+    for (KeyEntry entry : result.keys()) {
+      version = Math.max(version, entry.readVersion());
+    }
+    return Math.min(executionHeight, Versions.getHeight(version));
+  }
+
+  /** Returns whether the organization's endorser tracks claims on a key that passes the filter. */
+  boolean hasArbitratedKey(
+      NetworkConfiguration configuration, int organizationId, Predicate<KeyEntry> filter) {
+    GuardRules rules = configuration.getGuardRules(operation.getCall().contractId());
+    for (KeyEntry entry : result.keys()) {
+      if (filter.test(entry) && rules.findArbiter(entry.stateKey()) == organizationId) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean isPending() {
+    return bundle != null;
+  }
+}

@@ -1,0 +1,108 @@
+package org.wuhollow.client.internal.submission;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.internal.routing.Peer;
+import org.wuhollow.client.internal.routing.PeerCall;
+import org.wuhollow.client.internal.routing.PeerGroup;
+import org.wuhollow.client.internal.routing.RetryingCall;
+import org.wuhollow.client.internal.routing.Topology;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.protocol.EndorseRequest;
+import org.wuhollow.protocol.EndorseResponse;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+
+/**
+ * Has the client's own organization endorse the cancellation of transaction IDs, and submits that
+ * as a bundle. It leaves their references free.
+ */
+final class CancellationCall extends RetryingCall {
+  private static final long REFUSAL_DELAY_MS = 2_000;
+
+  private final BundleSubmitter submitter;
+  private final Topology topology;
+  // Maps each cancellation that lacks an endorsement to the attempt that it cancels.
+  private final Map<Attempt, Attempt> attemptsByCancellation = new LinkedHashMap<>();
+  private @Nullable EndorsedSet endorsedSet;
+
+  CancellationCall(BundleSubmitter submitter, List<Attempt> attempts) {
+    super(submitter.topology.getLoop());
+    this.submitter = submitter;
+    this.topology = submitter.topology;
+    Hash networkId = topology.getConfiguration().getNetworkId();
+    for (Attempt attempt : attempts) {
+      if (!attempt.isAwaitingCancellationEndorsement) {
+        attempt.isAwaitingCancellationEndorsement = true;
+        attemptsByCancellation.put(attempt.createCancellation(networkId), attempt);
+      }
+    }
+  }
+
+  @Override
+  protected @Nullable SessionRequest createRequest() {
+    attemptsByCancellation.values().removeIf(attempt -> !attempt.isPending());
+    if (attemptsByCancellation.isEmpty()) {
+      return null;
+    }
+    EndorseRequest.Builder request = EndorseRequest.newBuilder();
+    for (Attempt cancellation : attemptsByCancellation.keySet()) {
+      request.addProposals(cancellation.proposal.createMessage().setIsCancellation(true));
+    }
+    return topology.createRequest().setEndorse(request).build();
+  }
+
+  @Override
+  protected PeerCall.Route createRoute() {
+    PeerGroup group = topology.getOwnGroup();
+    return new PeerCall.Route(group, group.getEndorsementLatency(), 0);
+  }
+
+  @Override
+  public boolean isValid(Peer peer, SessionResponse response) {
+    EndorseResponse endorse = response.getEndorse();
+    List<Attempt> cancellations = List.copyOf(attemptsByCancellation.keySet());
+    if (endorse.getOutcomesCount() != cancellations.size()) {
+      return false;
+    }
+    List<Attempt> endorsed =
+        IntStream.range(0, cancellations.size())
+            .filter(index -> !endorse.getOutcomes(index).hasFailure())
+            .mapToObj(cancellations::get)
+            .toList();
+    endorsedSet = new EndorsedSet(topology.getConfiguration(), endorsed, null);
+    return endorsed.isEmpty()
+        || endorsedSet.addEndorsement(
+            peer, endorse.getRootSignature(), endorsedSet.getAllIndexes());
+  }
+
+  @Override
+  public void onSuccess(Peer peer, SessionResponse response) {
+    EndorsedSet endorsed = Objects.requireNonNull(endorsedSet);
+    List<Attempt> pendingAttempts = new ArrayList<>();
+    BitSet indexes = new BitSet();
+    for (int index = 0; index < endorsed.getSize(); index++) {
+      Attempt attempt = attemptsByCancellation.remove(endorsed.getAttempt(index));
+      if (attempt != null && attempt.isPending()) {
+        attempt.isAwaitingCancellationEndorsement = false;
+        pendingAttempts.add(attempt);
+        indexes.set(index);
+      }
+    }
+    if (!indexes.isEmpty()) {
+      long configurationNumber = topology.getConfiguration().getNumber();
+      new PendingBundle(
+              submitter, endorsed.encodeBundle(indexes), pendingAttempts, configurationNumber)
+          .submit();
+    }
+    if (!attemptsByCancellation.isEmpty()) {
+      topology.getLoop().schedule(REFUSAL_DELAY_MS, this::start);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package org.wuhollow.client.internal.submission;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.internal.routing.Peer;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Endorsement;
+import org.wuhollow.core.transaction.EndorsementVerifier;
+import org.wuhollow.core.transaction.SessionSignature;
+import org.wuhollow.protocol.EndorseRequest;
+import org.wuhollow.protocol.RootSignature;
+
+/**
+ * The attempts of one round and the endorsements collected for them. Any subset can become a
+ * bundle, in which the other attempts appear as bare hashes.
+ */
+final class EndorsedSet {
+  // Shared, because clients in one JVM receive the same roots.
+  private static final EndorsementVerifier VERIFIER = new EndorsementVerifier();
+  // Upper bounds, with the longest length prefixes and Merkle path.
+  private static final int HASH_ENTRY_BYTES = 3 + Hash.BYTES;
+  private static final int TRANSACTION_OVERHEAD_BYTES = 104;
+  private static final int ENDORSEMENT_BYTES = 600;
+  private static final int FRAMING_BYTES = 128;
+
+  private final NetworkConfiguration configuration;
+  private final List<Attempt> attempts;
+  private final @Nullable RoundSession session;
+  private final List<Hash> leafHashes;
+  private final List<Endorsement> endorsements = new ArrayList<>();
+
+  EndorsedSet(
+      NetworkConfiguration configuration, List<Attempt> attempts, @Nullable RoundSession session) {
+    this.configuration = configuration;
+    this.attempts = attempts;
+    this.session = session;
+    this.leafHashes = attempts.stream().map(attempt -> attempt.leafHash).toList();
+  }
+
+  int getSize() {
+    return attempts.size();
+  }
+
+  BitSet getAllIndexes() {
+    BitSet indexes = new BitSet(attempts.size());
+    indexes.set(0, attempts.size());
+    return indexes;
+  }
+
+  Attempt getAttempt(int index) {
+    return attempts.get(index);
+  }
+
+  List<Attempt> getAttempts(BitSet indexes) {
+    return indexes.stream().mapToObj(attempts::get).toList();
+  }
+
+  /** Asks another organization to endorse the results at {@code indexes}. */
+  EndorseRequest createRequest(BitSet indexes) {
+    List<Attempt> subset = getAttempts(indexes);
+    EndorseRequest.Builder request = EndorseRequest.newBuilder();
+    subset.forEach(attempt -> request.addProposals(attempt.getEndorsementMessage()));
+    if (session != null) {
+      request.setSession(session.retainAttempts(subset).encode());
+    }
+    return request.build();
+  }
+
+  /**
+   * Returns false, and adds nothing, unless {@code peer} signed the attempts in {@code subset}. One
+   * bad signature would void the whole bundle.
+   */
+  boolean addEndorsement(Peer peer, RootSignature rootSignature, BitSet subset) {
+    Hash sessionDigest = session == null ? null : session.digest();
+    try {
+      Endorsement endorsement = Endorsement.fromRootSignature(rootSignature, subset);
+      return endorsement.peerId() == peer.getDefinition().getId()
+          && VERIFIER.verify(configuration, endorsement, sessionDigest, leafHashes)
+          && endorsements.add(endorsement);
+    } catch (MalformedDataException e) {
+      return false;
+    }
+  }
+
+  /** Returns the leading {@code indexes} that fit in a bundle: at least one. */
+  BitSet selectFittingPrefix(BitSet indexes) {
+    long hashCount = attempts.size() + (session == null ? 0L : session.signedIds().size());
+    long byteCount =
+        FRAMING_BYTES
+            + HASH_ENTRY_BYTES * hashCount
+            + (long) endorsements.size() * (ENDORSEMENT_BYTES + attempts.size() / 8);
+    BitSet prefix = new BitSet(attempts.size());
+    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+      Attempt attempt = attempts.get(index);
+      byteCount +=
+          TRANSACTION_OVERHEAD_BYTES
+              + (long) attempt.proposal.bytes().size()
+              + attempt.resultBytes.size();
+      if (byteCount > configuration.getLimits().getMaxBundleBytes() && !prefix.isEmpty()) {
+        break;
+      }
+      prefix.set(index);
+    }
+    return prefix;
+  }
+
+  /** Encodes a bundle that discloses the salts of exactly the attempts at {@code indexes}. */
+  ByteString encodeBundle(BitSet indexes) {
+    List<BundleEntry> entries = new ArrayList<>(attempts.size());
+    for (int index = 0; index < attempts.size(); index++) {
+      Attempt attempt = attempts.get(index);
+      entries.add(
+          indexes.get(index)
+              ? attempt.proposal.createEntry(attempt.resultBytes)
+              : new BundleEntry.BareHash(attempt.leafHash));
+    }
+    List<Endorsement> relevantEndorsements =
+        endorsements.stream()
+            .filter(endorsement -> endorsement.subset().intersects(indexes))
+            .toList();
+    SessionSignature signature =
+        session == null ? null : session.retainAttempts(getAttempts(indexes));
+    return new Bundle(entries, relevantEndorsements, signature).encode();
+  }
+}

@@ -1,0 +1,331 @@
+package org.wuhollow.client.internal.submission;
+
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.OperationTrace.Event;
+import org.wuhollow.client.OperationTrace.Stage;
+import org.wuhollow.client.internal.routing.Failures;
+import org.wuhollow.client.internal.routing.Peer;
+import org.wuhollow.client.internal.routing.PeerCall;
+import org.wuhollow.client.internal.routing.PeerGroup;
+import org.wuhollow.client.internal.routing.Topology;
+import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.transaction.Authorization;
+import org.wuhollow.protocol.EndorseRequest;
+import org.wuhollow.protocol.EndorseResponse;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.ProposalOutcome;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+
+/**
+ * Collects other organizations' endorsements with one request each, and submits the attempts as
+ * they become complete. Complete attempts wait only briefly for the rest, so a slow organization
+ * delays only the operations that need it.
+ */
+final class EndorsementCollector {
+  // Covers the difference between the nearest and the farthest site.
+  private static final long MIN_STRAGGLER_WAIT_MS = 100;
+  private static final long MAX_STRAGGLER_WAIT_MS = 500;
+  // Bare hashes stay in the ledger, at 33 bytes each. Past this, executing again is cheaper.
+  private static final int FREE_BARE_HASH_COUNT = 16;
+  private static final int MAX_BARE_HASHES_PER_TRANSACTION = 4;
+
+  private final EventLoop loop;
+  private final Topology topology;
+  private final NetworkConfiguration configuration;
+  private final RoundContext context;
+  private final RoundListener listener;
+  private final EndorsedSet endorsedSet;
+  private final OrganizationSet requiredInBundle;
+  private final long startTimeMs;
+  // An attempt moves from incomplete to complete, or leaves both for good.
+  private final BitSet incomplete = new BitSet();
+  private final BitSet complete = new BitSet();
+  private final int[] missingEndorsementCounts;
+  private final Map<Integer, OrganizationRequest> openRequests = new LinkedHashMap<>();
+  private EventLoop.@Nullable Timer stragglerTimer;
+
+  EndorsementCollector(
+      RoundContext context, NetworkConfiguration configuration, EndorsedSet endorsedSet) {
+    this.topology = context.topology();
+    this.loop = topology.getLoop();
+    this.context = context;
+    this.configuration = configuration;
+    this.listener = context.listener();
+    this.endorsedSet = endorsedSet;
+    this.startTimeMs = loop.getTimeMs();
+    this.missingEndorsementCounts = new int[endorsedSet.getSize()];
+    OrganizationSet required = OrganizationSet.EMPTY;
+    for (int index = 0; index < endorsedSet.getSize(); index++) {
+      required = required.union(endorsedSet.getAttempt(index).result.requiredOrganizations());
+    }
+    this.requiredInBundle = required;
+  }
+
+  /** Asks for the results that the client's own peer computed at {@code executionHeight}. */
+  void start(long executionHeight) {
+    WitnessSelector selector = new WitnessSelector(topology, configuration, requiredInBundle);
+    for (int index = 0; index < endorsedSet.getSize(); index++) {
+      Attempt attempt = endorsedSet.getAttempt(index);
+      WitnessSelector.Endorsers endorsers = selector.selectEndorsers(attempt, 0);
+      if (endorsers.overload() != null) {
+        listener.retry(attempt.operation, endorsers.overload());
+        continue;
+      }
+      for (int id : endorsers.foreignIds()) {
+        openRequests
+            .computeIfAbsent(id, key -> new OrganizationRequest(key, executionHeight))
+            .indexes
+            .set(index);
+      }
+      missingEndorsementCounts[index] = endorsers.foreignIds().size();
+      boolean isComplete = missingEndorsementCounts[index] == 0;
+      (isComplete ? complete : incomplete).set(index);
+      getTrace(index).enterStage(isComplete ? Stage.STRAGGLERS : Stage.ENDORSEMENT, startTimeMs);
+    }
+    openRequests.values().forEach(OrganizationRequest::send);
+    advance();
+  }
+
+  private TraceRecorder getTrace(int index) {
+    return endorsedSet.getAttempt(index).operation.getTrace();
+  }
+
+  private void advance() {
+    openRequests.values().removeIf(OrganizationRequest::cancelIfUnneeded);
+    if (complete.isEmpty()) {
+      return;
+    }
+    if (openRequests.values().stream().noneMatch(OrganizationRequest::isWorthWaitingFor)) {
+      submitComplete();
+    } else if (stragglerTimer == null) {
+      long elapsedMs = loop.getTimeMs() - startTimeMs;
+      stragglerTimer =
+          loop.schedule(
+              Math.clamp(elapsedMs, MIN_STRAGGLER_WAIT_MS, MAX_STRAGGLER_WAIT_MS),
+              this::submitComplete);
+    }
+  }
+
+  private void submitComplete() {
+    if (stragglerTimer != null) {
+      stragglerTimer.cancel();
+      stragglerTimer = null;
+    }
+    // An operation that has timed out was reported as unable to commit, so its salt must stay
+    // secret.
+    for (int index : complete.stream().toArray()) {
+      complete.set(index, !endorsedSet.getAttempt(index).operation.isDone());
+    }
+    while (!complete.isEmpty()) {
+      BitSet indexes = endorsedSet.selectFittingPrefix(complete);
+      complete.andNot(indexes);
+      List<Attempt> attempts = endorsedSet.getAttempts(indexes);
+      int bareHashCount = endorsedSet.getSize() - attempts.size();
+      if (bareHashCount
+          > FREE_BARE_HASH_COUNT + MAX_BARE_HASHES_PER_TRANSACTION * attempts.size()) {
+        listener.regroup(attempts.stream().map(attempt -> attempt.operation).toList(), 0);
+      } else {
+        listener.submitBundle(endorsedSet, indexes, configuration.getNumber());
+      }
+    }
+  }
+
+  private void dropAttempt(int index, RetryCause cause) {
+    if (incomplete.get(index)) {
+      incomplete.clear(index);
+      listener.retry(endorsedSet.getAttempt(index).operation, cause);
+    }
+  }
+
+  /** The request to one organization. */
+  private final class OrganizationRequest implements PeerCall.Listener {
+    private final int organizationId;
+    private final long executionHeight;
+    private final PeerGroup group;
+    private final BitSet indexes = new BitSet();
+    private @Nullable PeerCall call;
+    private int startInFlightCount;
+
+    OrganizationRequest(int organizationId, long executionHeight) {
+      this.organizationId = organizationId;
+      this.executionHeight = executionHeight;
+      this.group = topology.getGroup(organizationId);
+    }
+
+    void send() {
+      // Waiting for executionHeight would add the lag of the slowest endorser to every bundle.
+      long minHeight = Math.max(0, executionHeight - topology.getMaxEndorserLag());
+      boolean needsClaims = false;
+      for (Attempt attempt : endorsedSet.getAttempts(indexes)) {
+        boolean hasConflicted = attempt.operation.hasConflicted();
+        minHeight =
+            Math.max(
+                minHeight,
+                hasConflicted ? executionHeight : attempt.getReadHeight(executionHeight));
+        needsClaims =
+            needsClaims
+                || attempt.hasArbitratedKey(
+                    configuration,
+                    organizationId,
+                    entry -> hasConflicted || (!entry.isRead() && group.hasExactReaders()));
+      }
+      EndorseRequest request = endorsedSet.createRequest(indexes);
+      group.getEndorsementLimit().setClientCount(context.advice().getClientCount());
+      startInFlightCount = group.getEndorsementLimit().acquire(indexes.cardinality());
+      call =
+          PeerCall.start(
+              loop,
+              group
+                  .createEndorsementRoute(needsClaims, true)
+                  .withInstalledContract(
+                      endorsedSet.getAttempt(0).operation.getCall().isInstalled(configuration)),
+              SessionRequest.newBuilder().setMinHeight(minHeight).setEndorse(request).build(),
+              this);
+      traceCall();
+    }
+
+    private void traceCall() {
+      for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+        if (call != null && incomplete.get(index)) {
+          getTrace(index).setPeer(call.getFirstPeerName());
+        }
+      }
+    }
+
+    private void closeRequest() {
+      openRequests.remove(organizationId);
+      group.getEndorsementLimit().release(indexes.cardinality());
+      traceCall();
+      int hedgeCount = call == null ? 0 : call.getHedgeCount();
+      if (hedgeCount > 0) {
+        indexes.stream().forEach(index -> getTrace(index).countEvents(Event.HEDGE, hedgeCount));
+      }
+    }
+
+    boolean cancelIfUnneeded() {
+      boolean isUnneeded = !indexes.intersects(incomplete);
+      if (isUnneeded && call != null) {
+        call.cancel();
+        group.getEndorsementLimit().release(indexes.cardinality());
+      }
+      return isUnneeded;
+    }
+
+    boolean isWorthWaitingFor() {
+      return group.checkAvailability() && !group.isMuchSlowerThan(topology.getOwnGroup());
+    }
+
+    @Override
+    public boolean isValid(Peer peer, SessionResponse response) {
+      EndorseResponse endorse = response.getEndorse();
+      if (endorse.getOutcomesCount() != indexes.cardinality()) {
+        return false;
+      }
+      BitSet subset = new BitSet();
+      int position = 0;
+      for (int index : indexes.stream().toArray()) {
+        subset.set(index, !endorse.getOutcomes(position++).hasFailure());
+      }
+      return subset.isEmpty()
+          || endorsedSet.addEndorsement(peer, endorse.getRootSignature(), subset);
+    }
+
+    @Override
+    public void onSuccess(Peer peer, SessionResponse response) {
+      closeRequest();
+      long nowMs = loop.getTimeMs();
+      group
+          .getEndorsementLimit()
+          .recordCompletions(indexes.cardinality(), startInFlightCount, nowMs - startTimeMs, nowMs);
+      int refusalCount = 0;
+      int position = 0;
+      for (int index : indexes.stream().toArray()) {
+        ProposalOutcome outcome = response.getEndorse().getOutcomes(position++);
+        if (outcome.hasFailure()) {
+          Attempt attempt = endorsedSet.getAttempt(index);
+          RetryCause cause =
+              interpretRefusal(attempt, peer, outcome.getFailure(), response.getHeight());
+          refusalCount += cause.kind() == RetryCause.Kind.KEY_BUSY ? 0 : 1;
+          dropAttempt(index, cause);
+        } else if (--missingEndorsementCounts[index] == 0 && incomplete.get(index)) {
+          incomplete.clear(index);
+          complete.set(index);
+          getTrace(index).enterStage(Stage.STRAGGLERS, nowMs);
+        }
+      }
+      group.recordEndorsements(indexes.cardinality(), refusalCount);
+      advance();
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+      closeRequest();
+      RetryCause cause = RetryCause.fromPeerFailure(failure, organizationId, group);
+      group.recordEndorsements(indexes.cardinality(), indexes.cardinality());
+      replaceAsWitness(cause);
+      indexes.stream().forEach(index -> dropAttempt(index, cause));
+      advance();
+    }
+
+    @Override
+    public void onSlow() {
+      RetryCause cause = RetryCause.fromSilence(organizationId, group);
+      replaceAsWitness(cause);
+      for (int index : indexes.stream().filter(incomplete::get).toArray()) {
+        listener.onDelay(endorsedSet.getAttempt(index).operation, cause);
+      }
+      traceCall();
+      advance();
+    }
+
+    /** A bundle holds one endorsement per peer, so another witness needs another round. */
+    private void replaceAsWitness(RetryCause cause) {
+      WitnessSelector selector = new WitnessSelector(topology, configuration, requiredInBundle);
+      for (int index : indexes.stream().filter(incomplete::get).toArray()) {
+        List<Integer> ids =
+            selector.selectEndorsers(endorsedSet.getAttempt(index), organizationId).foreignIds();
+        if (!ids.contains(organizationId)
+            && ids.stream().allMatch(id -> topology.getGroup(id).checkAvailability())) {
+          dropAttempt(index, cause.toReroute());
+        }
+      }
+    }
+
+    /** Another organization's refusal is never final: it may be ahead, or it may lie. */
+    private RetryCause interpretRefusal(Attempt attempt, Peer peer, Failure failure, long height) {
+      String message =
+          "organization " + group.getName() + " did not endorse: " + failure.getMessage();
+      Authorization authorization = attempt.proposal.authorization();
+      if (failure.getCode() == Failure.Code.UNAUTHORIZED && authorization.isDelegated()) {
+        context
+            .delegations()
+            .recordForeignRefusal(attempt.operation.getCall().identity(), authorization);
+        return new RetryCause(RetryCause.Kind.DELEGATION_REFUSED, message, organizationId);
+      }
+      if (Failures.isPeerFault(failure)) {
+        peer.recordFailure();
+        RetryCause cause = RetryCause.fromPeerFailure(failure, organizationId, group);
+        return group.checkAvailability() ? cause.toReroute() : cause;
+      }
+      if (failure.getCode() == Failure.Code.RESULT_MISMATCH && height == executionHeight) {
+        // Equal states gave different results, so ask another of its peers next time.
+        peer.recordFailure();
+      }
+      // A mere witness has no key to give a turn on.
+      boolean isInvolved =
+          attempt.result.requiredOrganizations().contains(organizationId)
+              || attempt.hasArbitratedKey(configuration, organizationId, entry -> true);
+      return isInvolved
+          ? RetryCause.createConflict(
+              failure.getCode(), message, organizationId, attempt.proposal.transactionId())
+          : new RetryCause(RetryCause.Kind.CONFLICT, message, organizationId);
+    }
+  }
+}

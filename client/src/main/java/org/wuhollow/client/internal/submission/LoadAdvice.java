@@ -1,0 +1,44 @@
+package org.wuhollow.client.internal.submission;
+
+import org.wuhollow.client.internal.admission.GradientLimit;
+import org.wuhollow.client.internal.routing.Peer;
+import org.wuhollow.protocol.LoadReport;
+import org.wuhollow.protocol.SessionResponse;
+
+/** Derives the bundling window and the target delay from the reports of the client's own peers. */
+final class LoadAdvice implements Peer.Listener {
+  private static final long MAX_UNADVISED_WINDOW_MS = 20;
+  private static final long MAX_WINDOW_MS = 300;
+  private static final int OPERATIONS_PER_WINDOW_MS = 2;
+
+  /** At a latency of 0.5 s, a window that yields 64 operations. Larger bundles save little. */
+  private static final long MAX_WINDOW_MS_TIMES_IN_FLIGHT = 32_000;
+
+  private LoadReport report = LoadReport.getDefaultInstance();
+
+  @Override
+  public void onMessage(Peer peer, SessionResponse response) {
+    if (response.hasLoad()) {
+      report = response.getLoad();
+    }
+  }
+
+  /** Returns 0 for a caller that waits for each result, since no other operation would join. */
+  long computeWindowMs(int activeCount) {
+    if (activeCount <= 1) {
+      return 0;
+    }
+    long maxAdvisedMs = Math.min(MAX_WINDOW_MS, MAX_WINDOW_MS_TIMES_IN_FLIGHT / activeCount);
+    return Math.max(
+        Math.min(MAX_UNADVISED_WINDOW_MS, activeCount / OPERATIONS_PER_WINDOW_MS),
+        Math.min(report.getBundlingWindowMs(), maxAdvisedMs));
+  }
+
+  int getClientCount() {
+    return report.getSessionCount();
+  }
+
+  long getTargetDelayMs() {
+    return GradientLimit.computeTargetMs(report.getEqualShareDeficitPercent());
+  }
+}

@@ -1,0 +1,42 @@
+package org.wuhollow.client.internal.submission;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.client.AttemptListener;
+
+/**
+ * What the stages of the pipeline may read of an operation. They report to {@link
+ * OperationCoordinator}, which alone changes it.
+ */
+interface OpenOperation {
+  OperationRequest getRequest();
+
+  default ContractCall getCall() {
+    return getRequest().call();
+  }
+
+  TraceRecorder getTrace();
+
+  /** Returns true once nothing more may be signed or submitted for the operation. */
+  boolean isDone();
+
+  boolean hasConflicted();
+
+  /** Returns whether an endorser has refused a delegation for this operation. */
+  boolean needsDirectSignature();
+
+  /** Returns whether another call could hold or still take the operation's reference. */
+  boolean needsRejectionRecord();
+
+  /** Returns the organizations that have not endorsed an attempt, the most recent one last. */
+  List<Integer> getRefusingOrganizationIds();
+
+  default void notifyListener(Consumer<AttemptListener> notification) {
+    try {
+      notification.accept(getRequest().listener());
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(OpenOperation.class).error("An AttemptListener failed", e);
+    }
+  }
+}

@@ -1,0 +1,429 @@
+package org.wuhollow.client.internal.submission;
+
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.AttemptListener;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.OperationTrace;
+import org.wuhollow.client.OperationTrace.Stage;
+import org.wuhollow.client.Outcome;
+import org.wuhollow.client.internal.GeneratedReference;
+import org.wuhollow.client.internal.admission.AdmissionQueue;
+import org.wuhollow.client.internal.admission.GradientLimit;
+import org.wuhollow.client.internal.routing.ConfigurationFollower;
+import org.wuhollow.client.internal.routing.HeightWaiter;
+import org.wuhollow.client.internal.routing.Topology;
+import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.client.internal.runtime.TimerWheel;
+import org.wuhollow.client.internal.submission.OperationState.Event;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.transaction.Authorization;
+import org.wuhollow.core.transaction.FlagDescriber;
+import org.wuhollow.core.transaction.ValidityFlags;
+import org.wuhollow.protocol.TransactionStatus;
+import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.transport.BatchingWindow;
+
+/**
+ * Drives each operation through its {@link OperationState}s, and is the only class that changes
+ * one. All methods run on the event loop.
+ */
+public final class OperationCoordinator {
+  private static final long CANCELLATION_WAIT_MS = 3_000;
+  private static final long UNRESOLVED_TRACKING_MS = 240_000;
+  private static final int MAX_PENDING_TRANSACTION_COUNT = 131_072;
+  private static final int MAX_WINDOW_SIZE = 1_000;
+  private static final Duration RETRY_WINDOW = Duration.ofMillis(10);
+  private static final RetryCause NO_RESPONSE =
+      new RetryCause(RetryCause.Kind.UNAVAILABLE, "no peer has answered", 0);
+
+  private final EventLoop loop;
+  private final Topology topology;
+  private final TimerWheel timeouts;
+  private final GradientLimit limit = new GradientLimit();
+  private final AdmissionQueue<MutableOperation> admission;
+  private final RetryScheduler retryScheduler;
+  private final StatusTracker tracker;
+  private final BundleSubmitter submitter;
+  private final BatchingWindow<OpenOperation> executionWindow;
+  private final BatchingWindow<OpenOperation> retryWindow;
+  private final BatchingWindow<Attempt> cancellationWindow;
+  private final LoadAdvice advice = new LoadAdvice();
+  private final RoundContext context;
+  private final Set<MutableOperation> openOperations = new LinkedHashSet<>();
+  private int endorsingCount;
+  private long windowMs;
+
+  public OperationCoordinator(
+      Topology topology,
+      ConfigurationFollower follower,
+      HeightWaiter heightWaiter,
+      RandomGenerator random) {
+    this.loop = topology.getLoop();
+    this.topology = topology;
+    this.timeouts = new TimerWheel(loop);
+    this.executionWindow = loop.createWindow(MAX_WINDOW_SIZE, batch -> startRounds(batch, 0));
+    this.retryWindow = loop.createWindow(MAX_WINDOW_SIZE, batch -> startRounds(batch, 0));
+    this.cancellationWindow = loop.createWindow(MAX_WINDOW_SIZE, this::startCancellations);
+    this.admission = new AdmissionQueue<>(loop, limit, this::admitOperation, this::refuseOperation);
+    this.retryScheduler = new RetryScheduler(topology, heightWaiter, random);
+    this.tracker = new StatusTracker(topology, this::handleVerdict);
+    this.submitter = new BundleSubmitter(topology, tracker, random);
+    this.context =
+        new RoundContext(topology, follower, advice, new Delegations(topology), new Listener());
+    retryWindow.setInterval(RETRY_WINDOW);
+    cancellationWindow.setInterval(RETRY_WINDOW);
+    topology.addOwnPeerListener(tracker);
+    topology.addOwnPeerListener(advice);
+  }
+
+  /** Calls the request's outcome consumer exactly once. */
+  public void startOperation(OperationRequest request) {
+    MutableOperation operation = new MutableOperation(request);
+    openOperations.add(operation);
+    if (tracker.getPendingCount() >= MAX_PENDING_TRANSACTION_COUNT) {
+      refuseOperation(operation);
+      return;
+    }
+    operation.timer =
+        timeouts.scheduleAt(
+            request.startTimeMs() + request.timeoutMs(), () -> handleTimeout(operation));
+    admission.addItem(operation);
+  }
+
+  public void close() {
+    String message = "the client was closed";
+    for (MutableOperation operation : List.copyOf(openOperations)) {
+      if (operation.state.canCommit()) {
+        reportUnresolved(operation, message);
+      } else {
+        reportOutcome(
+            operation, new Outcome.Refused(ErrorCode.CLOSED, message, operation.orderedCount));
+      }
+    }
+  }
+
+  /** The only assignment of an operation's state. */
+  private void applyEvent(MutableOperation operation, Event event) {
+    OperationState previous = operation.state;
+    OperationState next = previous.findSuccessor(event);
+    if (next == null) {
+      throw new IllegalStateException("event " + event + " is illegal in state " + previous);
+    }
+    operation.state = next;
+    endorsingCount +=
+        Boolean.compare(next == OperationState.ENDORSING, previous == OperationState.ENDORSING);
+    if (next.isInFlight() && !previous.isInFlight()) {
+      operation.startInFlightCount = limit.acquire(1);
+      operation.inFlightMs -= loop.getTimeMs();
+    } else if (previous.isInFlight() && !next.isInFlight()) {
+      long nowMs = loop.getTimeMs();
+      limit.release(1);
+      operation.inFlightMs += nowMs;
+      if (event == Event.VERDICT) {
+        limit.recordCompletions(1, operation.startInFlightCount, operation.inFlightMs, nowMs);
+      }
+    }
+    // An operation that other organizations endorse will be in flight again shortly.
+    if (!next.isInFlight() && next != OperationState.ENDORSING) {
+      admission.serveWaiters();
+    }
+  }
+
+  private void beginAttempt(MutableOperation operation) {
+    operation.inFlightMs = 0;
+    applyEvent(operation, Event.ADMIT);
+  }
+
+  private void admitOperation(MutableOperation operation) {
+    if (operation.isDone()) {
+      return;
+    }
+    beginAttempt(operation);
+    operation.trace.enterStage(Stage.BUNDLING, loop.getTimeMs());
+    long nextWindowMs = advice.computeWindowMs(limit.getInFlightCount() + endorsingCount);
+    if (nextWindowMs != windowMs) {
+      windowMs = nextWindowMs;
+      executionWindow.setInterval(Duration.ofMillis(windowMs));
+    }
+    // An endorser keeps a key's turn only briefly.
+    boolean isRetry =
+        !operation.lastCause.equals(NO_RESPONSE) && windowMs > RETRY_WINDOW.toMillis();
+    (isRetry ? retryWindow : executionWindow).add(operation);
+  }
+
+  private void refuseOperation(MutableOperation operation) {
+    if (!operation.isDone()) {
+      String message = "not settled: the network is overloaded, and the client's limit is reached";
+      reportOutcome(operation, new Outcome.Refused(ErrorCode.OVERLOADED, message, 0));
+    }
+  }
+
+  private void startRounds(List<OpenOperation> operations, int peerIndex) {
+    NetworkConfiguration configuration = topology.getConfiguration();
+    limit.setClientCount(advice.getClientCount());
+    limit.setTargetMs(
+        advice.getTargetDelayMs() + windowMs + configuration.getLimits().getBlockTimeoutMs());
+    List<OpenOperation> open = operations.stream().filter(item -> !item.isDone()).toList();
+    open.forEach(operation -> applyEvent((MutableOperation) operation, Event.EXECUTE));
+    for (List<OpenOperation> runtimeGroup :
+        ContractCall.groupByRuntime(open, OpenOperation::getCall, configuration)) {
+      for (List<OpenOperation> group :
+          ContractCall.groupByBundle(runtimeGroup, OpenOperation::getCall, configuration)) {
+        new ExecutionRound(context, group, peerIndex).start();
+      }
+    }
+  }
+
+  private void startCancellations(List<Attempt> attempts) {
+    ContractCall.groupByBundle(
+            attempts, attempt -> attempt.operation.getCall(), topology.getConfiguration())
+        .forEach(submitter::cancelTransactions);
+  }
+
+  private void handleVerdict(Attempt attempt, TransactionStatus status) {
+    MutableOperation operation = (MutableOperation) attempt.operation;
+    operation.pendingAttempt = null;
+    applyEvent(operation, Event.VERDICT);
+    if (attempt.proposal.authorization() instanceof Authorization.InlineDelegation inline) {
+      context.delegations().recordStatus(operation.getCall().identity(), inline, status);
+    }
+    NetworkConfiguration configuration = topology.getConfiguration();
+    ValidityFlag flag = status.getFlag();
+    if (operation.isDone()) {
+      operation.timer.cancel();
+    } else if (status.getState() == TransactionStatus.State.EXPIRED
+        || flag == ValidityFlag.CANCELLED) {
+      String message = "the orderers did not order the transaction in time";
+      retryOperation(operation, new RetryCause(RetryCause.Kind.REROUTE, message, 0));
+    } else if (flag == ValidityFlag.VALID) {
+      reportOutcome(
+          operation,
+          new Outcome.Committed(
+              attempt.proposal.transactionId(),
+              status.getHeight(),
+              status.getIndex(),
+              attempt.result.returnValue(),
+              operation.orderedCount));
+    } else if (ValidityFlags.takesReference(flag, NetworkConfiguration.RULES_VERSION)) {
+      reportOutcome(
+          operation,
+          Outcomes.createRejection(status, attempt.result, configuration, operation.orderedCount));
+    } else {
+      // Executing again also yields the holder of a used reference, or reports a revocation.
+      String message =
+          FlagDescriber.describe(flag, status.getFlagSubject(), attempt.result, configuration);
+      retryOperation(operation, new RetryCause(RetryCause.Kind.CONFLICT, message, 0));
+    }
+  }
+
+  private void retryOperation(MutableOperation operation, RetryCause cause) {
+    operation.recordRetry(cause, loop.getTimeMs());
+    if (operation.state == OperationState.TIMED_OUT) {
+      reportTimeout(operation);
+    } else if (!retryScheduler.hasBudget(
+        cause, operation.retryCount, operation.orderedCount, operation.request.startTimeMs())) {
+      String reason = "not settled after " + operation.retryCount + " attempts";
+      reportOutcome(operation, cause.toOutcome(reason, operation.orderedCount));
+    } else {
+      retryScheduler.scheduleRetry(
+          operation,
+          cause,
+          operation.retryCount,
+          () -> admitOperation(operation),
+          () -> admission.addToBacklog(operation));
+    }
+  }
+
+  private void handleTimeout(MutableOperation operation) {
+    Attempt attempt = operation.pendingAttempt;
+    if (attempt == null) {
+      admission.removeFromBacklog(operation);
+      reportTimeout(operation);
+      return;
+    }
+    applyEvent(operation, Event.TIMEOUT);
+    cancellationWindow.add(attempt);
+    operation.timer =
+        timeouts.scheduleAt(
+            loop.getTimeMs() + CANCELLATION_WAIT_MS, () -> stopWaiting(operation, attempt));
+  }
+
+  private void stopWaiting(MutableOperation operation, Attempt attempt) {
+    String progress = attempt.bundle == null ? "" : ": " + attempt.bundle.describeProgress();
+    reportUnresolved(
+        operation, "no final status within " + operation.request.timeoutMs() + " ms" + progress);
+    // An idle network never reaches the expiry height, so the cancellation goes on.
+    operation.timer =
+        timeouts.scheduleAt(
+            loop.getTimeMs() + UNRESOLVED_TRACKING_MS, () -> tracker.forget(attempt));
+  }
+
+  private void reportTimeout(MutableOperation operation) {
+    String reason = "not settled within " + operation.request.timeoutMs() + " ms";
+    reportOutcome(operation, operation.lastCause.toOutcome(reason, operation.orderedCount));
+  }
+
+  private void reportUnresolved(MutableOperation operation, String message) {
+    SaltedProposal proposal = Objects.requireNonNull(operation.pendingAttempt).proposal;
+    reportOutcome(
+        operation,
+        new Outcome.Unresolved(
+            proposal.transactionId(),
+            proposal.content().expiryHeight(),
+            message,
+            operation.orderedCount));
+  }
+
+  private void reportOutcome(MutableOperation operation, Outcome outcome) {
+    applyEvent(
+        operation, outcome instanceof Outcome.Unresolved ? Event.REPORT_UNRESOLVED : Event.REPORT);
+    operation.timer.cancel();
+    openOperations.remove(operation);
+    if (!operation.request.listener().equals(AttemptListener.NONE)) {
+      operation.trace.finish(loop.getTimeMs());
+      operation.notifyListener(listener -> listener.onFinish(operation.trace));
+    }
+    operation.request.outcomeConsumer().accept(outcome);
+  }
+
+  private final class Listener implements RoundListener {
+    @Override
+    public void onExecuted(OpenOperation operation) {
+      if (!operation.isDone()) {
+        applyEvent((MutableOperation) operation, Event.ENDORSE);
+      }
+    }
+
+    @Override
+    public void onDelay(OpenOperation operation, RetryCause cause) {
+      ((MutableOperation) operation).lastCause = cause;
+    }
+
+    @Override
+    public void submitBundle(EndorsedSet endorsedSet, BitSet indexes, long configurationNumber) {
+      for (Attempt attempt : endorsedSet.getAttempts(indexes)) {
+        MutableOperation operation = (MutableOperation) attempt.operation;
+        applyEvent(operation, Event.SUBMIT);
+        operation.pendingAttempt = attempt;
+        operation.orderedCount++;
+      }
+      submitter.submitTransactions(endorsedSet, indexes, configurationNumber);
+    }
+
+    @Override
+    public void regroup(List<OpenOperation> operations, int peerIndex) {
+      for (OpenOperation operation : operations) {
+        if (!operation.isDone()) {
+          operation.getTrace().countEvents(OperationTrace.Event.RETRY, 1);
+          applyEvent((MutableOperation) operation, Event.ABANDON);
+          beginAttempt((MutableOperation) operation);
+        }
+      }
+      startRounds(operations, peerIndex);
+    }
+
+    @Override
+    public void retry(OpenOperation operation, RetryCause cause) {
+      if (!operation.isDone()) {
+        applyEvent((MutableOperation) operation, Event.ABANDON);
+        retryOperation((MutableOperation) operation, cause);
+      }
+    }
+
+    @Override
+    public void finish(OpenOperation operation, IntFunction<Outcome> outcomeForAttemptCount) {
+      if (!operation.isDone()) {
+        MutableOperation mutable = (MutableOperation) operation;
+        reportOutcome(mutable, outcomeForAttemptCount.apply(mutable.orderedCount));
+      }
+    }
+  }
+
+  private static final class MutableOperation implements OpenOperation {
+    final OperationRequest request;
+    final TraceRecorder trace;
+    OperationState state = OperationState.IDLE;
+    // Present exactly in the states that can commit.
+    @Nullable Attempt pendingAttempt;
+    // What a timeout without a pending transaction reports.
+    RetryCause lastCause = NO_RESPONSE;
+    EventLoop.Timer timer = EventLoop.Timer.NONE;
+    List<Integer> refusingOrganizationIds = List.of();
+    // The attempt's time in flight so far, minus the time of entry while it is in flight.
+    long inFlightMs;
+    int startInFlightCount;
+    int orderedCount;
+    int retryCount;
+    boolean hasConflicted;
+    boolean needsDirectSignature;
+
+    MutableOperation(OperationRequest request) {
+      this.request = request;
+      this.trace =
+          request.listener().equals(AttemptListener.NONE)
+              ? TraceRecorder.DISABLED
+              : new TraceRecorder(request.startTimeMs());
+    }
+
+    void recordRetry(RetryCause cause, long nowMs) {
+      lastCause = cause;
+      hasConflicted |= cause.isConflict();
+      needsDirectSignature |= cause.kind() == RetryCause.Kind.DELEGATION_REFUSED;
+      trace.enterStage(Stage.BACKOFF, nowMs);
+      trace.countEvents(
+          cause.isConflict() ? OperationTrace.Event.CONFLICT : OperationTrace.Event.RETRY, 1);
+      // Waiting for a key takes no budget: only the timeout bounds it.
+      retryCount += cause.kind() == RetryCause.Kind.KEY_BUSY ? 0 : 1;
+      SequencedSet<Integer> ids = new LinkedHashSet<>(refusingOrganizationIds);
+      ids.addLast(cause.organizationId());
+      refusingOrganizationIds = List.copyOf(ids);
+    }
+
+    @Override
+    public OperationRequest getRequest() {
+      return request;
+    }
+
+    @Override
+    public TraceRecorder getTrace() {
+      return trace;
+    }
+
+    @Override
+    public boolean isDone() {
+      return state == OperationState.DONE;
+    }
+
+    @Override
+    public boolean hasConflicted() {
+      return hasConflicted;
+    }
+
+    @Override
+    public boolean needsDirectSignature() {
+      return needsDirectSignature;
+    }
+
+    @Override
+    public boolean needsRejectionRecord() {
+      GeneratedReference generated = request.generatedReference();
+      boolean isFirstAttempt =
+          generated != null && generated.isSubmittedOnce() && orderedCount == 0;
+      return !isFirstAttempt && !request.call().reference().isEmpty();
+    }
+
+    @Override
+    public List<Integer> getRefusingOrganizationIds() {
+      return refusingOrganizationIds;
+    }
+  }
+}

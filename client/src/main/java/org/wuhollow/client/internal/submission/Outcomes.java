@@ -1,0 +1,60 @@
+package org.wuhollow.client.internal.submission;
+
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.Outcome;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.FlagDescriber;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.TransactionStatus;
+import org.wuhollow.protocol.ValidityFlag;
+
+/** Derives outcomes from the ledger's verdicts, so that the first call and its repeats agree. */
+public final class Outcomes {
+  private Outcomes() {}
+
+  /** Returns the outcome of a call that ended with {@code code} and has no pending transaction. */
+  public static Outcome fromError(ErrorCode code, String message, int orderedAttemptCount) {
+    return switch (code) {
+      case INVALID_REQUEST, UNAUTHORIZED, REFERENCE_REUSED ->
+          new Outcome.Failed(code, message, orderedAttemptCount);
+      default -> new Outcome.Refused(code, message, orderedAttemptCount);
+    };
+  }
+
+  /** Returns the outcome of the transaction that a {@code REFERENCE_COMMITTED} failure names. */
+  public static Outcome.Settled fromHolder(
+      Failure failure, NetworkConfiguration configuration, int orderedAttemptCount) {
+    TransactionStatus holder = failure.getReferenceHolder();
+    TransactionResult result =
+        failure.getHolderResult().isEmpty()
+            ? null
+            : TransactionResult.decode(
+                Proposal.decode(failure.getHolderProposal()), failure.getHolderResult());
+    if (holder.getFlag() != ValidityFlag.VALID) {
+      return createRejection(holder, result, configuration, orderedAttemptCount);
+    }
+    return new Outcome.AlreadyCommitted(
+        Hash.fromBytes(holder.getTransactionId()),
+        holder.getHeight(),
+        holder.getIndex(),
+        result == null ? ByteString.EMPTY : result.returnValue(),
+        orderedAttemptCount);
+  }
+
+  static Outcome.Rejected createRejection(
+      TransactionStatus status,
+      @Nullable TransactionResult result,
+      NetworkConfiguration configuration,
+      int orderedAttemptCount) {
+    return new Outcome.Rejected(
+        FlagDescriber.describe(status.getFlag(), status.getFlagSubject(), result, configuration),
+        status.getHeight(),
+        status.getFlag() == ValidityFlag.REFERENCE_CANCELLED,
+        orderedAttemptCount);
+  }
+}

@@ -1,0 +1,211 @@
+package org.wuhollow.client.internal.submission;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.wuhollow.client.OperationTrace.Event;
+import org.wuhollow.client.OperationTrace.Stage;
+import org.wuhollow.client.internal.routing.Orderer;
+import org.wuhollow.client.internal.routing.OrdererRouter;
+import org.wuhollow.client.internal.routing.Peer;
+import org.wuhollow.client.internal.routing.Topology;
+import org.wuhollow.client.internal.runtime.Backoff;
+import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.protocol.SubmitResponse;
+
+/**
+ * A bundle that is resubmitted, unchanged, until its transactions have final statuses. No answer of
+ * an orderer ends it: a refused bundle can still be ordered, and an accepted one dropped.
+ */
+final class PendingBundle {
+  private static final long MAX_RETRY_AFTER_MS = 1_000;
+  private static final long MAX_CHECK_INTERVAL_MS = 8_000;
+  private static final long MAX_QUEUE_WAIT_MS = 5_000;
+  // Validators refuse a timestamp after 6 minutes, and that refusal is not final.
+  private static final long MAX_AGE_MS = 240_000;
+  // Two censoring orderers in a row cost two timeouts, and no backoff.
+  private static final int IMMEDIATE_RESUBMISSION_COUNT = 2;
+
+  private final BundleSubmitter submitter;
+  private final Topology topology;
+  private final EventLoop loop;
+  private final OrdererRouter router;
+  private final ByteString bytes;
+  private final Set<Attempt> attempts;
+  private final long configurationNumber;
+  private final long firstSendTimeMs;
+  private Orderer orderer;
+  private EventLoop.Timer timer = EventLoop.Timer.NONE;
+  private EventLoop.Timer watchHedgeTimer = EventLoop.Timer.NONE;
+  private String lastResponse = "has not answered";
+  private long sendTimeMs;
+  // Identifies the latest copy, so that an answer about an earlier one starts no second timer.
+  private int sendCount;
+  private int refusalCount;
+  private int timeoutCount;
+  private int checkCount;
+  private long heightAtLastCheck = -1;
+  private boolean isCommitRecorded;
+  private boolean isCheckingStatus;
+
+  /** Takes {@code attempts} over from the bundles that hold them now. */
+  PendingBundle(
+      BundleSubmitter submitter,
+      ByteString bytes,
+      List<Attempt> attempts,
+      long configurationNumber) {
+    this.submitter = submitter;
+    this.topology = submitter.topology;
+    this.loop = topology.getLoop();
+    this.router = topology.getOrdererRouter();
+    this.bytes = bytes;
+    this.attempts = new LinkedHashSet<>(attempts);
+    this.configurationNumber = configurationNumber;
+    this.firstSendTimeMs = loop.getTimeMs();
+    this.orderer = router.selectOrderer();
+    for (Attempt attempt : attempts) {
+      if (attempt.bundle != null) {
+        attempt.bundle.removeAttempt(attempt);
+      }
+      attempt.bundle = this;
+    }
+  }
+
+  void submit() {
+    int sendNumber = ++sendCount;
+    sendTimeMs = loop.getTimeMs();
+    heightAtLastCheck = -1;
+    lastResponse = "has not answered";
+    enterStage(Stage.SUBMISSION);
+    orderer.submitBundle(bytes, response -> handleResponse(sendNumber, response));
+    scheduleCheck(submitter.getCommitTimeoutMs());
+  }
+
+  void submitDuplicate(ByteString copy) {
+    router.selectAlternative(orderer).submitBundle(copy, response -> {});
+  }
+
+  void removeAttempt(Attempt attempt) {
+    attempt.bundle = null;
+    attempts.remove(attempt);
+    if (attempts.isEmpty()) {
+      timer.cancel();
+      watchHedgeTimer.cancel();
+    }
+  }
+
+  void scheduleWatchHedge(Peer watchingPeer) {
+    if (!attempts.isEmpty()) {
+      long delayMs = firstSendTimeMs + submitter.getWatchHedgeDelayMs() - loop.getTimeMs();
+      watchHedgeTimer =
+          loop.schedule(
+              Math.max(0, delayMs),
+              () -> submitter.tracker.hedgeWatch(List.copyOf(attempts), watchingPeer));
+    }
+  }
+
+  void recordCommit() {
+    // A verdict that only a check has found measures the watching peer, not the orderer.
+    if (!isCommitRecorded && !isCheckingStatus) {
+      isCommitRecorded = true;
+      submitter.recordCommit(firstSendTimeMs, timeoutCount > 0);
+      // After a timeout it is unknown which copy committed.
+      if (timeoutCount == 0) {
+        orderer.recordCommit(sendTimeMs);
+      }
+    }
+  }
+
+  String describeProgress() {
+    return "orderer " + orderer.getDefinition().getName() + " " + lastResponse;
+  }
+
+  private void enterStage(Stage stage) {
+    long nowMs = loop.getTimeMs();
+    String ordererName = orderer.getDefinition().getName();
+    for (Attempt attempt : attempts) {
+      attempt.operation.getTrace().enterStage(stage, nowMs);
+      attempt.operation.getTrace().setOrderer(ordererName);
+    }
+  }
+
+  private void handleResponse(int sendNumber, SubmitResponse response) {
+    if (sendNumber != sendCount || attempts.isEmpty()) {
+      return;
+    }
+    if (response.getStatus() == SubmitResponse.Status.ACCEPTED) {
+      lastResponse = "accepted the bundle, but no block holds it";
+      enterStage(Stage.COMMIT);
+      return;
+    }
+    lastResponse = "answered " + response.getStatus() + ": " + response.getMessage();
+    orderer.recordFailure();
+
+    long retryAfterMs =
+        refusalCount == 0 ? 0 : Math.clamp(response.getRetryAfterMs(), 0, MAX_RETRY_AFTER_MS);
+    long delayMs =
+        Math.max(retryAfterMs, Backoff.RETRY.drawDelayMs(refusalCount++, submitter.random));
+    sendCount++;
+    timer.cancel();
+    timer = loop.schedule(delayMs, this::resubmit);
+  }
+
+  private void scheduleCheck(long timeoutMs) {
+    Backoff backoff = new Backoff(timeoutMs, MAX_CHECK_INTERVAL_MS);
+    long delayMs = backoff.getDelayMs(Math.max(0, timeoutCount - IMMEDIATE_RESUBMISSION_COUNT));
+    timer.cancel();
+    timer = loop.schedule(delayMs, this::checkStatus);
+  }
+
+  /** Asks another peer first, since the watching peer can be the one that is stuck. */
+  private void checkStatus() {
+    int sendNumber = sendCount;
+    isCheckingStatus = true;
+    submitter.tracker.watch(
+        List.copyOf(attempts),
+        ++checkCount,
+        peer -> {
+          isCheckingStatus = false;
+          if (sendNumber == sendCount && !attempts.isEmpty()) {
+            handleTimeout();
+          }
+        });
+  }
+
+  /** A needless copy takes capacity just when the network is short of it. */
+  private void handleTimeout() {
+    long nowMs = loop.getTimeMs();
+    long timeoutMs = submitter.getCommitTimeoutMs();
+    long recentMs = nowMs - timeoutMs / 2;
+    boolean isConnected = !orderer.hasDisconnectedSince(sendTimeMs);
+    if (isConnected && nowMs - sendTimeMs < MAX_QUEUE_WAIT_MS && submitter.isQueued(sendTimeMs)) {
+      scheduleCheck(timeoutMs / 2);
+    } else if (isConnected && !areBlocksArriving(recentMs) && !submitter.tryStartStallProbe()) {
+      heightAtLastCheck = topology.getHeight();
+      scheduleCheck(timeoutMs);
+    } else {
+      timeoutCount++;
+      orderer.recordFailure();
+
+      resubmit();
+    }
+  }
+
+  private boolean areBlocksArriving(long sinceMs) {
+    return heightAtLastCheck < 0
+        ? topology.getHeightAdvanceTimeMs() >= sinceMs
+        : topology.getHeight() > heightAtLastCheck;
+  }
+
+  private void resubmit() {
+    if (topology.getConfiguration().getNumber() > configurationNumber
+        || loop.getTimeMs() - firstSendTimeMs > MAX_AGE_MS) {
+      // An update or the age can void a transaction, and then no copy would ever get a verdict.
+      submitter.cancelTransactions(List.copyOf(attempts));
+    }
+    attempts.forEach(attempt -> attempt.operation.getTrace().countEvents(Event.RESUBMISSION, 1));
+    orderer = router.selectAlternative(orderer);
+    submit();
+  }
+}

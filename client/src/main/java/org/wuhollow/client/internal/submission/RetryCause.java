@@ -1,0 +1,75 @@
+package org.wuhollow.client.internal.submission;
+
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.Outcome;
+import org.wuhollow.client.internal.routing.PeerGroup;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.protocol.Failure;
+
+/**
+ * Why a transaction ended without being applied, when another might succeed.
+ *
+ * @param organizationId the organization whose answer, or silence, was the cause, or 0
+ * @param queuedId for {@link Kind#KEY_BUSY}, the transaction ID under which the endorser queued it
+ */
+record RetryCause(Kind kind, String message, int organizationId, @Nullable Hash queuedId) {
+  enum Kind {
+    /** Another peer, witness or height is available, so waiting gains nothing. */
+    REROUTE,
+    /** An endorser could not verify the delegation. */
+    DELEGATION_REFUSED,
+    /** An endorser holds a key for another transaction, and will announce this one's turn. */
+    KEY_BUSY,
+    CONFLICT,
+    OVERLOADED,
+    /** The client has as much in flight at a required organization as that can take. */
+    LIMIT_REACHED,
+    UNAVAILABLE
+  }
+
+  RetryCause(Kind kind, String message, int organizationId) {
+    this(kind, message, organizationId, null);
+  }
+
+  static RetryCause createConflict(
+      Failure.Code code, String message, int organizationId, Hash transactionId) {
+    return code == Failure.Code.KEY_BUSY
+        ? new RetryCause(Kind.KEY_BUSY, message, organizationId, transactionId)
+        : new RetryCause(Kind.CONFLICT, message, organizationId);
+  }
+
+  /** Classifies a failure that says nothing about the proposal itself. */
+  static RetryCause fromPeerFailure(Failure failure, int organizationId, PeerGroup group) {
+    boolean isOverload = failure.getCode() == Failure.Code.OVERLOADED;
+    String condition = isOverload ? " is overloaded (" : " is unavailable (";
+    return new RetryCause(
+        isOverload ? Kind.OVERLOADED : Kind.UNAVAILABLE,
+        "organization " + group.getName() + condition + failure.getMessage() + ")",
+        organizationId);
+  }
+
+  static RetryCause fromSilence(int organizationId, PeerGroup group) {
+    String message = "no peer of organization " + group.getName() + " has answered";
+    return new RetryCause(Kind.UNAVAILABLE, message, organizationId);
+  }
+
+  boolean isConflict() {
+    return kind == Kind.KEY_BUSY || kind == Kind.CONFLICT;
+  }
+
+  RetryCause toReroute() {
+    return new RetryCause(Kind.REROUTE, message, organizationId);
+  }
+
+  /** Returns the outcome of an operation that stops retrying for {@code reason}. */
+  Outcome toOutcome(String reason, int orderedAttemptCount) {
+    ErrorCode code =
+        switch (kind) {
+          case KEY_BUSY, CONFLICT -> ErrorCode.CONFLICT;
+          case OVERLOADED, LIMIT_REACHED -> ErrorCode.OVERLOADED;
+          case REROUTE, DELEGATION_REFUSED, UNAVAILABLE -> ErrorCode.UNAVAILABLE;
+        };
+    return new Outcome.Refused(code, reason + ": " + message, orderedAttemptCount);
+  }
+}

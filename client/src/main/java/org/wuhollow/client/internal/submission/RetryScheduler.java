@@ -1,0 +1,86 @@
+package org.wuhollow.client.internal.submission;
+
+import java.util.random.RandomGenerator;
+import org.wuhollow.client.internal.routing.HeightWaiter;
+import org.wuhollow.client.internal.routing.Topology;
+import org.wuhollow.client.internal.runtime.Backoff;
+import org.wuhollow.client.internal.runtime.EventLoop;
+
+/** Decides whether and when an operation gets another transaction. */
+final class RetryScheduler {
+  private static final int MAX_ORDERED_ATTEMPT_COUNT = 10;
+  private static final int MAX_CONFLICT_RETRY_COUNT = 100;
+  private static final int MAX_IMMEDIATE_RETRY_COUNT = 8;
+  // Leaves time for one more answer within the second in which overload must be reported.
+  private static final long MAX_OVERLOAD_RETRY_AGE_MS = 300;
+  // After a longer outage, the operations that waited would be a burst.
+  private static final long MAX_BRIEF_OUTAGE_MS = 1_000;
+
+  private final EventLoop loop;
+  private final Topology topology;
+  private final KeyTurns keyTurns;
+  private final RandomGenerator random;
+
+  RetryScheduler(Topology topology, HeightWaiter heightWaiter, RandomGenerator random) {
+    this.loop = topology.getLoop();
+    this.topology = topology;
+    this.keyTurns = new KeyTurns(loop, heightWaiter);
+    this.random = random;
+    topology.addPeerListener(keyTurns);
+  }
+
+  /** {@code retryCount} includes the retry in question. */
+  boolean hasBudget(RetryCause cause, int retryCount, int orderedCount, long startTimeMs) {
+    return orderedCount < MAX_ORDERED_ATTEMPT_COUNT
+        && switch (cause.kind()) {
+          case CONFLICT -> retryCount <= MAX_CONFLICT_RETRY_COUNT;
+          case OVERLOADED ->
+              retryCount == 1 && loop.getTimeMs() - startTimeMs <= MAX_OVERLOAD_RETRY_AGE_MS;
+          case LIMIT_REACHED -> false;
+          default -> true;
+        };
+  }
+
+  /** Runs {@code retry} when it is due, or {@code backlogRetry} instead after a long outage. */
+  void scheduleRetry(
+      OpenOperation operation,
+      RetryCause cause,
+      int retryCount,
+      Runnable retry,
+      Runnable backlogRetry) {
+    boolean isImmediate =
+        cause.kind() == RetryCause.Kind.REROUTE
+            || cause.kind() == RetryCause.Kind.DELEGATION_REFUSED;
+    if (cause.queuedId() != null) {
+      keyTurns.awaitTurn(cause.queuedId(), retry);
+    } else if (isImmediate && retryCount <= MAX_IMMEDIATE_RETRY_COUNT) {
+      retry.run();
+    } else if (cause.kind() == RetryCause.Kind.UNAVAILABLE) {
+      long briefEndMs = loop.getTimeMs() + MAX_BRIEF_OUTAGE_MS;
+      awaitAvailability(
+          operation,
+          cause.organizationId(),
+          retryCount,
+          () -> (loop.getTimeMs() < briefEndMs ? retry : backlogRetry).run());
+    } else {
+      loop.schedule(Backoff.RETRY.drawDelayMs(retryCount - 1, random), retry);
+    }
+  }
+
+  /** Waiting for an organization costs no signature and takes no capacity from other operations. */
+  private void awaitAvailability(
+      OpenOperation operation, int organizationId, int pollCount, Runnable callback) {
+    loop.schedule(
+        Backoff.RETRY.drawDelayMs(pollCount, random),
+        () -> {
+          if (operation.isDone()) {
+            return;
+          }
+          if (topology.getGroup(organizationId).checkAvailability()) {
+            callback.run();
+          } else {
+            awaitAvailability(operation, organizationId, pollCount + 1, callback);
+          }
+        });
+  }
+}

@@ -1,0 +1,12 @@
+package org.wuhollow.client.internal.submission;
+
+import org.wuhollow.client.internal.routing.ConfigurationFollower;
+import org.wuhollow.client.internal.routing.Topology;
+
+/** What all rounds of a client share. */
+record RoundContext(
+    Topology topology,
+    ConfigurationFollower follower,
+    LoadAdvice advice,
+    Delegations delegations,
+    RoundListener listener) {}

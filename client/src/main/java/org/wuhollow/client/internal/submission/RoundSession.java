@@ -1,0 +1,34 @@
+package org.wuhollow.client.internal.submission;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.transaction.SessionSignature;
+
+/** The session key's signature of a round's delegated proposals. */
+record RoundSession(SessionSignature signature, List<Hash> signedIds, Hash digest) {
+  static RoundSession sign(SigningKey sessionKey, Hash networkId, List<Hash> ids) {
+    SessionSignature signature = SessionSignature.sign(sessionKey, networkId, ids);
+    return new RoundSession(
+        signature, ids, signature.computeSessionDigest(signature.computeIdsDigest(ids)));
+  }
+
+  /** Returns the signature for a request or bundle of only {@code attempts}, in signing order. */
+  SessionSignature retainAttempts(List<Attempt> attempts) {
+    List<SessionSignature.OmittedId> omittedIds = new ArrayList<>(signedIds.size());
+    int index = 0;
+    for (Attempt attempt : attempts) {
+      if (attempt.proposal.authorization().isDelegated()) {
+        for (; !signedIds.get(index).equals(attempt.proposal.transactionId()); index++) {
+          omittedIds.add(new SessionSignature.OmittedId(index, signedIds.get(index)));
+        }
+        index++;
+      }
+    }
+    for (; index < signedIds.size(); index++) {
+      omittedIds.add(new SessionSignature.OmittedId(index, signedIds.get(index)));
+    }
+    return new SessionSignature(signature.sessionKey(), signature.signature(), omittedIds);
+  }
+}

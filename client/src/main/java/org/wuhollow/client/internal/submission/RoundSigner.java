@@ -1,0 +1,107 @@
+package org.wuhollow.client.internal.submission;
+
+import com.google.protobuf.ByteString;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.internal.routing.Topology;
+import org.wuhollow.client.internal.runtime.ParallelMapper;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Authorization;
+import org.wuhollow.core.transaction.Proposal;
+
+/** Turns the operations of a round into salted, authorized proposals. */
+final class RoundSigner {
+  // A session costs every endorser one verification, and the bundle 97 bytes.
+  private static final int MIN_DELEGATED_COUNT = 4;
+  // Handing fewer signatures to a worker thread costs more than it saves the event loop.
+  private static final int MIN_SIGNATURES_FOR_WORKERS = 8;
+
+  // The default generator serializes all threads on one lock.
+  private static final ThreadLocal<SecureRandom> RANDOM =
+      ThreadLocal.withInitial(RoundSigner::createRandom);
+
+  /** One proposal per operation. */
+  record SignedRound(List<SaltedProposal> proposals, @Nullable RoundSession session) {}
+
+  private final Topology topology;
+  private final Delegations delegations;
+
+  RoundSigner(Topology topology, Delegations delegations) {
+    this.topology = topology;
+    this.delegations = delegations;
+  }
+
+  void signRound(
+      List<OpenOperation> operations,
+      long checkedHeight,
+      long expiryHeight,
+      Consumer<SignedRound> consumer) {
+    Hash networkId = topology.getConfiguration().getNetworkId();
+    int organizationId = topology.getOrganizationId();
+    long timestampMs = topology.getLoop().getWallClockMs();
+    @Nullable Authorization[] authorizations = new Authorization[operations.size()];
+    int delegatedCount = findDelegations(operations, timestampMs, authorizations);
+    byte[] salts = new byte[Proposal.SALT_BYTES * operations.size()];
+    RANDOM.get().nextBytes(salts);
+    ParallelMapper.mapIndexes(
+        topology.getLoop(),
+        operations.size(),
+        operations.size() - delegatedCount >= MIN_SIGNATURES_FOR_WORKERS,
+        index -> {
+          ContractCall call = operations.get(index).getCall();
+          return SaltedProposal.create(
+              call.createProposal(organizationId, timestampMs, expiryHeight, checkedHeight),
+              ByteString.copyFrom(salts, Proposal.SALT_BYTES * index, Proposal.SALT_BYTES),
+              networkId,
+              call.identity().signingKey(),
+              authorizations[index]);
+        },
+        proposals ->
+            consumer.accept(new SignedRound(proposals, signSession(proposals, networkId))));
+  }
+
+  /** Fills {@code authorizations} where the session signs, and returns their count. */
+  private int findDelegations(
+      List<OpenOperation> operations, long timestampMs, @Nullable Authorization[] authorizations) {
+    if (operations.size() < MIN_DELEGATED_COUNT) {
+      return 0;
+    }
+    int delegatedCount = 0;
+    for (int index = 0; index < operations.size(); index++) {
+      OpenOperation operation = operations.get(index);
+      if (!operation.needsDirectSignature()) {
+        authorizations[index] =
+            delegations.findAuthorization(operation.getCall().identity(), timestampMs);
+        delegatedCount += authorizations[index] == null ? 0 : 1;
+      }
+    }
+    if (delegatedCount < MIN_DELEGATED_COUNT) {
+      Arrays.fill(authorizations, null);
+      return 0;
+    }
+    return delegatedCount;
+  }
+
+  private @Nullable RoundSession signSession(List<SaltedProposal> proposals, Hash networkId) {
+    List<Hash> ids = new ArrayList<>(proposals.size());
+    for (SaltedProposal proposal : proposals) {
+      if (proposal.authorization().isDelegated()) {
+        ids.add(proposal.transactionId());
+      }
+    }
+    return ids.isEmpty() ? null : RoundSession.sign(delegations.getSessionKey(), networkId, ids);
+  }
+
+  private static SecureRandom createRandom() {
+    try {
+      return SecureRandom.getInstance("DRBG");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JDK has no DRBG random number generator", e);
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package org.wuhollow.client.internal.submission;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.internal.routing.PeerGroup;
+import org.wuhollow.client.internal.routing.Topology;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.protocol.Policy;
+
+/**
+ * Completes a result's required organizations to a set that satisfies the contract's policy. One
+ * instance serves one round, so all its transactions share the same few witnesses.
+ */
+final class WitnessSelector {
+  /**
+   * The other organizations that must endorse.
+   *
+   * @param overload present if the limit of one of them is reached
+   */
+  record Endorsers(List<Integer> foreignIds, @Nullable RetryCause overload) {}
+
+  private record Need(
+      int contractId, OrganizationSet required, List<Integer> refusingIds, int avoidedId) {}
+
+  private static final Endorsers NO_ENDORSERS = new Endorsers(List.of(), null);
+
+  private record Candidate(
+      int id, boolean isRefusing, boolean isSlow, boolean isExtra, boolean isFar, int distance) {}
+
+  private static final Comparator<Candidate> PREFERENCE =
+      Comparator.comparing(Candidate::isRefusing)
+          .thenComparing(Candidate::isSlow)
+          .thenComparing(Candidate::isExtra)
+          .thenComparing(Candidate::isFar)
+          .thenComparingInt(Candidate::distance);
+
+  private final Topology topology;
+  private final NetworkConfiguration configuration;
+  private final OrganizationSet organizationsInBundle;
+  private final Map<Need, Endorsers> selections = new HashMap<>();
+  private List<Integer> rankedIds = List.of();
+
+  WitnessSelector(
+      Topology topology,
+      NetworkConfiguration configuration,
+      OrganizationSet organizationsInBundle) {
+    this.topology = topology;
+    this.configuration = configuration;
+    this.organizationsInBundle = organizationsInBundle;
+  }
+
+  /**
+   * Organizations that have refused the operation rank last as witnesses, and {@code avoidedId},
+   * unless it is 0, after those.
+   */
+  Endorsers selectEndorsers(Attempt attempt, int avoidedId) {
+    if (attempt.result.kind() != ResultKind.EXECUTION) {
+      return NO_ENDORSERS;
+    }
+    Need need =
+        new Need(
+            attempt.operation.getCall().contractId(),
+            attempt.result.requiredOrganizations(),
+            attempt.operation.getRefusingOrganizationIds(),
+            avoidedId);
+    return selections.computeIfAbsent(need, key -> checkLimits(computeEndorsers(key)));
+  }
+
+  private Endorsers checkLimits(OrganizationSet endorsers) {
+    List<Integer> ids =
+        endorsers.toList().stream().filter(id -> id != topology.getOrganizationId()).toList();
+    for (int id : ids) {
+      PeerGroup group = topology.getGroup(id);
+      if (group.getEndorsementLimit().isReached()) {
+        String message =
+            "organization "
+                + group.getName()
+                + " is overloaded (the client's limit for it is reached)";
+        return new Endorsers(ids, new RetryCause(RetryCause.Kind.LIMIT_REACHED, message, id));
+      }
+    }
+    return new Endorsers(ids, null);
+  }
+
+  private OrganizationSet computeEndorsers(Need need) {
+    Policy policy =
+        Objects.requireNonNull(configuration.findContract(need.contractId())).getPolicy();
+    if (configuration.isSatisfied(policy, need.required())) {
+      return need.required();
+    }
+    SequencedSet<Integer> candidateIds = new LinkedHashSet<>(getRankedIds());
+    Stream.concat(need.refusingIds().stream(), Stream.of(need.avoidedId()))
+        .filter(candidateIds::contains)
+        .forEachOrdered(candidateIds::addLast);
+    // One that has refused can still endorse, unlike one that is unreachable.
+    getRankedIds().stream()
+        .filter(id -> !topology.getGroup(id).checkAvailability())
+        .forEachOrdered(candidateIds::addLast);
+    List<Integer> witnessIds = new ArrayList<>();
+    for (int id : candidateIds) {
+      witnessIds.add(id);
+      if (configuration.isSatisfied(policy, addWitnesses(need, witnessIds))) {
+        break;
+      }
+    }
+    // A policy that names organizations has no use for most of those passed on the way.
+    for (int index = witnessIds.size() - 1; index >= 0; index--) {
+      Integer id = witnessIds.remove(/* index */ index);
+      if (!configuration.isSatisfied(policy, addWitnesses(need, witnessIds))) {
+        witnessIds.add(index, id);
+      }
+    }
+    return addWitnesses(need, witnessIds);
+  }
+
+  private static OrganizationSet addWitnesses(Need need, List<Integer> witnessIds) {
+    return need.required().union(OrganizationSet.copyOf(witnessIds));
+  }
+
+  private List<Integer> getRankedIds() {
+    if (rankedIds.isEmpty()) {
+      rankedIds =
+          configuration.getOrganizations().stream()
+              .map(organization -> rateCandidate(organization.getId()))
+              .sorted(PREFERENCE)
+              .map(Candidate::id)
+              .toList();
+    }
+    return rankedIds;
+  }
+
+  private Candidate rateCandidate(int id) {
+    PeerGroup ownGroup = topology.getOwnGroup();
+    PeerGroup group = topology.getGroup(id);
+    return new Candidate(
+        id,
+        group.isRefusing() || group.getEndorsementLimit().isReached(),
+        group.isMuchSlowerThan(ownGroup),
+        !organizationsInBundle.contains(id),
+        !group.getSite().equals(ownGroup.getSite()),
+        // Counting upwards from the client's own ID spreads witness work over the organizations.
+        Math.floorMod(
+            id - topology.getOrganizationId(), configuration.getMessage().getNextOrganizationId()));
+  }
+}

@@ -1,2 +1,0 @@
-/** The path of an operation: admission, endorsement, ordering, status and retry. */
-package org.wuhollow.client.submission;
