@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.DeltaRejection;
@@ -28,6 +29,8 @@ import org.wuhollow.grain.model.Weights;
 /** Typed access to the contract's records, with rejections that name them as users do. */
 final class GrainState implements OrganizationNames {
   private final ContractContext context;
+  private @Nullable Title lastTitle;
+  private String lastKey = "";
 
   GrainState(ContractContext context) {
     this.context = context;
@@ -99,11 +102,11 @@ final class GrainState implements OrganizationNames {
   }
 
   Receipt getReceipt(Title.OfReceipt title) {
-    return decodeReceipt(getEntry(title.buildKey(), () -> describeTitle(title)));
+    return decodeReceipt(getEntry(getKey(title), () -> describeTitle(title)));
   }
 
   Shipment getShipment(Title.OfShipment title) {
-    return decodeShipment(getEntry(title.buildKey(), () -> describeTitle(title)));
+    return decodeShipment(getEntry(getKey(title), () -> describeTitle(title)));
   }
 
   static Receipt decodeReceipt(StateEntry entry) {
@@ -184,7 +187,7 @@ final class GrainState implements OrganizationNames {
   }
 
   void createReceipt(Title.OfReceipt title, Receipt receipt, String note) {
-    requireAbsent(title.buildKey(), () -> describeTitle(title));
+    requireAbsent(getKey(title), () -> describeTitle(title));
     putReceipt(title, receipt, note);
   }
 
@@ -287,8 +290,17 @@ final class GrainState implements OrganizationNames {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
+  /** A function reads a title and then writes it, so the second use needs no formatting. */
+  private String getKey(Title title) {
+    if (!title.equals(lastTitle)) {
+      lastKey = title.buildKey();
+      lastTitle = title;
+    }
+    return lastKey;
+  }
+
   private void putTitle(Title title, byte[] value, Holding holding) {
-    String key = title.buildKey();
+    String key = getKey(title);
     List<Integer> guards = holding.getGuards();
     // Unchanged guards are left out of the result, which is stored forever.
     if (context.get(key).filter(entry -> entry.guards().equals(guards)).isPresent()) {

@@ -36,6 +36,10 @@ final class KeyState {
     return peekEntry();
   }
 
+  boolean hasKey(String other) {
+    return key.equals(other);
+  }
+
   boolean isDeleted() {
     return change instanceof Change.Delete;
   }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Arguments;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractContext;
@@ -40,6 +41,7 @@ public final class Simulation implements ContractContext {
   private final List<SimulationResult.RangeRead> ranges = new ArrayList<>();
   private final List<SimulationResult.Event> events = new ArrayList<>();
   private final Set<Integer> requiredOrganizations = new TreeSet<>();
+  private @Nullable KeyState lastKeyState;
   private long rangeRowCount;
   private BlockTimeBounds timeBounds = BlockTimeBounds.UNBOUNDED;
   private byte[] returnValue = new byte[0];
@@ -163,7 +165,8 @@ public final class Simulation implements ContractContext {
   public void put(String key, byte[] value, Collection<Integer> guards) {
     requireTransaction();
     guards.forEach(Simulation::checkOrganizationId);
-    loadKeyState(key).write(value.clone(), List.copyOf(new TreeSet<>(guards)));
+    loadKeyState(key)
+        .write(value.clone(), List.copyOf(guards.size() == 1 ? guards : new TreeSet<>(guards)));
   }
 
   @Override
@@ -222,8 +225,12 @@ public final class Simulation implements ContractContext {
   }
 
   private KeyState loadKeyState(String key) {
-    return keyStates.computeIfAbsent(
-        encodeKey(key, 1), encoded -> new KeyState(key, state.get(encoded)));
+    if (lastKeyState == null || !lastKeyState.hasKey(key)) {
+      lastKeyState =
+          keyStates.computeIfAbsent(
+              encodeKey(key, 1), encoded -> new KeyState(key, state.get(encoded)));
+    }
+    return lastKeyState;
   }
 
   private void requireTransaction() {
