@@ -9,6 +9,9 @@
   </parent>
   <artifactId>wuhollow-client</artifactId>
   <description>Java SDK</description>
+  <properties>
+    <maven.compiler.release>${library.release}</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.wuhollow</groupId>

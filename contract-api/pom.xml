@@ -9,6 +9,9 @@
   </parent>
   <artifactId>wuhollow-contract-api</artifactId>
   <description>API and test harness for contract authors</description>
+  <properties>
+    <maven.compiler.release>${library.release}</maven.compiler.release>
+  </properties>
   <build>
     <plugins>
       <plugin>

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>wuhollow-core</artifactId>
   <description>Encodings, hashes, signatures, policies and configuration rules</description>
+  <properties>
+    <maven.compiler.release>${library.release}</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.wuhollow</groupId>

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>wuhollow-protocol</artifactId>
   <description>Protocol Buffers messages and gRPC services</description>
+  <properties>
+    <maven.compiler.release>${library.release}</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>com.google.protobuf</groupId>

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>wuhollow-transport</artifactId>
   <description>gRPC over mutual TLS</description>
+  <properties>
+    <maven.compiler.release>${library.release}</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.wuhollow</groupId>

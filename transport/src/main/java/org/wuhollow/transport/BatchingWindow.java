@@ -56,7 +56,7 @@ public final class BatchingWindow<T> {
       Consumer<List<T>> consumer) {
     this(
         (task, delayNanos) -> {
-          var _ = executor.schedule(task, delayNanos, NANOSECONDS);
+          var unused = executor.schedule(task, delayNanos, NANOSECONDS);
         },
         System::nanoTime,
         interval,

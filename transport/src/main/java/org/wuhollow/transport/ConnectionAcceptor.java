@@ -61,7 +61,7 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     socket.pipeline().addFirst(connection);
     // This registers the socket with an event loop, without which it cannot be closed.
     context.fireChannelRead(socket);
-    var _ = socket.closeFuture().addListener(_ -> endHandshake(endpoints, handshake));
+    var unused = socket.closeFuture().addListener(ignored -> endHandshake(endpoints, handshake));
     handshake.lease().acquire(1);
     updateAccepting(context.channel());
   }
@@ -117,6 +117,6 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
 
   private TimeBudget getTimeBudget(Object account) {
     return timeBudgets.computeIfAbsent(
-        account, _ -> new TimeBudget(limits.eventLoopCoreCount(), System.nanoTime()));
+        account, ignored -> new TimeBudget(limits.eventLoopCoreCount(), System.nanoTime()));
   }
 }

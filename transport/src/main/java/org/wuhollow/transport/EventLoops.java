@@ -51,10 +51,10 @@ final class EventLoops {
   /** Netty only logs the error that ends a loop, and keeps assigning connections to that loop. */
   static void reportTermination(EventLoopGroup group, Consumer<Throwable> onFailure) {
     for (EventExecutor loop : group) {
-      var _ =
+      var unused =
           loop.terminationFuture()
               .addListener(
-                  _ ->
+                  ignored ->
                       onFailure.accept(
                           new IllegalStateException(
                               "a network event loop has ended; an earlier log message gives the cause")));

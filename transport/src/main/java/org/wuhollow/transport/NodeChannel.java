@@ -117,7 +117,7 @@ final class NodeChannel extends ManagedChannel {
             delegate.resetConnectBackoff();
             watchState(nextDelayMs);
           };
-      var _ = EventLoops.GROUP.schedule(reconnect, reconnectDelayMs, MILLISECONDS);
+      var unused = EventLoops.GROUP.schedule(reconnect, reconnectDelayMs, MILLISECONDS);
     } else if (state != ConnectivityState.SHUTDOWN) {
       long nextDelayMs =
           state == ConnectivityState.READY
@@ -250,13 +250,13 @@ final class NodeChannel extends ManagedChannel {
     @Override
     protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
       if (isProbeUnanswered) {
-        var _ = context.close();
+        var unused = context.close();
       } else if (hasSentSinceLastRead
           || waitingCallCount.get() > 0
           || delegate.getState(false) != ConnectivityState.READY) {
         isProbeUnanswered = true;
         CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(TransportLimits.PROBE_INTERVAL);
-        var _ =
+        var unused =
             ClientCalls.futureUnaryCall(
                 delegate.newCall(PROBE, options.withStreamTracerFactory(tracerFactory)),
                 Empty.getDefaultInstance());

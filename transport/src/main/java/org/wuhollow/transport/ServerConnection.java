@@ -45,11 +45,11 @@ final class ServerConnection extends ChannelDuplexHandler {
     memory = memoryLease;
     timeBudget = memberTimeBudget;
     socket.pipeline().addLast(new ResponseMeter(memoryLease));
-    var _ =
+    var unused =
         socket
             .closeFuture()
             .addListener(
-                _ -> {
+                ignored -> {
                   slot.close();
                   memoryLease.close();
                 });
@@ -69,7 +69,7 @@ final class ServerConnection extends ChannelDuplexHandler {
             () -> {
               ChannelHandlerContext context = socket.pipeline().context(this);
               if (context != null) {
-                var _ = context.close();
+                var unused = context.close();
               }
             });
   }
@@ -108,7 +108,7 @@ final class ServerConnection extends ChannelDuplexHandler {
 
   private void scheduleResumption(ChannelHandlerContext context) {
     long delayNanos = timeBudget.getDelayNanos(System.nanoTime());
-    var _ = context.executor().schedule(() -> resumeReading(context), delayNanos, NANOSECONDS);
+    var unused = context.executor().schedule(() -> resumeReading(context), delayNanos, NANOSECONDS);
   }
 
   private void resumeReading(ChannelHandlerContext context) {
@@ -147,9 +147,9 @@ final class ServerConnection extends ChannelDuplexHandler {
       if (message instanceof ByteBufHolder frame) {
         long sizeBytes = (long) frame.content().capacity() + FRAME_OVERHEAD_BYTES;
         memory.acquire(sizeBytes);
-        var _ = promise.addListener(_ -> memory.release(sizeBytes));
+        var unused = promise.addListener(ignored -> memory.release(sizeBytes));
       }
-      var _ = context.write(message, promise);
+      var unused = context.write(message, promise);
     }
   }
 }

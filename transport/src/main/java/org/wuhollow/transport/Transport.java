@@ -151,7 +151,7 @@ public final class Transport implements AutoCloseable {
 
   public boolean isOwnCertificateAccepted() {
     try {
-      var _ = verifier.verifyCertificate(keyManager.reloadCredential().certificate());
+      var unused = verifier.verifyCertificate(keyManager.reloadCredential().certificate());
       return true;
     } catch (CertificateException e) {
       return false;

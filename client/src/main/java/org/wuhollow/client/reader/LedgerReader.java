@@ -123,7 +123,7 @@ public final class LedgerReader implements AutoCloseable {
   }
 
   public ReportPage runReport(ReportQuery query) {
-    return runReport(query, _ -> {});
+    return runReport(query, ignored -> {});
   }
 
   /**
@@ -139,7 +139,8 @@ public final class LedgerReader implements AutoCloseable {
             caller.getOrganizationId(),
             query.timeout(),
             progressConsumer,
-            (_, channel, timeout) -> PeerCaller.createStub(channel, timeout).runReport(request));
+            (unusedPeer, channel, timeout) ->
+                PeerCaller.createStub(channel, timeout).runReport(request));
     return new ReportPage(
         response.getHeight(),
         response.getValue().toStringUtf8(),
@@ -158,7 +159,7 @@ public final class LedgerReader implements AutoCloseable {
     ReferenceResponse response =
         caller.callOwnPeer(
             DEFAULT_TIMEOUT,
-            (_, channel, timeout) ->
+            (unusedPeer, channel, timeout) ->
                 PeerCaller.createStub(channel, timeout).findReference(request));
     TransactionStatus status = response.getStatus();
     return new ReferenceStatus(
@@ -177,7 +178,8 @@ public final class LedgerReader implements AutoCloseable {
   public long fetchHeight() {
     long minHeight = client.getHeight();
     return caller.callOwnPeer(
-        DEFAULT_TIMEOUT, (_, channel, timeout) -> fetchReadyHeight(channel, timeout, minHeight));
+        DEFAULT_TIMEOUT,
+        (unusedPeer, channel, timeout) -> fetchReadyHeight(channel, timeout, minHeight));
   }
 
   /**
@@ -289,7 +291,7 @@ public final class LedgerReader implements AutoCloseable {
     long expectedCount = endHeight - startHeight + 1;
     return caller.callOwnPeer(
         DEFAULT_TIMEOUT,
-        (_, channel, timeout) -> {
+        (unusedPeer, channel, timeout) -> {
           List<T> results = new ArrayList<>();
           DeliveryServiceGrpc.newBlockingStub(channel)
               .withDeadlineAfter(timeout)

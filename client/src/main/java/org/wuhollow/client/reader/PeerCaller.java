@@ -111,7 +111,7 @@ final class PeerCaller {
   }
 
   <T> T callOwnPeer(Duration timeout, Attempt<T> attempt) {
-    return callPeer(getOrganizationId(), timeout, _ -> {}, attempt);
+    return callPeer(getOrganizationId(), timeout, ignored -> {}, attempt);
   }
 
   /**

@@ -63,7 +63,7 @@ final class ProofExporter {
           .filter(member -> member.getId() != caller.getOrganizationId())
           .forEach(
               member -> {
-                var _ =
+                var unused =
                     completions.submit(
                         () -> requestSignature(member.getId(), request, own.statement()));
               });
@@ -115,7 +115,7 @@ final class ProofExporter {
     return caller.callPeer(
         organizationId,
         timeout,
-        _ -> {},
+        ignored -> {},
         (peer, channel, attemptTimeout) -> {
           Attestation attestation =
               PeerCaller.createStub(channel, attemptTimeout)
@@ -151,7 +151,7 @@ final class ProofExporter {
       updates.addAll(
           caller.callOwnPeer(
               timeout,
-              (_, channel, attemptTimeout) -> {
+              (unusedPeer, channel, attemptTimeout) -> {
                 List<ByteString> page =
                     PeerCaller.createStub(channel, attemptTimeout)
                         .listConfigurationUpdates(request)

@@ -91,7 +91,7 @@ public record TransactionContent(
         changes.add(
             switch (change) {
               case Change.Write write -> new KeyChange(key, KeyChange.Kind.WRITE, write.value(), 0);
-              case Change.Delete _ ->
+              case Change.Delete unused ->
                   new KeyChange(key, KeyChange.Kind.DELETE, ByteString.EMPTY, 0);
               case Change.Add add ->
                   new KeyChange(

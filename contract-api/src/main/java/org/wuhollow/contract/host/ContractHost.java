@@ -70,7 +70,7 @@ public final class ContractHost implements StateReader {
   }
 
   private static void haltAfterExit(ProcessHandle parent) {
-    var _ = parent.onExit().thenRun(() -> Runtime.getRuntime().halt(0));
+    var unused = parent.onExit().thenRun(() -> Runtime.getRuntime().halt(0));
   }
 
   private void serveCalls() throws IOException {

@@ -65,7 +65,7 @@ public final class MessageReader {
 
   private ContractDescriptor readDescriptorFields() throws IOException {
     ContractFunction.Handler handler =
-        _ -> {
+        ignored -> {
           throw new UnsupportedOperationException("the function is in another process");
         };
     return new ContractDescriptor(

@@ -160,7 +160,7 @@ public final class MessageWriter {
           writeList(guards, output::writeInt);
         }
       }
-      case Change.Delete _ -> output.writeByte(DELETE);
+      case Change.Delete unused -> output.writeByte(DELETE);
       case Change.Add add -> {
         output.writeByte(ADD);
         writeList(

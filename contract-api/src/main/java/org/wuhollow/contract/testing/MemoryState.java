@@ -40,7 +40,7 @@ final class MemoryState implements StateReader {
                   ++version,
                   Objects.requireNonNullElse(write.guards(), old.guards()),
                   write.value()));
-      case Change.Delete _ -> rows.remove(key);
+      case Change.Delete unused -> rows.remove(key);
       case Change.Add add -> {
         long sum =
             IntegerValues.decode(old.value())

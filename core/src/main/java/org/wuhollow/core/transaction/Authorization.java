@@ -50,9 +50,9 @@ public sealed interface Authorization {
 
   default int getKind() {
     return switch (this) {
-      case Direct _ -> DIRECT;
-      case InlineDelegation _ -> INLINE_DELEGATION;
-      case RecordedDelegation _ -> RECORDED_DELEGATION;
+      case Direct unused -> DIRECT;
+      case InlineDelegation unused -> INLINE_DELEGATION;
+      case RecordedDelegation unused -> RECORDED_DELEGATION;
     };
   }
 

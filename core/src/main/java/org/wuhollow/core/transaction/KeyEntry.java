@@ -34,8 +34,8 @@ public record KeyEntry(ByteString stateKey, long readVersion, @Nullable Change c
         switch (change) {
           case null -> NONE;
           case Change.Write write -> write.guards() == null ? WRITE : WRITE_WITH_GUARDS;
-          case Change.Delete _ -> DELETE;
-          case Change.Add _ -> ADD;
+          case Change.Delete unused -> DELETE;
+          case Change.Add unused -> ADD;
         };
     writer
         .writeBytes(StateKeys.getContractKey(stateKey))

@@ -41,7 +41,7 @@ final class ConfigurationUpdateCall {
     }
     List<Orderer> orderers = topology.getOrdererRouter().getOrderers();
     NodeDefinition orderer = orderers.get(failureCount % orderers.size()).getDefinition();
-    var _ =
+    var unused =
         connector
             .submitConfigurationUpdate(orderer, update, ORDERER_TIMEOUT_MS)
             .whenComplete(
