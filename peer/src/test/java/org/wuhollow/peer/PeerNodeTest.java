@@ -2,6 +2,7 @@ package org.wuhollow.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
 import com.google.protobuf.ByteString;
@@ -18,10 +19,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -33,10 +37,13 @@ import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.peer.recovery.PeerBackup;
+import org.wuhollow.peer.snapshot.PinnedSnapshot;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
@@ -57,6 +64,7 @@ class PeerNodeTest {
   private final Map<NodeDefinition, RunningPeer> runningPeers = new HashMap<>();
   private final ScriptedOrderer orderer = new ScriptedOrderer();
   private final AtomicInteger forgedManifestCount = new AtomicInteger();
+  private final Set<Long> signedFirstHeights = ConcurrentHashMap.newKeySet();
   private volatile boolean areOldBlocksWithheld;
   private ClusterDirectory cluster;
   private NodeContext ordererContext;
@@ -223,6 +231,7 @@ class PeerNodeTest {
         "the gap is filled",
         () -> Long.valueOf(1).equals(context.getStatus().details().get("first_height")));
     assertThat(forgedManifestCount).hasPositiveValue();
+    assertThat(signedFirstHeights).containsOnly(4L);
     areOldBlocksWithheld = false;
     commitBlocks(2);
 
@@ -236,6 +245,46 @@ class PeerNodeTest {
     assertThat(meters.get("wuhollow.height").gauge().value()).isEqualTo(85);
     assertThat(meters.get("wuhollow.transactions").tag("flag", "VALID").counter().count())
         .isEqualTo(2);
+  }
+
+  @Test
+  void backupAddsOnlyWhatIsNewAndRestoresBesideLostAndFound(@TempDir Path volume) throws Exception {
+    NodeDirectory node = cluster.getNode(leaf.getName());
+    Path manifest = volume.resolve("data/snapshot/manifest");
+    Files.createDirectory(volume.resolve("lost+found"));
+    commitBlocks(30);
+    assertThat(PeerBackup.createBackup(node, volume)).isEqualTo(30);
+    var firstTime = Files.getLastModifiedTime(manifest);
+
+    assertThat(PeerBackup.createBackup(cluster.getNode(relay.getName()), volume)).isEqualTo(30);
+    assertThat(Files.getLastModifiedTime(manifest)).isEqualTo(firstTime);
+    commitBlocks(60);
+    // A stop writes the reference index.
+    stopPeer(leaf);
+    startPeer(leaf);
+    commitBlocks(0);
+    long startNanos = System.nanoTime();
+    assertThat(PeerBackup.createBackup(node, volume, 1 << 20)).isEqualTo(90);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(1));
+    assertThat(Files.getLastModifiedTime(manifest)).isNotEqualTo(firstTime);
+    NodeDirectory foreignPeer =
+        cluster.getNode(chain.getGenesis().getPeers(2).getFirst().getName());
+    assertThatThrownBy(() -> PeerBackup.createBackup(foreignPeer, volume))
+        .hasMessageContaining("another organization");
+
+    stopPeer(leaf);
+    LocalFileSystem.INSTANCE.deleteRecursively(node.getDataDirectory());
+    Files.createDirectories(node.getDataDirectory().resolve("lost+found"));
+    PeerBackup.restoreBackup(volume, node);
+    assertThat(node.getDataDirectory().resolve("reference-index")).isNotEmptyDirectory();
+    assertThat(node.getDataDirectory().resolve("markers")).doesNotExist();
+    areOldBlocksWithheld = true;
+    startPeer(leaf);
+
+    assertThat(runningPeers.get(leaf).context().getStatus().height()).isEqualTo(90);
+    assertThat(runningPeers.get(leaf).context().getStatus().details().get("first_height"))
+        .isEqualTo(1L);
   }
 
   @Test
@@ -388,6 +437,12 @@ class PeerNodeTest {
               boolean isForged =
                   response instanceof PrepareSnapshotResponse
                       && peer.getOrganizationId() != leaf.getOrganizationId();
+              if (response instanceof PrepareSnapshotResponse prepared
+                  && !prepared.getManifest().isEmpty()) {
+                signedFirstHeights.add(
+                    assertDoesNotThrow(() -> SnapshotManifest.parseFrom(prepared.getManifest()))
+                        .getFirstHeight());
+              }
               super.sendMessage(isForged ? (R) forgeResponse() : response);
             }
           },
@@ -399,7 +454,7 @@ class PeerNodeTest {
       Hash networkId = chain.getGenesis().getNetworkId();
       ByteString manifest =
           SnapshotManifest.newBuilder()
-              .setFormatVersion(1)
+              .setFormatVersion(PinnedSnapshot.FORMAT_VERSION)
               .setNetworkId(networkId.toByteString())
               .setHeight(chain.getHeight())
               .setCommitHash(networkId.toByteString())

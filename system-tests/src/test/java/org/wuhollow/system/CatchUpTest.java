@@ -152,6 +152,9 @@ class CatchUpTest {
     waitUntil("the orderer has pruned", () -> getHead("orderer1").getFirstHeight() > 400);
     waitUntil("block 1 is archived", () -> Files.exists(getFirstArchivedSegment("bank1-peer1")));
 
+    waitUntil(
+        "the initial state is archived",
+        () -> Files.isSymbolicLink(getNode("bank1-peer1").getInitialStateFile()));
     cluster.signalNode(PAUSED_PEER, "CONT");
     waitUntil("the replay has begun", () -> getHeight(PAUSED_PEER) > 200);
     processes.killNodes(List.of("warehouse1-peer1"));

@@ -22,13 +22,25 @@ final class BackupCommand implements Callable<Integer> {
       names = "--to",
       required = true,
       paramLabel = "B",
-      description = "A new or empty directory.")
+      description = "A new or empty directory, or an earlier backup to update.")
   private Path backupDirectory;
+
+  @Option(
+      names = "--rate-mib-s",
+      defaultValue = "32",
+      paramLabel = "N",
+      description = "Copy at most N MiB a second (default: ${DEFAULT-VALUE}).")
+  private int rateMibPerSecond;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (rateMibPerSecond < 1) {
+      throw new IllegalArgumentException(
+          "--rate-mib-s is " + rateMibPerSecond + ", but must be at least 1");
+    }
     NodeDirectory directory = peerOption.loadDirectory();
-    long height = PeerBackup.createBackup(directory, backupDirectory);
+    long height =
+        PeerBackup.createBackup(directory, backupDirectory, (long) rateMibPerSecond << 20);
     output.printResult(
         Map.of("height", height), "Backed up through height " + height + " to " + backupDirectory);
     return ExitCodes.SUCCESS;

@@ -26,7 +26,7 @@ final class RestoreCommand implements Callable<Integer> {
   private Path backupDirectory;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     NodeDirectory directory = peerOption.loadDirectory();
     PeerBackup.restoreBackup(backupDirectory, directory);
     output.printResult(

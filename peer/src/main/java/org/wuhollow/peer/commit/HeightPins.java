@@ -1,10 +1,9 @@
 package org.wuhollow.peer.commit;
 
 import java.util.Locale;
-import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 
 /**
@@ -12,9 +11,10 @@ import org.wuhollow.peer.ledger.LedgerSnapshot;
  * group at a requested height. Thread-safe.
  */
 final class HeightPins {
+  private record Pin(long height, CompletableFuture<LedgerSnapshot> future) {}
+
   private final PublishedState published;
-  private final ConcurrentNavigableMap<Long, CompletableFuture<LedgerSnapshot>> futureByHeight =
-      new ConcurrentSkipListMap<>();
+  private final Queue<Pin> pins = new ConcurrentLinkedQueue<>();
 
   HeightPins(PublishedState published) {
     this.published = published;
@@ -23,24 +23,30 @@ final class HeightPins {
   /** The future fails if the ledger is past {@code height}. Cancelling it withdraws the request. */
   CompletableFuture<LedgerSnapshot> requestPin(long height) {
     CompletableFuture<LedgerSnapshot> future = new CompletableFuture<>();
-    if (futureByHeight.putIfAbsent(height, future) != null) {
-      throw new IllegalStateException("height " + height + " is requested already");
-    }
-    var _ = future.whenComplete((_, _) -> futureByHeight.remove(height, future));
+    var pin = new Pin(height, future);
+    pins.add(pin);
+    var _ = future.whenComplete((_, _) -> pins.remove(pin));
     completePins();
     return future;
   }
 
   /** Returns the highest height that a group which starts at {@code firstHeight} may reach. */
   long getGroupLimit(long firstHeight) {
-    return Objects.requireNonNullElse(futureByHeight.ceilingKey(firstHeight), Long.MAX_VALUE);
+    long limit = Long.MAX_VALUE;
+    for (Pin pin : pins) {
+      if (pin.height() >= firstHeight) {
+        limit = Math.min(limit, pin.height());
+      }
+    }
+    return limit;
   }
 
   void completePins() {
-    if (futureByHeight.isEmpty()) {
-      return;
+    for (Pin pin : pins) {
+      if (pin.height() <= published.getHead().height()) {
+        completePin(pin.height(), pin.future());
+      }
     }
-    futureByHeight.headMap(published.getHead().height(), true).forEach(this::completePin);
   }
 
   private void completePin(long height, CompletableFuture<LedgerSnapshot> future) {

@@ -1,12 +1,18 @@
 package org.wuhollow.peer.commit;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.Locale;
 import java.util.function.LongFunction;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.state.StateDamagedException;
+import org.wuhollow.peer.state.StateStore;
 import org.wuhollow.peer.state.StateStoreFactory;
 import org.wuhollow.protocol.OrderedConfigurationUpdate;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.storage.DamagedLogException;
 
 /**
  * Puts a verified snapshot into the data directory of a closed ledger. After a crash, installing
@@ -15,12 +21,80 @@ import org.wuhollow.protocol.StoredBlock;
 public final class SnapshotInstaller {
   private SnapshotInstaller() {}
 
-  /** {@code windowBlocks} returns the manifest's window blocks by height. */
+  /**
+   * Installs a whole state, or applies an incremental snapshot to the existing one.
+   *
+   * @param windowBlocks returns the manifest's window blocks by height
+   * @throws MalformedDataException if an incremental snapshot does not continue this peer's state
+   */
   public static void installSnapshot(
       LedgerEnvironment environment,
       SnapshotManifest manifest,
       LongFunction<StoredBlock> windowBlocks,
       StateStoreFactory.RowSource rows)
+      throws IOException {
+    byte[] savepoint =
+        new Savepoint(
+                environment.genesisConfiguration().getNetworkId(),
+                manifest.getHeight(),
+                manifest.getConfigurationUpdatesCount(),
+                Hash.fromBytes(manifest.getCommitHash()))
+            .encode();
+    if (manifest.getFirstHeight() == 0) {
+      installHistory(environment, manifest, windowBlocks);
+      environment.stateStoreFactory().create(rows, savepoint).close();
+      return;
+    }
+    try (StateStore store =
+        environment
+            .stateStoreFactory()
+            .open()
+            .orElseThrow(
+                () -> new MalformedDataException("it is incremental, but the state is missing"))) {
+      checkBase(environment, manifest, Savepoint.decode(store.getSavepoint()));
+      installHistory(environment, manifest, windowBlocks);
+      store.applyRows(rows, manifest.getRowCount(), savepoint);
+    } catch (StateDamagedException | DamagedLogException e) {
+      throw new MalformedDataException("it is incremental, but " + e.getMessage());
+    }
+  }
+
+  /** The rows replace every later change, so the state can be at any height from their base on. */
+  private static void checkBase(
+      LedgerEnvironment environment, SnapshotManifest manifest, Savepoint state) {
+    long baseHeight = manifest.getFirstHeight() - 1;
+    if (baseHeight < 0
+        || manifest.getRowCount() < 0
+        || state.height() < baseHeight
+        || state.height() > manifest.getHeight()) {
+      throw new MalformedDataException(
+          String.format(
+              Locale.ROOT,
+              "it applies to heights %d to %d, but the state is at height %d",
+              baseHeight,
+              manifest.getHeight(),
+              state.height()));
+    }
+    try (BlockLog log = new BlockLog(environment)) {
+      checkCommitHash(log, baseHeight, manifest.getBaseCommitHash());
+      checkCommitHash(log, state.height(), state.commitHash().toByteString());
+    }
+  }
+
+  /** An interrupted installation may have checked the block, and then continued above a gap. */
+  private static void checkCommitHash(BlockLog log, long height, ByteString expectedHash) {
+    if (height > log.getLastHeight()
+        || (height >= log.getFirstHeight()
+            && !log.readBlock(height).getCommitHash().equals(expectedHash))) {
+      throw new MalformedDataException(
+          "it is incremental, but this peer has another commit hash at height " + height);
+    }
+  }
+
+  private static void installHistory(
+      LedgerEnvironment environment,
+      SnapshotManifest manifest,
+      LongFunction<StoredBlock> windowBlocks)
       throws IOException {
     try (BlockLog log = new BlockLog(environment)) {
       long firstHeight = manifest.getHeight() - manifest.getWindowBlocksCount() + 1;
@@ -40,12 +114,5 @@ public final class SnapshotInstaller {
             history.getLatest().applyUpdate(update.getUpdate()));
       }
     }
-    var savepoint =
-        new Savepoint(
-            environment.genesisConfiguration().getNetworkId(),
-            manifest.getHeight(),
-            manifest.getConfigurationUpdatesCount(),
-            Hash.fromBytes(manifest.getCommitHash()));
-    environment.stateStoreFactory().create(rows, savepoint.encode()).close();
   }
 }

@@ -1,37 +1,49 @@
 package org.wuhollow.peer.recovery;
 
-/** Predicts the time of each way to catch up. The rates are those of peers with 2 cores. */
+/**
+ * Predicts the time that each way to catch up takes to the present head. Either way, the blocks
+ * that arrive meanwhile are replayed afterwards. The rates are those of peers with 2 cores.
+ */
 final class CatchUpEstimates {
   private static final double HASH_BYTES_PER_SECOND = 70e6;
   private static final double FETCH_BYTES_PER_SECOND = 80e6;
   private static final double INSTALL_BYTES_PER_SECOND = 120e6;
 
-  /** Agreeing on a height, and reopening the ledger. */
-  private static final double SNAPSHOT_FIXED_SECONDS = 8;
+  /** Agreeing on a height. */
+  private static final double REQUEST_SECONDS = 5;
 
-  /** The blocks that arrive during a snapshot are replayed after it. */
-  private static final double FOLLOWING_REPLAY_FACTOR = 1.3;
+  /** Closing and opening the ledger. */
+  private static final double REOPEN_SECONDS = 3;
 
-  /** Net of the blocks that arrive meanwhile. */
-  private static final double REPLAY_BYTES_PER_CORE_SECOND = 6e6;
+  private static final double REPLAY_BYTES_PER_CORE_SECOND = 12e6;
+  private static final double MAX_REPLAY_BYTES_PER_SECOND = 80e6;
 
-  private static final double MAX_REPLAY_BYTES_PER_SECOND = 60e6;
+  /** A grain transaction takes about four times the bytes of the rows that it writes. */
+  private static final int BLOCK_BYTES_PER_CHANGED_BYTE = 4;
 
   private CatchUpEstimates() {}
 
-  static double estimateHashSeconds(long stateBytes) {
-    return stateBytes / HASH_BYTES_PER_SECOND;
+  static long estimateChangedBytes(long blockBytes) {
+    return blockBytes / BLOCK_BYTES_PER_CHANGED_BYTE;
   }
 
-  static double estimateInstallSeconds(long stateBytes) {
-    return stateBytes / INSTALL_BYTES_PER_SECOND;
+  static double estimateHashSeconds(long snapshotBytes) {
+    return snapshotBytes / HASH_BYTES_PER_SECOND;
   }
 
-  static double estimateSnapshotSeconds(long stateBytes) {
-    double transferSeconds =
-        Math.max(estimateHashSeconds(stateBytes), stateBytes / FETCH_BYTES_PER_SECOND);
-    return FOLLOWING_REPLAY_FACTOR
-        * (SNAPSHOT_FIXED_SECONDS + transferSeconds + estimateInstallSeconds(stateBytes));
+  static double estimateInstallSeconds(long snapshotBytes) {
+    return snapshotBytes / INSTALL_BYTES_PER_SECOND;
+  }
+
+  /** Returns the time for which an installation stops a running peer's replay. */
+  static double estimateInterruptionSeconds(long snapshotBytes) {
+    return REOPEN_SECONDS + estimateInstallSeconds(snapshotBytes);
+  }
+
+  static double estimateSnapshotSeconds(long snapshotBytes) {
+    return REQUEST_SECONDS
+        + snapshotBytes / FETCH_BYTES_PER_SECOND
+        + estimateInterruptionSeconds(snapshotBytes);
   }
 
   static double estimateReplaySeconds(long blockBytes, int processorCount) {

@@ -1,94 +1,150 @@
 package org.wuhollow.peer.recovery;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.wuhollow.node.CatchUpMode;
 import org.wuhollow.protocol.LedgerDescription;
 
-/** Chooses between replay and a snapshot, by what the organization's other peers report. */
+/**
+ * Chooses between replay and a snapshot. Each {@code source} is what another ready peer of the same
+ * organization reports for this peer's committed height.
+ */
 final class CatchUpPlanner {
   /** After a snapshot the peer replays, unless it is still behind after this long. */
   private static final Duration MIN_SNAPSHOT_INTERVAL = Duration.ofMinutes(10);
 
-  /** A shorter measurement of the replay mostly measures the JIT compiler. */
-  private static final double MIN_MEASURED_SECONDS = 15;
+  /** The replay yields the link and the disk only to a snapshot that is this many times faster. */
+  private static final int PAUSE_FACTOR = 2;
 
-  private static final double MAX_UNMEASURED_SECONDS = 60;
+  /** A byte of a snapshot costs less CPU time than one of a block, but as much disk time. */
+  private static final int MAX_BYTES_PER_SKIPPED_BYTE = 2;
+
+  /**
+   * A snapshot that is worth requesting.
+   *
+   * @param firstHeight the first block whose changes it holds, or 0 for the whole state
+   * @param sizeBytes an estimate, with the window's blocks
+   */
+  record SnapshotPlan(long firstHeight, long sizeBytes, boolean shouldPauseReplay) {}
 
   private final CatchUpMode mode;
-  private final PeerSurvey survey;
-  private final RecoveryProgress progress;
-  private long nextSnapshotNanos = System.nanoTime();
-  private long maxGapBlocks;
-  private LongSupplier knownHeight = () -> 0;
+  private final LongSupplier nanoClock;
+  private final int processorCount;
+  private final ReplayRate replayRate = new ReplayRate();
+  private long nextSnapshotNanos;
+  private boolean allowsIncrementalSnapshot = true;
 
-  CatchUpPlanner(CatchUpMode mode, PeerSurvey survey, RecoveryProgress progress) {
+  CatchUpPlanner(CatchUpMode mode, LongSupplier nanoClock, int processorCount) {
     this.mode = mode;
-    this.survey = survey;
-    this.progress = progress;
+    this.nanoClock = nanoClock;
+    this.processorCount = processorCount;
+    nextSnapshotNanos = nanoClock.getAsLong();
   }
 
   boolean allowsSnapshot() {
     return mode != CatchUpMode.REPLAY;
   }
 
+  void recordHeight(long committedHeight) {
+    replayRate.recordHeight(nanoClock.getAsLong(), committedHeight);
+  }
+
   void recordReady() {
-    nextSnapshotNanos = System.nanoTime();
-    maxGapBlocks = 0;
+    nextSnapshotNanos = nanoClock.getAsLong();
+    allowsIncrementalSnapshot = true;
+    replayRate.clear();
+  }
+
+  /** The rate during a pause says nothing about the replay. */
+  void recordEndOfPause() {
+    replayRate.clear();
   }
 
   void recordInstallation() {
-    nextSnapshotNanos = System.nanoTime() + MIN_SNAPSHOT_INTERVAL.toNanos();
-    maxGapBlocks = 0;
+    nextSnapshotNanos = nanoClock.getAsLong() + MIN_SNAPSHOT_INTERVAL.toNanos();
+    replayRate.clear();
   }
 
-  /** While {@code isReplaying}, this also reports the replay's progress. */
-  boolean prefersSnapshot(long committedHeight, boolean isReplaying) throws InterruptedException {
-    LedgerDescription source =
-        survey.describeLedgers(survey.listOwnPeers(), committedHeight).values().stream()
-            .filter(LedgerDescription::getIsReady)
-            .findFirst()
-            .orElse(null);
-    if (isReplaying) {
-      long headHeight = source == null ? knownHeight.getAsLong() : source.getHeight();
-      reportReplay(headHeight - committedHeight);
+  /** The cause may be this peer's own state, on which only an incremental snapshot depends. */
+  void recordFailedInstallation() {
+    allowsIncrementalSnapshot = false;
+  }
+
+  /** Returns the snapshot with which a replaying peer would reach the head sooner, if any. */
+  Optional<SnapshotPlan> planSnapshot(LedgerDescription source, long committedHeight) {
+    if (!isSnapshotPossible(source)) {
+      return Optional.empty();
     }
-    if (source == null
-        || source.getLaterBlockBytes() == 0
-        || !allowsSnapshot()
-        || System.nanoTime() - nextSnapshotNanos < 0) {
-      return false;
-    }
+    SnapshotPlan plan = describeSnapshot(source, committedHeight);
+    // A snapshot includes the window's blocks, and a slow disk or link would slow it too.
+    boolean isFaster =
+        plan.sizeBytes()
+                < MAX_BYTES_PER_SKIPPED_BYTE
+                    * (source.getLaterBlockBytes() - source.getWindowBlockBytes())
+            && CatchUpEstimates.estimateSnapshotSeconds(plan.sizeBytes())
+                < estimateReplaySeconds(source, committedHeight);
+    return mode == CatchUpMode.SNAPSHOT || isFaster ? Optional.of(plan) : Optional.empty();
+  }
+
+  /**
+   * Returns whether a peer without a state should fetch a whole one, instead of loading the initial
+   * state and catching up from there.
+   *
+   * @param initialStateSeconds the time to fetch, if necessary, and to load the initial state
+   */
+  boolean prefersWholeState(LedgerDescription source, double initialStateSeconds) {
+    double catchUpSeconds =
+        Math.min(
+            predictReplaySeconds(source),
+            CatchUpEstimates.estimateSnapshotSeconds(describeSnapshot(source, 0).sizeBytes()));
+    double wholeStateSeconds =
+        CatchUpEstimates.estimateSnapshotSeconds(
+            source.getStateBytes() + source.getWindowBlockBytes());
+    return isSnapshotPossible(source)
+        && (mode == CatchUpMode.SNAPSHOT
+            || wholeStateSeconds <= initialStateSeconds + catchUpSeconds);
+  }
+
+  /** Returns whether installing a downloaded snapshot is faster than replaying the blocks to it. */
+  boolean isAheadOfReplay(SnapshotPlan plan, long remainingBlocks) {
     return mode == CatchUpMode.SNAPSHOT
-        || CatchUpEstimates.estimateSnapshotSeconds(source.getStateBytes())
-            < estimateReplaySeconds(source, isReplaying);
+        || remainingBlocks
+            > replayRate.getBlocksPerSecond()
+                * CatchUpEstimates.estimateInterruptionSeconds(plan.sizeBytes());
   }
 
-  /** {@code supplier} returns the highest height that is proven final. */
-  void setKnownHeightSupplier(LongSupplier supplier) {
-    knownHeight = supplier;
+  private boolean isSnapshotPossible(LedgerDescription source) {
+    return source.getLaterBlockBytes() > 0
+        && allowsSnapshot()
+        && nanoClock.getAsLong() - nextSnapshotNanos >= 0;
   }
 
-  private void reportReplay(long gapBlocks) {
-    maxGapBlocks = Math.max(maxGapBlocks, gapBlocks);
-    if (maxGapBlocks > 0) {
-      progress.update(RecoveryProgress.Phase.REPLAYING, 1 - (double) gapBlocks / maxGapBlocks, 0);
-    }
+  private SnapshotPlan describeSnapshot(LedgerDescription source, long committedHeight) {
+    long changedBytes = CatchUpEstimates.estimateChangedBytes(source.getLaterBlockBytes());
+    boolean isIncremental =
+        allowsIncrementalSnapshot
+            && SnapshotHeights.canServeChanges(source, committedHeight + 1)
+            && (committedHeight > 0 || changedBytes < source.getStateBytes());
+    long rowBytes =
+        isIncremental ? Math.min(changedBytes, source.getStateBytes()) : source.getStateBytes();
+    long sizeBytes = rowBytes + source.getWindowBlockBytes();
+    return new SnapshotPlan(
+        isIncremental ? committedHeight + 1 : 0,
+        sizeBytes,
+        PAUSE_FACTOR * CatchUpEstimates.estimateSnapshotSeconds(sizeBytes)
+            < predictReplaySeconds(source));
   }
 
-  private double estimateReplaySeconds(LedgerDescription source, boolean isReplaying) {
-    double predictedSeconds =
-        CatchUpEstimates.estimateReplaySeconds(
-            source.getLaterBlockBytes(), Runtime.getRuntime().availableProcessors());
-    if (!isReplaying) {
-      // The replay would start by loading the initial state, which has about the state's size.
-      return predictedSeconds + CatchUpEstimates.estimateInstallSeconds(source.getStateBytes());
-    }
-    // A slow start must not replace a short replay by a snapshot, which pauses it.
-    double unmeasuredSeconds =
-        Math.clamp(2 * predictedSeconds, MIN_MEASURED_SECONDS, MAX_UNMEASURED_SECONDS);
-    return maxGapBlocks == 0 || progress.getPhaseDuration().toSeconds() < unmeasuredSeconds
-        ? predictedSeconds
-        : progress.estimatePhaseSeconds().orElse(Double.POSITIVE_INFINITY);
+  private double predictReplaySeconds(LedgerDescription source) {
+    return CatchUpEstimates.estimateReplaySeconds(source.getLaterBlockBytes(), processorCount);
+  }
+
+  private double estimateReplaySeconds(LedgerDescription source, long committedHeight) {
+    double measuredSeconds =
+        Math.max(1, source.getHeight() - committedHeight) / replayRate.getBlocksPerSecond();
+    return replayRate.isSettled()
+        ? measuredSeconds
+        : Math.min(measuredSeconds, predictReplaySeconds(source));
   }
 }

@@ -13,6 +13,7 @@ import org.wuhollow.protocol.HashedChunk;
 import org.wuhollow.protocol.ListHashedChunksRequest;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.ReadChunkRequest;
+import org.wuhollow.protocol.SnapshotRange;
 import org.wuhollow.storage.StateChunk;
 
 /**
@@ -27,16 +28,19 @@ final class ChunkPrefetcher implements AutoCloseable {
   private final PeerConnections connections;
   private final NodeDefinition hashSource;
   private final ParallelDownload download;
-  private final long height;
+  private final SnapshotRange range;
   private final ChunkFiles files;
   private final Thread thread;
   private int storedCount;
 
   /** The first of {@code signers} supplies the hashes, and all supply chunks. */
   ChunkPrefetcher(
-      PeerConnections connections, List<NodeDefinition> signers, long height, ChunkFiles files) {
+      PeerConnections connections,
+      List<NodeDefinition> signers,
+      SnapshotRange range,
+      ChunkFiles files) {
     this.connections = connections;
-    this.height = height;
+    this.range = range;
     this.files = files;
     hashSource = signers.getFirst();
     download = new ParallelDownload(connections, signers, ParallelDownload.CATCH_UP_WINDOW_PARTS);
@@ -54,7 +58,7 @@ final class ChunkPrefetcher implements AutoCloseable {
   @Override
   public void close() {
     Threads.stopLoop(thread);
-    LOG.info("Prefetched {} chunks of the snapshot at height {}", storedCount, height);
+    LOG.info("Prefetched {} chunks of the snapshot at height {}", storedCount, range.getHeight());
   }
 
   private void prefetchChunks() throws InterruptedException {
@@ -62,7 +66,7 @@ final class ChunkPrefetcher implements AutoCloseable {
       while (true) {
         var request =
             ListHashedChunksRequest.newBuilder()
-                .setSnapshotHeight(height)
+                .setSnapshot(range)
                 .setFirstIndex(storedCount)
                 .build();
         List<HashedChunk> chunks =
@@ -101,10 +105,7 @@ final class ChunkPrefetcher implements AutoCloseable {
   /** A mismatch is a failure and no proven lie, since the expected hash can be the wrong one. */
   private PeerConnections.Call<ByteString> createChunkCall(HashedChunk chunk) {
     var request =
-        ReadChunkRequest.newBuilder()
-            .setSnapshotHeight(height)
-            .setStartKey(chunk.getStartKey())
-            .build();
+        ReadChunkRequest.newBuilder().setSnapshot(range).setStartKey(chunk.getStartKey()).build();
     return stub -> {
       ByteString records = stub.readChunk(request).getRecords();
       if (!StateChunk.computeHash(records).toByteString().equals(chunk.getHash())) {

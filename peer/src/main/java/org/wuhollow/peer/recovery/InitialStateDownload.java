@@ -11,6 +11,7 @@ import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.protocol.ListInitialStateChunksRequest;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.RecoveryServiceGrpc;
+import org.wuhollow.protocol.SnapshotRange;
 import org.wuhollow.storage.StateChunk;
 import org.wuhollow.storage.StateFileWriter;
 
@@ -75,7 +76,9 @@ final class InitialStateDownload {
       new ParallelDownload(connections, sources, windowParts)
           .downloadParts(
               hashes.size(),
-              index -> SnapshotDownload.createChunkCall(0, index, hashes.get(index)),
+              index ->
+                  SnapshotDownload.createChunkCall(
+                      SnapshotRange.getDefaultInstance(), index, hashes.get(index)),
               (index, records) -> {
                 long startNanos = System.nanoTime();
                 writer.addChunk(StateChunk.parse(records));

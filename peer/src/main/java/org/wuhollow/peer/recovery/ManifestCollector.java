@@ -25,6 +25,7 @@ import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.PrepareSnapshotRequest;
 import org.wuhollow.protocol.PrepareSnapshotResponse;
 import org.wuhollow.protocol.SnapshotManifest;
+import org.wuhollow.protocol.SnapshotRange;
 
 /** Has peers of several organizations hash their state at one height, until enough have signed. */
 final class ManifestCollector {
@@ -42,6 +43,7 @@ final class ManifestCollector {
   private final Function<NetworkConfiguration, TrustRule> trustRules;
   private final NetworkConfiguration genesis;
   private final @Nullable SigningKey adminKey;
+  private final SnapshotRange range;
   private final long height;
   private final Map<NodeDefinition, Activity> activityByPeer = new HashMap<>();
   private final Map<ByteString, List<NodeDefinition>> signersByManifest = new HashMap<>();
@@ -53,13 +55,14 @@ final class ManifestCollector {
       Function<NetworkConfiguration, TrustRule> trustRules,
       NetworkConfiguration genesis,
       @Nullable SigningKey adminKey,
-      long height) {
+      SnapshotRange range) {
     this.connections = connections;
     this.survey = survey;
     this.trustRules = trustRules;
     this.genesis = genesis;
     this.adminKey = adminKey;
-    this.height = height;
+    this.range = range;
+    height = range.getHeight();
   }
 
   /** {@code onProgress} gets the median of the bytes that the unfinished peers have hashed. */
@@ -122,7 +125,8 @@ final class ManifestCollector {
 
   /** Peers that have signed are asked too, so that they keep their snapshot. */
   private void pollPeers() throws InterruptedException {
-    PrepareSnapshotRequest request = PrepareSnapshotRequest.newBuilder().setHeight(height).build();
+
+    var request = PrepareSnapshotRequest.newBuilder().setSnapshot(range).build();
     Map<NodeDefinition, PrepareSnapshotResponse> answers =
         connections.callAll(
             listRemainingPeers(), CALL_TIMEOUT, stub -> stub.prepareSnapshot(request), _ -> false);
@@ -181,7 +185,7 @@ final class ManifestCollector {
     try {
       SnapshotManifest manifest = SnapshotManifest.parseFrom(bytes);
       if (manifest.getFormatVersion() != PinnedSnapshot.FORMAT_VERSION
-          || manifest.getHeight() != height
+          || !SnapshotHeights.getRange(manifest).equals(range)
           || manifest.getWindowBlocksCount() > height
           || !isTrusted(ConfigurationChain.of(genesis, manifest).getLatest(), signers)) {
         throw new MalformedDataException("it has another version, height or set of signers");

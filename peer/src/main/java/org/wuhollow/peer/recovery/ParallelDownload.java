@@ -95,7 +95,10 @@ final class ParallelDownload {
             PeerConnections.Call<T> call = calls.apply(index + pending.size());
             pending.add(executor.submit(() -> downloadPart(call)));
           }
-          consumer.acceptPart(index, awaitPart(pending.removeFirst()));
+          T part = awaitPart(pending.removeFirst());
+          long startNanos = System.nanoTime();
+          consumer.acceptPart(index, part);
+          connections.getDownloadThrottle().pauseAfter(startNanos, StateChunk.TARGET_BYTES);
         }
       } finally {
         executor.shutdownNow();

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.RecoveryServiceGrpc;
 import org.wuhollow.transport.Transport;
@@ -37,12 +38,23 @@ final class PeerConnections implements AutoCloseable {
   }
 
   private final Transport transport;
+  private final Throttle downloadThrottle;
   private final Map<Integer, ManagedChannel> channelByNodeId = new ConcurrentHashMap<>();
   private final Map<Integer, Long> lieNanosByNodeId = new ConcurrentHashMap<>();
   private final Map<Integer, Long> failureNanosByNodeId = new ConcurrentHashMap<>();
 
   PeerConnections(Transport transport) {
+    this(transport, new Throttle(1, Long.MAX_VALUE));
+  }
+
+  PeerConnections(Transport transport, Throttle downloadThrottle) {
     this.transport = transport;
+    this.downloadThrottle = downloadThrottle;
+  }
+
+  /** Returns the limit that all downloads over these connections share. */
+  Throttle getDownloadThrottle() {
+    return downloadThrottle;
   }
 
   /** Returns nothing if the peer fails, exceeds {@code timeout} or lies. */

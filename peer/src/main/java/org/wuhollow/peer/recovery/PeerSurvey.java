@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -114,6 +115,14 @@ final class PeerSurvey {
     return ordered;
   }
 
+  /** Returns what a ready peer of the same organization reports. */
+  Optional<LedgerDescription> describeOwnOrganization(long committedHeight)
+      throws InterruptedException {
+    return describeLedgers(listOwnPeers(), committedHeight).values().stream()
+        .filter(LedgerDescription::getIsReady)
+        .min(Comparator.comparingLong(LedgerDescription::getMinBaseHeight));
+  }
+
   /** Returns the candidates that hold all blocks of a range. */
   List<NodeDefinition> findHolders(long firstHeight, long lastHeight) throws InterruptedException {
     return findHolders(listCandidates(), firstHeight, lastHeight);
@@ -154,15 +163,14 @@ final class PeerSurvey {
           entry.getKey().getOrganizationId(),
           entry,
           BinaryOperator.minBy(
-              byFailure.thenComparingInt(ledger -> ledger.getValue().getSnapshotHeightsCount())));
+              byFailure.thenComparingInt(ledger -> ledger.getValue().getSnapshotsCount())));
     }
     return entryByOrganization.values().stream().map(Map.Entry::getKey).toList();
   }
 
   private static LedgerDescription checkDescription(LedgerDescription ledger) {
-    if (ledger.getSnapshotHeightsCount() > MAX_SNAPSHOT_COUNT) {
-      throw new MalformedDataException(
-          "it lists " + ledger.getSnapshotHeightsCount() + " snapshots");
+    if (ledger.getSnapshotsCount() > MAX_SNAPSHOT_COUNT) {
+      throw new MalformedDataException("it lists " + ledger.getSnapshotsCount() + " snapshots");
     }
     return ledger;
   }

@@ -3,7 +3,10 @@ package org.wuhollow.peer.recovery;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +21,7 @@ import org.slf4j.LoggerFactory;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.peer.commit.BlockLog;
 import org.wuhollow.peer.commit.IncompleteLogException;
 import org.wuhollow.peer.commit.InitialStateException;
@@ -25,6 +29,7 @@ import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.peer.sync.HistorySource;
+import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.DamagedLogException;
 
@@ -42,6 +47,8 @@ public final class Recovery {
 
   private static final int MAX_SNAPSHOT_ATTEMPTS_AT_START = 3;
   private static final long BACKFILL_BYTES_PER_CORE_SECOND = 4L << 20;
+
+  private static final long ARCHIVE_BYTES_PER_SECOND = 32L << 20;
 
   /** A peer that has just become ready needs its spare CPU for the JIT compiler and compaction. */
   private static final Duration MAX_BACKFILL_DELAY = Duration.ofSeconds(60);
@@ -67,6 +74,7 @@ public final class Recovery {
   /** When the start began to wait for other peers. */
   private long waitStartNanos;
 
+  private long maxGapBlocks;
   private boolean areDisplacedBlocksDeleted;
 
   public Recovery(NodeContext context, LedgerEnvironment environment) {
@@ -83,7 +91,11 @@ public final class Recovery {
             survey::createSnapshotRule,
             progress);
     initialState = new InitialStateDownload(environment, connections, survey, progress);
-    planner = new CatchUpPlanner(context.getSettings().catchUpMode(), survey, progress);
+    planner =
+        new CatchUpPlanner(
+            context.getSettings().catchUpMode(),
+            System::nanoTime,
+            Runtime.getRuntime().availableProcessors());
   }
 
   static Path getStagingDirectory(Path dataDirectory) {
@@ -120,7 +132,7 @@ public final class Recovery {
 
   /** Runs until a snapshot is staged, which the next {@link #openLedger} installs. */
   public void maintainLedger(Ledger ledger, LongSupplier knownHeight) throws InterruptedException {
-    planner.setKnownHeightSupplier(knownHeight);
+
     Supplier<BlockDownload> downloads =
         () ->
             createBlockDownload(
@@ -139,7 +151,7 @@ public final class Recovery {
           if (ledger.isReady()) {
             deleteDisplacedBlocksOnce(ledger);
             maintainHistory(keeper);
-          } else if (tryToStageSnapshot(ledger)) {
+          } else if (tryToStageSnapshot(ledger, knownHeight.getAsLong())) {
             return;
           } else if (!keeper.repairSegment()) {
             Thread.sleep(STEP_INTERVAL);
@@ -156,12 +168,14 @@ public final class Recovery {
   public long stageSnapshotAsAdmin(SigningKey adminKey) throws IOException, InterruptedException {
     try (connections) {
       learnConfiguration();
-      return snapshots.stageSnapshot(getStagingDirectory(), survey.listCandidates(), 0, adminKey);
+      return snapshots.stageSnapshot(
+          getStagingDirectory(), survey.listCandidates(), 0, 0, adminKey);
     }
   }
 
   private void maintainHistory(HistoryKeeper keeper) throws IOException, InterruptedException {
     planner.recordReady();
+    maxGapBlocks = 0;
     boolean isBackfillDue = isBackfillDue();
     if (environment.fileSystem().exists(getStagingDirectory())) {
       StagedSnapshot.delete(environment.fileSystem(), getStagingDirectory());
@@ -177,9 +191,28 @@ public final class Recovery {
         && !environment.fileSystem().exists(environment.initialStateFile())) {
       initialState.downloadInBackground(backfillThrottle);
     }
+    if (isBackfillDue && context.getSettings().archiveAfterSegments() > 0) {
+      archiveInitialState();
+    }
     progress.setPhase(RecoveryProgress.Phase.NONE);
     connections.close();
     Thread.sleep(STEP_INTERVAL);
+  }
+
+  /** Leaves a link in its place, so that its readers need not know where the file is. */
+  private void archiveInitialState() throws IOException, InterruptedException {
+    Path file = environment.initialStateFile();
+    if (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+      return;
+    }
+    Path archivedFile =
+        environment.getArchiveDirectory().resolve(NodeDirectory.INITIAL_STATE_FILE_NAME);
+    new BackupFiles(new Throttle(0.5, ARCHIVE_BYTES_PER_SECOND)).copyFile(file, archivedFile);
+    Path link = file.resolveSibling(file.getFileName() + ".link");
+    Files.deleteIfExists(link);
+    Files.createSymbolicLink(link, context.getDirectory().path().relativize(archivedFile));
+    Files.move(link, file, StandardCopyOption.ATOMIC_MOVE);
+    LOG.info("Moved the initial state to {}", archivedFile);
   }
 
   /** The delay begins at the first call, and is half as long as the start took until then. */
@@ -193,47 +226,90 @@ public final class Recovery {
     return nowNanos - backfillStartNanos.getAsLong() >= 0;
   }
 
-  /** The replay pauses during the download, whose CPU, link and disk it would share. */
-  private boolean tryToStageSnapshot(Ledger ledger) throws IOException, InterruptedException {
-    var isReplayPaused = new AtomicBoolean();
-    snapshots.setCancellationCondition(ledger::isReady);
-    snapshots.setDownloadListener(
+  private boolean tryToStageSnapshot(Ledger ledger, long knownHeight)
+      throws IOException, InterruptedException {
+    long height = ledger.getHeight();
+    planner.recordHeight(height);
+    Optional<LedgerDescription> source = survey.describeOwnOrganization(height);
+    reportReplay(source.map(LedgerDescription::getHeight).orElse(knownHeight) - height);
+    snapshots.setCancellationCondition(
         () -> {
-          if (!isReplayPaused.getAndSet(true)) {
-            replayPermit.acquireUninterruptibly();
-          }
+          planner.recordHeight(ledger.getHeight());
+          return ledger.isReady();
         });
     try {
-      long height = resumeSnapshot(ledger.getHeight());
-      if (height == 0) {
-        if (!planner.prefersSnapshot(ledger.getHeight(), true)) {
-          return false;
-        }
-        height =
-            snapshots.stageSnapshot(
-                getStagingDirectory(), survey.listCandidates(), ledger.getHeight(), null);
-      }
-      if (height > ledger.getHeight()) {
+      // The planner chose this snapshot before a restart, when more of its cost remained.
+      if (planner.allowsSnapshot()
+          && snapshots.resumeSnapshot(
+                  getStagingDirectory(), survey.listCandidates(), height, height + 1)
+              > ledger.getHeight()) {
         return true;
       }
+      CatchUpPlanner.SnapshotPlan plan =
+          source.flatMap(description -> planner.planSnapshot(description, height)).orElse(null);
+      if (plan == null) {
+        return false;
+      }
+      long remainingBlocks = stageSnapshot(plan, height) - ledger.getHeight();
+      if (remainingBlocks > 0 && planner.isAheadOfReplay(plan, remainingBlocks)) {
+        return true;
+      }
+      LOG.info("Discarding the snapshot, since the replay reaches its height sooner");
     } catch (CancellationException e) {
       LOG.info("The replay reached the head before the snapshot arrived");
     } finally {
       snapshots.setCancellationCondition(() -> false);
-      snapshots.setDownloadListener(() -> {});
-      if (isReplayPaused.get()) {
-        replayPermit.release();
-      }
     }
     StagedSnapshot.delete(environment.fileSystem(), getStagingDirectory());
     return false;
   }
 
-  /** The planner chose this snapshot before the restart, when more of its cost remained. */
-  private long resumeSnapshot(long committedHeight) throws IOException, InterruptedException {
-    return planner.allowsSnapshot()
-        ? snapshots.resumeSnapshot(getStagingDirectory(), survey.listCandidates(), committedHeight)
-        : 0;
+  private long stageSnapshot(CatchUpPlanner.SnapshotPlan plan, long committedHeight)
+      throws IOException, InterruptedException {
+    var isReplayPaused = new AtomicBoolean();
+    snapshots.setDownloadListener(
+        () -> {
+          if (plan.shouldPauseReplay() && !isReplayPaused.getAndSet(true)) {
+            replayPermit.acquireUninterruptibly();
+          }
+        });
+    try {
+      return snapshots.stageSnapshot(
+          getStagingDirectory(),
+          survey.listCandidates(),
+          committedHeight,
+          plan.firstHeight(),
+          null);
+    } finally {
+      snapshots.setDownloadListener(() -> {});
+      if (isReplayPaused.get()) {
+        replayPermit.release();
+        planner.recordEndOfPause();
+      }
+    }
+  }
+
+  private void reportReplay(long gapBlocks) {
+    maxGapBlocks = Math.max(maxGapBlocks, gapBlocks);
+    if (maxGapBlocks > 0) {
+      progress.update(RecoveryProgress.Phase.REPLAYING, 1 - (double) gapBlocks / maxGapBlocks, 0);
+    }
+  }
+
+  private boolean prefersWholeState() throws InterruptedException {
+    return survey
+        .describeOwnOrganization(0)
+        .filter(source -> planner.prefersWholeState(source, estimateInitialStateSeconds(source)))
+        .isPresent();
+  }
+
+  /** The store's size bounds what a load writes, and stands for the size of a missing file. */
+  private double estimateInitialStateSeconds(LedgerDescription source) {
+    long fileBytes = environment.initialStateFile().toFile().length();
+    return fileBytes == 0
+            && !environment.genesisConfiguration().getGenesis().getInitialStateHash().isEmpty()
+        ? CatchUpEstimates.estimateSnapshotSeconds(source.getStateBytes())
+        : CatchUpEstimates.estimateInstallSeconds(Math.min(fileBytes, source.getStateBytes()));
   }
 
   private Ledger openOrBuildLedger() throws IOException, InterruptedException {
@@ -249,13 +325,13 @@ public final class Recovery {
         learnConfiguration();
       }
       if (attempt == MAX_SNAPSHOT_ATTEMPTS_AT_START
-          || (canReplay ? !planner.prefersSnapshot(0, false) : survey.isOnlyPeerOfOrganization())) {
+          || (canReplay ? !prefersWholeState() : survey.isOnlyPeerOfOrganization())) {
         progress.setPhase(RecoveryProgress.Phase.OPENING_LEDGER);
         return Ledger.rebuild(environment);
       }
       try {
         learnConfiguration();
-        snapshots.stageSnapshot(getStagingDirectory(), survey.listCandidates(), 0, null);
+        snapshots.stageSnapshot(getStagingDirectory(), survey.listCandidates(), 0, 0, null);
       } catch (SourcesUnavailableException e) {
         waitAfterFailure(e);
       }
@@ -275,8 +351,10 @@ public final class Recovery {
       progress.setPhase(RecoveryProgress.Phase.INSTALLING_SNAPSHOT);
       staged.install(environment, progress);
       planner.recordInstallation();
+      maxGapBlocks = 0;
       LOG.info("Installed the snapshot at height {}", staged.getManifest().getHeight());
     } catch (DamagedFileException e) {
+      planner.recordFailedInstallation();
       LOG.warn("Discarding the staged snapshot: {}", e.getMessage());
     }
     StagedSnapshot.delete(environment.fileSystem(), getStagingDirectory());

@@ -24,6 +24,7 @@ import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.ReadChunkRequest;
 import org.wuhollow.protocol.SnapshotManifest;
+import org.wuhollow.protocol.SnapshotRange;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.StateChunk;
 
@@ -46,8 +47,8 @@ final class SnapshotDownload {
   private final PeerSurvey survey;
   private final RecoveryProgress progress;
 
-  /** A height that failed is not shared again. */
-  private long lastAttemptedHeight;
+  /** A snapshot that failed is not shared again, nor is a lower one. */
+  private SnapshotRange lastAttempt = SnapshotRange.getDefaultInstance();
 
   /** Both count the attempts since the last manifest that was accepted. */
   private int failedAttemptCount;
@@ -73,22 +74,24 @@ final class SnapshotDownload {
 
   /**
    * Returns the height of the complete snapshot in {@code directory}, above {@code
-   * committedHeight}.
+   * committedHeight}. It holds the changes from {@code firstHeight} on, or from an earlier height.
+   * It is the whole state if that is 0, or if too few sources have those changes.
    */
   long stageSnapshot(
       Path directory,
       List<NodeDefinition> candidates,
       long committedHeight,
+      long firstHeight,
       @Nullable SigningKey adminKey)
       throws IOException, InterruptedException {
-    long resumedHeight = resumeSnapshot(directory, candidates, committedHeight);
+    long resumedHeight = resumeSnapshot(directory, candidates, committedHeight, firstHeight);
     if (resumedHeight > 0) {
       return resumedHeight;
     }
     Map<NodeDefinition, LedgerDescription> ledgers = describeReadyLedgers(candidates);
     ChunkFiles chunks = StagedSnapshot.resetDirectory(fileSystem, directory);
     ManifestCollector.SignedManifest signed =
-        obtainManifest(ledgers, committedHeight, adminKey, chunks);
+        obtainManifest(ledgers, committedHeight, firstHeight, adminKey, chunks);
     try (StagedSnapshot staged =
         StagedSnapshot.create(fileSystem, directory, signed.manifest(), chunks)) {
       downloadParts(staged, signed.signers());
@@ -98,22 +101,28 @@ final class SnapshotDownload {
 
   /**
    * Completes the snapshot in {@code directory} and returns its height. Returns 0 if it is absent,
-   * not above {@code committedHeight}, tried already, or held by no candidate.
+   * not above {@code committedHeight}, starts above {@code maxFirstHeight}, was tried already, or
+   * is held by no candidate.
    */
-  long resumeSnapshot(Path directory, List<NodeDefinition> candidates, long committedHeight)
+  long resumeSnapshot(
+      Path directory, List<NodeDefinition> candidates, long committedHeight, long maxFirstHeight)
       throws IOException, InterruptedException {
     try (StagedSnapshot staged = StagedSnapshot.open(fileSystem, directory).orElse(null)) {
-      long height = staged == null ? 0 : staged.getManifest().getHeight();
-      if (staged == null || height <= Math.max(committedHeight, lastAttemptedHeight)) {
+      if (staged == null) {
+        return 0;
+      }
+      SnapshotRange range = SnapshotHeights.getRange(staged.getManifest());
+      long height = range.getHeight();
+      if (range.getFirstHeight() > maxFirstHeight || !isWorthTrying(range, committedHeight)) {
         return 0;
       }
       List<NodeDefinition> holders =
-          SnapshotHeights.listHolders(describeReadyLedgers(candidates), height);
+          SnapshotHeights.listHolders(describeReadyLedgers(candidates), range);
       if (holders.isEmpty()) {
         return 0;
       }
       LOG.info("Resuming the download of the snapshot at height {}", height);
-      lastAttemptedHeight = height;
+      lastAttempt = range;
       downloadParts(staged, holders);
       return height;
     }
@@ -130,8 +139,9 @@ final class SnapshotDownload {
   }
 
   /** Returns a call that fetches one chunk of a snapshot, or of the initial state at height 0. */
-  static PeerConnections.Call<ByteString> createChunkCall(long height, int index, ByteString hash) {
-    var request = ReadChunkRequest.newBuilder().setSnapshotHeight(height).setIndex(index).build();
+  static PeerConnections.Call<ByteString> createChunkCall(
+      SnapshotRange range, int index, ByteString hash) {
+    var request = ReadChunkRequest.newBuilder().setSnapshot(range).setIndex(index).build();
     return stub -> {
       ByteString records = stub.readChunk(request).getRecords();
       if (!StateChunk.computeHash(records).toByteString().equals(hash)) {
@@ -139,6 +149,12 @@ final class SnapshotDownload {
       }
       return records;
     };
+  }
+
+  private boolean isWorthTrying(SnapshotRange range, long committedHeight) {
+    return range.getHeight() > committedHeight
+        && range.getHeight() >= lastAttempt.getHeight()
+        && !range.equals(lastAttempt);
   }
 
   private Map<NodeDefinition, LedgerDescription> describeReadyLedgers(List<NodeDefinition> peers)
@@ -151,22 +167,33 @@ final class SnapshotDownload {
   private ManifestCollector.SignedManifest obtainManifest(
       Map<NodeDefinition, LedgerDescription> ledgers,
       long committedHeight,
+      long firstHeight,
       @Nullable SigningKey adminKey,
       ChunkFiles chunks)
       throws SourcesUnavailableException, InterruptedException {
     TrustRule rule = trustRules.apply(survey.getConfiguration());
-    long height =
-        SnapshotHeights.findSharedHeight(
-            ledgers, rule, Math.max(committedHeight, lastAttemptedHeight));
-    List<NodeDefinition> candidates = SnapshotHeights.listHolders(ledgers, height);
-    if (height == 0) {
-      List<NodeDefinition> readyPeers = List.copyOf(ledgers.keySet());
+
+    List<NodeDefinition> sources =
+        SnapshotHeights.listPeers(
+            ledgers, ledger -> SnapshotHeights.canServeChanges(ledger, firstHeight));
+    boolean isIncremental = firstHeight > 0 && rule.isSatisfiedBy(sources);
+    long servedFirstHeight = isIncremental ? firstHeight : 0;
+    SnapshotRange range =
+        SnapshotHeights.findSharedSnapshot(
+                ledgers, rule, servedFirstHeight, shared -> isWorthTrying(shared, committedHeight))
+            .orElse(null);
+    List<NodeDefinition> candidates;
+    if (range != null) {
+      candidates = SnapshotHeights.listHolders(ledgers, range);
+    } else {
+      List<NodeDefinition> readyPeers = isIncremental ? sources : List.copyOf(ledgers.keySet());
       long leadBlocks = measureLeadBlocks(readyPeers);
       // A second requester sees this request only if it surveys later, so the survey comes last.
       Map<NodeDefinition, LedgerDescription> latest = describeReadyLedgers(readyPeers);
-      height =
-          SnapshotHeights.computeNewHeight(
-              getMedian(latest.values(), LedgerDescription::getHeight), leadBlocks);
+      long headHeight = getMedian(latest.values(), LedgerDescription::getHeight);
+      range =
+          SnapshotHeights.createRange(
+              servedFirstHeight, SnapshotHeights.computeNewHeight(headHeight, leadBlocks));
       candidates = PeerSurvey.listLeastBusyPeers(latest, connections::hasFailedRecently);
     }
     List<NodeDefinition> peers =
@@ -179,18 +206,19 @@ final class SnapshotDownload {
               "a snapshot needs ready peers of %d organizations, this one among them",
               rule.getMinOrganizationCount()));
     }
-    if (height <= committedHeight) {
+    if (range.getHeight() <= committedHeight) {
       throw new SourcesUnavailableException("no peer is above height " + committedHeight);
     }
-    lastAttemptedHeight = height;
+    lastAttempt = range;
     LOG.info(
-        "Requesting a snapshot at height {} from {}",
-        height,
+        "Requesting a snapshot of heights {} to {} from {}",
+        range.getFirstHeight(),
+        range.getHeight(),
         peers.stream().map(NodeDefinition::getName).toList());
     long stateBytes = Math.max(1, getMedian(ledgers.values(), LedgerDescription::getStateBytes));
-    try (var prefetcher = new ChunkPrefetcher(connections, peers, height, chunks)) {
+    try (var prefetcher = new ChunkPrefetcher(connections, peers, range, chunks)) {
       var collector =
-          new ManifestCollector(connections, survey, trustRules, genesis, adminKey, height);
+          new ManifestCollector(connections, survey, trustRules, genesis, adminKey, range);
       return collectManifest(collector, peers, stateBytes, prefetcher);
     }
   }
@@ -271,7 +299,7 @@ final class SnapshotDownload {
             missingChunks.size(),
             i ->
                 createChunkCall(
-                    manifest.getHeight(),
+                    SnapshotHeights.getRange(manifest),
                     missingChunks.get(i),
                     manifest.getStateChunkHashes(missingChunks.get(i))),
             (i, records) -> {

@@ -3,33 +3,43 @@ package org.wuhollow.peer.recovery;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SnapshotManifest;
+import org.wuhollow.protocol.SnapshotRange;
 
 /**
- * Chooses a snapshot's height so that sources hash, and requesters download, as little as possible.
+ * Chooses a snapshot's heights so that sources hash, and requesters download, as little as
+ * possible.
  */
 final class SnapshotHeights {
   private SnapshotHeights() {}
 
   /**
-   * Returns a height above {@code minHeight} whose holders satisfy {@code rule}, or 0. It prefers
-   * the one that this organization requested, whose chunks it may have, and otherwise the highest.
+   * Returns a snapshot that {@code isUsable} and whose holders satisfy {@code rule}. It prefers the
+   * one that this organization requested, whose chunks it may have and which a new request would
+   * replace, even if that one starts below {@code firstHeight}. Otherwise it takes the highest.
    */
-  static long findSharedHeight(
-      Map<NodeDefinition, LedgerDescription> ledgers, TrustRule rule, long minHeight) {
-    List<Long> requestedHeights =
+  static Optional<SnapshotRange> findSharedSnapshot(
+      Map<NodeDefinition, LedgerDescription> ledgers,
+      TrustRule rule,
+      long firstHeight,
+      Predicate<SnapshotRange> isUsable) {
+    List<SnapshotRange> requested =
         ledgers.entrySet().stream()
             .filter(entry -> entry.getKey().getOrganizationId() == rule.ownOrganizationId())
-            .map(entry -> entry.getValue().getRequestedSnapshotHeight())
+            .map(entry -> entry.getValue().getRequestedSnapshot())
+            .filter(range -> range.getFirstHeight() <= firstHeight)
             .toList();
     return ledgers.values().stream()
-        .flatMap(ledger -> ledger.getSnapshotHeightsList().stream())
-        .filter(height -> height > minHeight && rule.isSatisfiedBy(listHolders(ledgers, height)))
+        .flatMap(ledger -> ledger.getSnapshotsList().stream())
+        .filter(range -> range.getFirstHeight() == firstHeight || requested.contains(range))
+        .filter(range -> isUsable.test(range) && rule.isSatisfiedBy(listHolders(ledgers, range)))
         .max(
-            Comparator.<Long, Boolean>comparing(requestedHeights::contains)
-                .thenComparing(Comparator.naturalOrder()))
-        .orElse(0L);
+            Comparator.<SnapshotRange, Boolean>comparing(requested::contains)
+                .thenComparingLong(SnapshotRange::getHeight));
   }
 
   /**
@@ -41,10 +51,27 @@ final class SnapshotHeights {
     return Math.ceilDiv(headHeight + leadBlocks, stepBlocks) * stepBlocks;
   }
 
+  static SnapshotRange createRange(long firstHeight, long height) {
+    return SnapshotRange.newBuilder().setFirstHeight(firstHeight).setHeight(height).build();
+  }
+
+  static SnapshotRange getRange(SnapshotManifest manifest) {
+    return createRange(manifest.getFirstHeight(), manifest.getHeight());
+  }
+
+  static boolean canServeChanges(LedgerDescription ledger, long firstHeight) {
+    return ledger.getMinBaseHeight() < firstHeight;
+  }
+
   static List<NodeDefinition> listHolders(
-      Map<NodeDefinition, LedgerDescription> ledgers, long height) {
+      Map<NodeDefinition, LedgerDescription> ledgers, SnapshotRange range) {
+    return listPeers(ledgers, ledger -> ledger.getSnapshotsList().contains(range));
+  }
+
+  static List<NodeDefinition> listPeers(
+      Map<NodeDefinition, LedgerDescription> ledgers, Predicate<LedgerDescription> isSelected) {
     return ledgers.entrySet().stream()
-        .filter(entry -> entry.getValue().getSnapshotHeightsList().contains(height))
+        .filter(entry -> isSelected.test(entry.getValue()))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -20,8 +20,8 @@ import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.commit.SnapshotInstaller;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.snapshot.BlockSummaries;
+import org.wuhollow.peer.snapshot.ChunkDecoder;
 import org.wuhollow.peer.snapshot.PinnedSnapshot;
-import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateStoreFactory;
 import org.wuhollow.protocol.BlockSummary;
 import org.wuhollow.protocol.OrderedConfigurationUpdate;
@@ -32,8 +32,6 @@ import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LogOptions;
 import org.wuhollow.storage.SegmentedLog;
-import org.wuhollow.storage.StateChunk;
-import org.wuhollow.storage.StateRecord;
 
 /**
  * A directory with a trusted manifest and the parts of its snapshot that have arrived. Each chunk
@@ -52,7 +50,8 @@ final class StagedSnapshot implements AutoCloseable {
 
   private StagedSnapshot(
       FileSystem fileSystem, Path directory, SnapshotManifest manifest, ChunkFiles chunks) {
-    if (manifest.getFormatVersion() != PinnedSnapshot.FORMAT_VERSION) {
+    if (manifest.getFormatVersion() < 1
+        || manifest.getFormatVersion() > PinnedSnapshot.FORMAT_VERSION) {
       throw new UnsupportedVersionException(
           "format_version of " + directory,
           manifest.getFormatVersion(),
@@ -108,6 +107,13 @@ final class StagedSnapshot implements AutoCloseable {
     } catch (DamagedFileException e) {
       delete(fileSystem, directory);
       return Optional.empty();
+    }
+  }
+
+  /** Returns the height of the complete snapshot in {@code directory}, or 0. */
+  static long readHeight(FileSystem fileSystem, Path directory) throws IOException {
+    try (StagedSnapshot staged = open(fileSystem, directory).orElse(null)) {
+      return staged != null && staged.isMarkedComplete() ? staged.manifest.getHeight() : 0;
     }
   }
 
@@ -207,40 +213,33 @@ final class StagedSnapshot implements AutoCloseable {
     return block;
   }
 
-  /**
-   * Reads, hashes and decodes each chunk on another thread while the store takes the previous one.
-   */
+  /** Reads and hashes each chunk on another thread while the store takes the previous one. */
   private void writeRows(StateStoreFactory.RowSink sink, RecoveryProgress progress)
       throws IOException {
     int count = manifest.getStateChunkHashesCount();
-    try (ExecutorService decoder = Threads.createPool("snapshot-decoder", 1)) {
-      Future<List<StateRecord>> next = decoder.submit(() -> decodeChunk(0));
-      ByteString lastKey = ByteString.EMPTY;
+    try (ExecutorService reader = Threads.createPool("snapshot-reader", 1)) {
+      var chunkDecoder = new ChunkDecoder(manifest);
+      Future<ByteString> next = reader.submit(() -> readChunk(0));
       for (int index = 0; index < count; index++) {
-        List<StateRecord> records = next.get();
-        StateChunk.checkKeyOrder(lastKey, records.getFirst().key());
-        lastKey = records.getLast().key();
+        ByteString chunk = next.get();
         int nextIndex = index + 1;
-        next = decoder.submit(() -> decodeChunk(nextIndex));
-        for (StateRecord row : records) {
-          sink.addRow(row.key(), new StateEntry(row.version(), row.storedGuards(), row.value()));
-        }
+        next = reader.submit(() -> readChunk(nextIndex));
+        chunkDecoder.decodeChunk(chunk, sink);
         progress.update(RecoveryProgress.Phase.INSTALLING_SNAPSHOT, (double) nextIndex / count, 0);
       }
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RuntimeException cause
           ? cause
-          : new IllegalStateException("cannot decode a chunk", e);
+          : new IllegalStateException("cannot read a chunk", e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while installing a snapshot");
     }
   }
 
-  private List<StateRecord> decodeChunk(int index) {
-    if (index == manifest.getStateChunkHashesCount()) {
-      return List.of();
-    }
-    return StateChunk.decodeRecords(chunks.readChunk(index, manifest.getStateChunkHashes(index)));
+  private ByteString readChunk(int index) {
+    return index == manifest.getStateChunkHashesCount()
+        ? ByteString.EMPTY
+        : chunks.readChunk(index, manifest.getStateChunkHashes(index));
   }
 }

@@ -2,52 +2,89 @@ package org.wuhollow.peer.snapshot;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.state.ByteArrays;
 import org.wuhollow.peer.state.EncodedRow;
 import org.wuhollow.peer.state.RowScanner;
 import org.wuhollow.storage.StateChunk;
 
 /**
- * Encodes a store's rows into the same bytes as {@link StateChunk.Builder}, in one reused buffer
- * and without an allocation per row. Not thread-safe.
+ * Encodes a store's rows into the prefix-compressed chunks of a snapshot, in one reused buffer and
+ * without an allocation per row. Not thread-safe.
  */
-final class ChunkEncoder {
-  private final ByteWriter records = new ByteWriter();
+public final class ChunkEncoder {
+  private static final int MAX_ROW_HEADER_BYTES = 4 * ByteArrays.MAX_VARINT_BYTES;
+
+  private final EncodedRow previous = new EncodedRow();
+  private byte[] buffer = new byte[0];
+  private int sizeBytes;
+  private int rowCount;
   private @Nullable ByteString nextStartKey;
 
-  /** Replaces the current chunk. Returns the next chunk's start key, or null after the last row. */
-  @Nullable ByteString encodeChunk(RowScanner state, ByteString startKey) {
-    records.clear();
+  /**
+   * Replaces the current chunk. Returns the next chunk's start key, or null after the last row.
+   *
+   * @param firstHeight selects the rows that changed at or above it; 0 selects the whole state
+   */
+  public @Nullable ByteString encodeChunk(RowScanner state, long firstHeight, ByteString startKey) {
+    sizeBytes = 0;
+    rowCount = 0;
+    previous.keyLength = 0;
     nextStartKey = null;
-    state.visitRows(RowScanner.WHOLE_STATE, startKey, this::addRow);
+    state.visitRows(
+        firstHeight == 0 ? RowScanner.WHOLE_STATE : firstHeight - 1, startKey, this::addRow);
     return nextStartKey;
+  }
+
+  public ByteString copyBytes() {
+    return ByteString.copyFrom(buffer, 0, sizeBytes);
   }
 
   /** Returns 0 if no row was at or above the start key. */
   int getSizeBytes() {
-    return records.size();
+    return sizeBytes;
+  }
+
+  int getRowCount() {
+    return rowCount;
   }
 
   Hash computeHash() {
-    return StateChunk.computeHash(UnsafeByteOperations.unsafeWrap(records.asByteBuffer()));
-  }
-
-  ByteString copyBytes() {
-    return records.toByteString();
+    return StateChunk.computeHash(UnsafeByteOperations.unsafeWrap(buffer, 0, sizeBytes));
   }
 
   private boolean addRow(EncodedRow row) {
-    if (records.size() >= StateChunk.TARGET_BYTES) {
+    if (sizeBytes >= StateChunk.TARGET_BYTES) {
       nextStartKey = row.copyKey();
       return false;
     }
-    records.writeUvarint(row.keyLength).writeRaw(row.key, 0, row.keyLength);
-    records.writeRaw(row.metadataBuffer, row.metadataOffset, row.metadataLength);
-    records
-        .writeUvarint(row.valueLength)
-        .writeRaw(row.loadValue(), row.valueOffset, row.valueLength);
+    int maxBytes =
+        sizeBytes + MAX_ROW_HEADER_BYTES + row.keyLength + row.metadataLength + row.valueLength;
+    if (maxBytes > buffer.length) {
+      buffer = Arrays.copyOf(buffer, maxBytes / 2 * 3);
+    }
+    int sharedLength =
+        ByteArrays.countSharedBytes(
+            previous.key, 0, row.key, 0, Math.min(previous.keyLength, row.keyLength));
+    int suffixLength = row.keyLength - sharedLength;
+    previous.setKey(sharedLength, row.key, sharedLength, suffixLength);
+    int position = ByteArrays.writeUvarint(buffer, sizeBytes, sharedLength);
+    position = ByteArrays.writeUvarint(buffer, position, suffixLength);
+    position = ByteArrays.writeUvarint(buffer, position, row.metadataLength);
+    sizeBytes = ByteArrays.writeUvarint(buffer, position, row.valueLength + 1);
+    appendBytes(row.key, sharedLength, suffixLength);
+    appendBytes(row.metadataBuffer, row.metadataOffset, row.metadataLength);
+    if (row.valueLength > 0) {
+      appendBytes(row.loadValue(), row.valueOffset, row.valueLength);
+    }
+    rowCount++;
     return true;
+  }
+
+  private void appendBytes(byte[] source, int offset, int length) {
+    System.arraycopy(source, offset, buffer, sizeBytes, length);
+    sizeBytes += length;
   }
 }

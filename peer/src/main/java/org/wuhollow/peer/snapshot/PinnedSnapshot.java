@@ -25,14 +25,16 @@ import org.wuhollow.protocol.HashedChunk;
 import org.wuhollow.protocol.PrepareSnapshotResponse;
 import org.wuhollow.protocol.ReadChunkRequest;
 import org.wuhollow.protocol.SnapshotManifest;
+import org.wuhollow.protocol.SnapshotRange;
 import org.wuhollow.protocol.StoredBlock;
 
 /**
- * The state at one height, pinned in the store while commits continue. One thread hashes it and
- * signs the manifest. Nothing is written to disk: a chunk is encoded again when it is requested.
+ * The state at one height, pinned in the store while commits continue. One thread hashes its
+ * selected rows and signs the manifest. Nothing is written to disk: a chunk is encoded again when
+ * it is requested.
  */
 public final class PinnedSnapshot implements AutoCloseable {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(PinnedSnapshot.class);
 
@@ -48,6 +50,7 @@ public final class PinnedSnapshot implements AutoCloseable {
   private final Ledger ledger;
   private final SigningKey signingKey;
   private final Throttle throttle;
+  private final long firstHeight;
   private final long height;
   private final CompletableFuture<LedgerSnapshot> pin;
   private final Thread thread;
@@ -57,11 +60,12 @@ public final class PinnedSnapshot implements AutoCloseable {
   private volatile long lastUseNanos = System.nanoTime();
   private volatile boolean isReleased;
 
-  PinnedSnapshot(Ledger ledger, SigningKey signingKey, Throttle throttle, long height) {
+  PinnedSnapshot(Ledger ledger, SigningKey signingKey, Throttle throttle, SnapshotRange range) {
     this.ledger = ledger;
     this.signingKey = signingKey;
     this.throttle = throttle;
-    this.height = height;
+    firstHeight = range.getFirstHeight();
+    height = range.getHeight();
     pin = ledger.requestSnapshotAt(height);
     thread = Threads.createFactory("snapshot-" + height).newThread(this::hashAndHold);
     thread.start();
@@ -105,7 +109,8 @@ public final class PinnedSnapshot implements AutoCloseable {
     try {
       result = signManifest(pin.get(IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS).getConfiguration());
       LOG.info(
-          "Hashed the snapshot at height {}, {} MiB, in {} ms",
+          "Hashed the snapshot of heights {} to {}, {} MiB, in {} ms",
+          firstHeight,
           height,
           hashedBytes.get() >> 20,
           (System.nanoTime() - startNanos) / 1_000_000);
@@ -132,12 +137,16 @@ public final class PinnedSnapshot implements AutoCloseable {
         SnapshotManifest.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setNetworkId(configuration.getNetworkId().toByteString())
+            .setFirstHeight(firstHeight)
             .setHeight(height)
             .setBlockHash(
                 BlockHeader.computeHash(head.getBlock().getSignedHeader().getHeader())
                     .toByteString())
             .setCommitHash(head.getCommitHash())
             .addAllConfigurationUpdates(ledger.listOrderedUpdates(configuration.getNumber()));
+    if (firstHeight > 1) {
+      manifest.setBaseCommitHash(ledger.readBlock(firstHeight - 1).getCommitHash());
+    }
     addWindowBlocks(manifest);
     addStateChunks(manifest);
     ByteString bytes = manifest.build().toByteString();
@@ -173,6 +182,7 @@ public final class PinnedSnapshot implements AutoCloseable {
         chunks.add(HashedChunk.newBuilder().setStartKey(startKey).setHash(hash).build());
         manifest.addStateChunkHashes(hash);
         manifest.setStateBytes(manifest.getStateBytes() + encoder.getSizeBytes());
+        manifest.setRowCount(manifest.getRowCount() + encoder.getRowCount());
         hashedBytes.addAndGet(encoder.getSizeBytes());
       }
       startKey = nextStartKey;
@@ -184,7 +194,7 @@ public final class PinnedSnapshot implements AutoCloseable {
     if (isReleased || !pin.isDone()) {
       throw new IllegalStateException("the snapshot at height " + height + " is not pinned");
     }
-    return encoder.encodeChunk(pin.join(), startKey);
+    return encoder.encodeChunk(pin.join(), firstHeight, startKey);
   }
 
   private synchronized void releasePin() {

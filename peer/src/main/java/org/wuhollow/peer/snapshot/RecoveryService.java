@@ -98,13 +98,12 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
                 .setHeight(ledger.getHeight())
                 .setFirstHeight(ledger.getFirstHeight())
                 .setStateBytes(stateBytes.getAsLong())
-                .setLaterBlockBytes(
-                    ledger
-                        .getBlockLog()
-                        .estimateBytesAbove(
-                            Math.clamp(request.getCommittedHeight(), 0, ledger.getHeight())))
-                .setRequestedSnapshotHeight(snapshots.findRequestedHeight(organizationId))
-                .addAllSnapshotHeights(snapshots.listHeights())
+                .setLaterBlockBytes(estimateBytesAbove(request.getCommittedHeight()))
+                .setWindowBlockBytes(
+                    estimateBytesAbove(ledger.getFirstWindowHeight(ledger.getHeight()) - 1))
+                .setMinBaseHeight(snapshots.getMinBaseHeight())
+                .setRequestedSnapshot(snapshots.findRequestedSnapshot(organizationId))
+                .addAllSnapshots(snapshots.listSnapshots())
                 .addAllConfigurationUpdates(
                     ledger.getConfigurationUpdates(
                         request.getKnownConfigurationNumber(), MAX_UPDATES_PER_RESPONSE))
@@ -118,7 +117,7 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
     submitRequest(
         controlExecutor,
         responses,
-        () -> snapshots.prepareSnapshot(organizationId, request.getHeight()).getProgress());
+        () -> snapshots.prepareSnapshot(organizationId, request.getSnapshot()).getProgress());
   }
 
   @Override
@@ -131,7 +130,7 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
             HashedChunkList.newBuilder()
                 .addAllChunks(
                     snapshots
-                        .getSnapshot(request.getSnapshotHeight())
+                        .getSnapshot(request.getSnapshot())
                         .listHashedChunks(Integer.toUnsignedLong(request.getFirstIndex())))
                 .build());
   }
@@ -144,11 +143,9 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
         () -> {
           long startNanos = System.nanoTime();
           ByteString records =
-              request.getSnapshotHeight() == 0
+              request.getSnapshot().getHeight() == 0
                   ? initialState.readChunk(request.getIndex())
-                  : snapshots
-                      .getSnapshot(request.getSnapshotHeight())
-                      .readChunk(request, chunkEncoder);
+                  : snapshots.getSnapshot(request.getSnapshot()).readChunk(request, chunkEncoder);
           byteThrottle.pauseAfter(startNanos, records.size());
           return StateChunkData.newBuilder().setRecords(records).build();
         });
@@ -199,6 +196,10 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
     }
     snapshots.close();
     initialState.close();
+  }
+
+  private long estimateBytesAbove(long height) {
+    return ledger.getBlockLog().estimateBytesAbove(Math.clamp(height, 0, ledger.getHeight()));
   }
 
   private void readPrefix(

@@ -1,14 +1,16 @@
 package org.wuhollow.peer.snapshot;
 
 import io.grpc.Status;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.concurrent.Throttle;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.protocol.SnapshotRange;
 
 /**
  * The snapshots that a peer holds: one per requesting organization, and few in all. Rivals cannot
@@ -23,7 +25,7 @@ final class SnapshotRegistry implements AutoCloseable {
   private final SigningKey signingKey;
   private final int ownOrganizationId;
   private final Throttle throttle;
-  private final Map<Long, Entry> entryByHeight = new TreeMap<>();
+  private final Map<SnapshotRange, Entry> entryByRange = new LinkedHashMap<>();
 
   SnapshotRegistry(Ledger ledger, SigningKey signingKey, int ownOrganizationId, Throttle throttle) {
     this.ledger = ledger;
@@ -32,52 +34,69 @@ final class SnapshotRegistry implements AutoCloseable {
     this.throttle = throttle;
   }
 
-  synchronized List<Long> listHeights() {
-    entryByHeight.values().removeIf(entry -> entry.snapshot().isReleased());
-    return List.copyOf(entryByHeight.keySet());
+  synchronized List<SnapshotRange> listSnapshots() {
+    entryByRange.values().removeIf(entry -> entry.snapshot().isReleased());
+    return List.copyOf(entryByRange.keySet());
   }
 
-  /** Returns 0 if the organization has no snapshot here. */
-  synchronized long findRequestedHeight(int organizationId) {
-    return entryByHeight.entrySet().stream()
+  /**
+   * Returns the lowest height from which this peer knows all later changes, and its commit hash.
+   */
+  long getMinBaseHeight() {
+    try (LedgerSnapshot state = ledger.acquireSnapshot()) {
+      long firstHeight = ledger.getFirstHeight();
+      return Math.max(state.getMinBaseHeight(), firstHeight > 1 ? firstHeight : 0);
+    }
+  }
+
+  /** Returns the default instance if the organization has no snapshot here. */
+  synchronized SnapshotRange findRequestedSnapshot(int organizationId) {
+    return entryByRange.entrySet().stream()
         .filter(
             entry ->
                 entry.getValue().organizationId() == organizationId
                     && !entry.getValue().snapshot().isReleased())
-        .mapToLong(Map.Entry::getKey)
-        .max()
-        .orElse(0);
+        .map(Map.Entry::getKey)
+        .findAny()
+        .orElse(SnapshotRange.getDefaultInstance());
   }
 
-  synchronized PinnedSnapshot getSnapshot(long height) {
-    if (!listHeights().contains(height)) {
+  synchronized PinnedSnapshot getSnapshot(SnapshotRange range) {
+    if (!listSnapshots().contains(range)) {
       throw Status.NOT_FOUND
-          .withDescription("no snapshot at height " + height)
+          .withDescription("no snapshot at height " + range.getHeight())
           .asRuntimeException();
     }
-    return Objects.requireNonNull(entryByHeight.get(height)).snapshot();
+    return Objects.requireNonNull(entryByRange.get(range)).snapshot();
   }
 
-  /** Returns the snapshot at {@code height}. A new one replaces the organization's previous one. */
-  synchronized PinnedSnapshot prepareSnapshot(int organizationId, long height) {
-    if (!listHeights().contains(height)) {
-      checkRequest(organizationId, height);
-      entryByHeight.values().stream()
+  /** Returns the snapshot of {@code range}. A new one replaces the organization's previous one. */
+  synchronized PinnedSnapshot prepareSnapshot(int organizationId, SnapshotRange range) {
+    if (!listSnapshots().contains(range)) {
+      checkRequest(organizationId, range);
+      entryByRange.values().stream()
           .filter(entry -> entry.organizationId() == organizationId)
           .forEach(entry -> entry.snapshot().close());
-      entryByHeight.put(
-          height,
-          new Entry(organizationId, new PinnedSnapshot(ledger, signingKey, throttle, height)));
+      entryByRange.put(
+          range,
+          new Entry(organizationId, new PinnedSnapshot(ledger, signingKey, throttle, range)));
     }
-    return getSnapshot(height);
+    return getSnapshot(range);
   }
 
   @Override
   public synchronized void close() {
-    entryByHeight.values().forEach(entry -> entry.snapshot().close());
+    entryByRange.values().forEach(entry -> entry.snapshot().close());
   }
 
-  private void checkRequest(int organizationId, long height) {
+  private void checkRequest(int organizationId, SnapshotRange range) {
+    long height = range.getHeight();
+    long firstHeight = range.getFirstHeight();
+    if (firstHeight != 0 && (firstHeight <= getMinBaseHeight() || firstHeight > height)) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription("this peer lacks the changes from first_height " + firstHeight)
+          .asRuntimeException();
+    }
     if (height < Math.max(1, ledger.getHeight())) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
@@ -91,7 +110,7 @@ final class SnapshotRegistry implements AutoCloseable {
           .asRuntimeException();
     }
     long foreignCount =
-        entryByHeight.values().stream()
+        entryByRange.values().stream()
             .map(Entry::organizationId)
             .filter(id -> id != ownOrganizationId && id != organizationId)
             .count();

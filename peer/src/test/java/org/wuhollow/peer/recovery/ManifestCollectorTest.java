@@ -20,6 +20,7 @@ import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.peer.snapshot.PinnedSnapshot;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.PrepareSnapshotRequest;
 import org.wuhollow.protocol.PrepareSnapshotResponse;
@@ -112,7 +113,12 @@ class ManifestCollectorTest {
         new SigningDeadline(
             () -> TimeUnit.SECONDS.toNanos(nowSeconds.get()), STATE_BYTES, earlierTimeoutCount);
     return new ManifestCollector(
-            connections, survey, survey::createSnapshotRule, genesis, null, HEIGHT)
+            connections,
+            survey,
+            survey::createSnapshotRule,
+            genesis,
+            null,
+            SnapshotHeights.createRange(0, HEIGHT))
         .collectManifest(peers, deadline, _ -> nowSeconds.addAndGet(POLL_SECONDS));
   }
 
@@ -159,7 +165,7 @@ class ManifestCollectorTest {
     private PrepareSnapshotResponse signManifest(long stateBytes) {
       ByteString manifest =
           SnapshotManifest.newBuilder()
-              .setFormatVersion(1)
+              .setFormatVersion(PinnedSnapshot.FORMAT_VERSION)
               .setNetworkId(genesis.getNetworkId().toByteString())
               .setHeight(HEIGHT)
               .setStateBytes(stateBytes)

@@ -3,8 +3,8 @@ package org.wuhollow.peer.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.fixture.TestChain;
@@ -73,6 +73,11 @@ class PeerSurveyTest {
   private void addPeer(int organizationId, int peerId, Long... snapshotHeights) {
     ledgers.put(
         NodeDefinition.newBuilder().setId(peerId).setOrganizationId(organizationId).build(),
-        LedgerDescription.newBuilder().addAllSnapshotHeights(List.of(snapshotHeights)).build());
+        LedgerDescription.newBuilder()
+            .addAllSnapshots(
+                Stream.of(snapshotHeights)
+                    .map(height -> SnapshotHeights.createRange(0, height))
+                    .toList())
+            .build());
   }
 }

@@ -31,6 +31,7 @@ import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.peer.snapshot.PinnedSnapshot;
 import org.wuhollow.protocol.BlockRange;
 import org.wuhollow.protocol.DescribeLedgerRequest;
 import org.wuhollow.protocol.HashedChunk;
@@ -112,7 +113,7 @@ class SnapshotDownloadTest {
 
   @Test
   void sourceThatListsTooManySnapshotsIsDropped() {
-    snapshotCount = 170_000;
+    snapshotCount = 120_000;
 
     assertThatThrownBy(() -> stageSnapshot(createDownload()))
         .isInstanceOf(SourcesUnavailableException.class);
@@ -207,7 +208,7 @@ class SnapshotDownloadTest {
   }
 
   private long stageSnapshot(SnapshotDownload download) throws Exception {
-    return download.stageSnapshot(stagingDirectory, genesis.getPeers(), 0, null);
+    return download.stageSnapshot(stagingDirectory, genesis.getPeers(), 0, 0, null);
   }
 
   private SnapshotDownload createDownload() {
@@ -229,8 +230,10 @@ class SnapshotDownloadTest {
           responses,
           LedgerDescription.newBuilder()
               .setIsReady(true)
-              .addAllSnapshotHeights(
-                  LongStream.range(HEIGHT, HEIGHT + snapshotCount).boxed().toList())
+              .addAllSnapshots(
+                  LongStream.range(HEIGHT, HEIGHT + snapshotCount)
+                      .mapToObj(height -> SnapshotHeights.createRange(0, height))
+                      .toList())
               .build());
     }
 
@@ -242,7 +245,7 @@ class SnapshotDownloadTest {
       if (isSigning && hasLastChunk()) {
         ByteString manifest =
             SnapshotManifest.newBuilder()
-                .setFormatVersion(1)
+                .setFormatVersion(PinnedSnapshot.FORMAT_VERSION)
                 .setHeight(HEIGHT)
                 .addAllStateChunkHashes(
                     SIGNED_CHUNKS.stream().map(ScriptedSource::computeHash).toList())

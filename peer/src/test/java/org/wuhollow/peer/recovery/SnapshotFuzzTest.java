@@ -23,6 +23,8 @@ import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.snapshot.BlockSummaries;
+import org.wuhollow.peer.snapshot.ChunkEncoder;
+import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateRow;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.StoredBlock;
@@ -122,13 +124,14 @@ class SnapshotFuzzTest {
 
   private void stageSnapshot(InMemoryFileSystem disk, Part mutatedPart) throws IOException {
     ChunkFiles files = StagedSnapshot.resetDirectory(disk, DIRECTORY);
-    SnapshotManifest.Builder manifest = validManifest.clone();
+    SnapshotManifest.Builder manifest =
+        validManifest.clone().setFormatVersion(1 + random.nextInt(2));
     for (String key : List.of("open/a", "open/b")) {
-      var builder = new StateChunk.Builder();
-      builder.add(
-          new StateRecord(
-              TestTransaction.createKey(key), 1, OrganizationSet.of(1), IntegerValues.encode(1)));
-      ByteString chunk = builder.build().bytes();
+      var row =
+          new StateRow(
+              TestTransaction.createKey(key),
+              new StateEntry(1, OrganizationSet.of(1), IntegerValues.encode(1)));
+      ByteString chunk = encodeChunk(row, manifest.getFormatVersion());
       if (mutatedPart == Part.CHUNK && random.nextBoolean()) {
         chunk = mutator.mutateBytes(chunk);
       }
@@ -146,6 +149,21 @@ class SnapshotFuzzTest {
     } else if (mutatedPart == Part.WINDOW) {
       new PayloadMutator(random).mutateLogRecord(disk, DIRECTORY.resolve("window"));
     }
+  }
+
+  private static ByteString encodeChunk(StateRow row, int formatVersion) {
+    if (formatVersion == 1) {
+      var builder = new StateChunk.Builder();
+      builder.add(
+          new StateRecord(row.stateKey(), 1, row.entry().storedGuards(), row.entry().value()));
+      return builder.build().bytes();
+    }
+    var encoder = new ChunkEncoder();
+    encoder.encodeChunk(
+        (startKey, _, _) -> startKey.equals(row.stateKey()) ? List.of(row) : List.of(),
+        0,
+        row.stateKey());
+    return encoder.copyBytes();
   }
 
   /** Selects among the fields, since the updates have most of the bytes. */

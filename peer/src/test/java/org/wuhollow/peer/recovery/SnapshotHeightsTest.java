@@ -3,11 +3,12 @@ package org.wuhollow.peer.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SnapshotRange;
 
 class SnapshotHeightsTest {
   private final Map<NodeDefinition, LedgerDescription> ledgers = new HashMap<>();
@@ -19,9 +20,19 @@ class SnapshotHeightsTest {
     addPeer(2, 600, 500L, 600L, 700L);
     addPeer(3, 0, 700L);
 
-    assertThat(SnapshotHeights.findSharedHeight(ledgers, rule, 0)).isEqualTo(500);
-    assertThat(SnapshotHeights.findSharedHeight(ledgers, rule, 500)).isEqualTo(600);
-    assertThat(SnapshotHeights.findSharedHeight(ledgers, rule, 600)).isZero();
+    assertThat(findSharedHeight(rule, 0, 0)).isEqualTo(500);
+    assertThat(findSharedHeight(rule, 0, 500)).isEqualTo(600);
+    assertThat(findSharedHeight(rule, 0, 600)).isZero();
+  }
+
+  @Test
+  void requesterOfChangesSharesAWholeStateOnlyWithItsOwnOrganization() {
+    var rule = new TrustRule(4, 1, true);
+    addPeer(1, 500, 500L, 600L);
+    addPeer(2, 600, 500L, 600L);
+
+    assertThat(findSharedHeight(rule, 101, 100)).isEqualTo(500);
+    assertThat(findSharedHeight(rule, 501, 500)).isZero();
   }
 
   @Test
@@ -35,12 +46,20 @@ class SnapshotHeightsTest {
     assertThat(SnapshotHeights.computeNewHeight(1_021, 0)).isEqualTo(1_021);
   }
 
+  private long findSharedHeight(TrustRule rule, long firstHeight, long minHeight) {
+    return SnapshotHeights.findSharedSnapshot(
+            ledgers, rule, firstHeight, range -> range.getHeight() > minHeight)
+        .map(SnapshotRange::getHeight)
+        .orElse(0L);
+  }
+
   private void addPeer(int organizationId, long requestedHeight, Long... heights) {
     ledgers.put(
         NodeDefinition.newBuilder().setOrganizationId(organizationId).build(),
         LedgerDescription.newBuilder()
-            .setRequestedSnapshotHeight(requestedHeight)
-            .addAllSnapshotHeights(List.of(heights))
+            .setRequestedSnapshot(SnapshotHeights.createRange(0, requestedHeight))
+            .addAllSnapshots(
+                Stream.of(heights).map(height -> SnapshotHeights.createRange(0, height)).toList())
             .build());
   }
 }

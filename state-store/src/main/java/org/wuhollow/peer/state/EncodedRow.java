@@ -3,6 +3,8 @@ package org.wuhollow.peer.state;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import org.wuhollow.core.codec.ArrayView;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.transaction.Versions;
 
 /**
  * A key's last change, as slices of buffers that its producer reuses for the next row. A consumer
@@ -67,6 +69,20 @@ public class EncodedRow {
         RowMetadata.decodeGuards(metadataBuffer, metadataOffset, metadataLength),
         valueLength,
         valueLength == Long.BYTES ? ByteArrays.readLong(loadValue(), valueOffset) : 0);
+  }
+
+  /** Throws {@link MalformedDataException} unless the metadata can be decoded. */
+  public final void checkMetadata() {
+    try {
+      if (decodeVersion() < Versions.INITIAL) {
+        throw new MalformedDataException("a row's version is below 1");
+      }
+      if (!isDeleted()) {
+        RowMetadata.decodeGuards(metadataBuffer, metadataOffset, metadataLength);
+      }
+    } catch (StateDamagedException e) {
+      throw new MalformedDataException("a row has a malformed version or malformed guards");
+    }
   }
 
   public final int compareKey(byte[] otherKey, int otherLength) {

@@ -51,7 +51,7 @@ public final class RowMetadata {
     while (start < end && buffer[start - 1] < 0) {
       start++;
     }
-    if (end - start > Long.BYTES) {
+    if (start >= end || end - start > Long.BYTES) {
       return parseGuards(buffer, start, end);
     }
     long encoding = ByteArrays.readPaddedLong(buffer, start, end - start);

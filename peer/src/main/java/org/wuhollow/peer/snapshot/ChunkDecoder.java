@@ -1,0 +1,74 @@
+package org.wuhollow.peer.snapshot;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.wuhollow.core.codec.ArrayView;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.peer.state.ByteArrays;
+import org.wuhollow.peer.state.EncodedRow;
+import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.StateStoreFactory;
+import org.wuhollow.protocol.SnapshotManifest;
+import org.wuhollow.storage.StateChunk;
+import org.wuhollow.storage.StateRecord;
+
+/** Checks and decodes the consecutive chunks of one snapshot. Not thread-safe. */
+public final class ChunkDecoder {
+  private final int formatVersion;
+  private final boolean allowsDeletions;
+  private final EncodedRow row = new EncodedRow();
+
+  public ChunkDecoder(SnapshotManifest manifest) {
+    formatVersion = manifest.getFormatVersion();
+    allowsDeletions = manifest.getFirstHeight() != 0;
+  }
+
+  /** Throws {@link MalformedDataException} if a row is malformed or out of order. */
+  public void decodeChunk(ByteString chunk, StateStoreFactory.RowSink sink) {
+    if (formatVersion == 1) {
+      decodeRecords(chunk, sink);
+      return;
+    }
+    row.metadataBuffer = ArrayView.of(chunk).toExactArray();
+    var reader = new ByteReader(row.metadataBuffer);
+    while (reader.getRemaining() > 0) {
+      readRow(reader);
+      sink.addEncodedRow(row);
+    }
+  }
+
+  /** The backups of release 0.1.0 hold chunks of the state file format. */
+  private void decodeRecords(ByteString chunk, StateStoreFactory.RowSink sink) {
+    List<StateRecord> records = StateChunk.decodeRecords(chunk);
+    StateChunk.checkKeyOrder(row.copyKey(), records.getFirst().key());
+    for (StateRecord record : records) {
+      row.setRow(
+          record.key(), new StateEntry(record.version(), record.storedGuards(), record.value()));
+      sink.addEncodedRow(row);
+    }
+  }
+
+  private void readRow(ByteReader reader) {
+    int sharedLength = reader.readInt("shared length", 0, row.keyLength);
+    int suffixLength = reader.readCount();
+    row.metadataLength = reader.readCount();
+    row.valueLength =
+        reader.readInt("value length + 1", allowsDeletions ? 0 : 1, reader.getRemaining()) - 1;
+    int suffixOffset = reader.getPosition();
+    reader.readRaw(suffixLength + row.metadataLength + Math.max(0, row.valueLength));
+    if (ByteArrays.compare(
+            row.key,
+            sharedLength,
+            row.keyLength - sharedLength,
+            row.metadataBuffer,
+            suffixOffset,
+            suffixLength)
+        >= 0) {
+      throw new MalformedDataException("the key at offset " + suffixOffset + " is out of order");
+    }
+    row.setKey(sharedLength, row.metadataBuffer, suffixOffset, suffixLength);
+    row.metadataOffset = suffixOffset + suffixLength;
+    row.checkMetadata();
+  }
+}
