@@ -5,14 +5,19 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.Findings;
 import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.FunctionDefinition;
 
 /** Reports failures of calls under the names of their files and functions. Thread-safe. */
 record CallFindings(List<Source> sources, Findings findings) {
   /** A history file, and the contract of its calls. */
   record Source(Path path, ContractDefinition contract) {}
 
+  FunctionDefinition getFunction(CallName call) {
+    return sources.get(call.fileIndex()).contract.getFunctions(call.functionId());
+  }
+
   String getFunctionName(CallName call) {
-    return sources.get(call.fileIndex()).contract.getFunctions(call.functionId()).getName();
+    return getFunction(call).getName();
   }
 
   String describeCall(CallName call) {

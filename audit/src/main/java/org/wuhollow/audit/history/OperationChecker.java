@@ -25,7 +25,7 @@ final class OperationChecker {
           "release_pledge", "receipt",
           "issue_receipt", "balance, lot, receipt",
           "redeem_receipt", "balance, receipt",
-          "adjust_stock", "balance");
+          "adjust_stock", "adjustment, balance");
 
   /**
    * A transaction that a call of the operation submitted, or that took its reference.
@@ -124,7 +124,11 @@ final class OperationChecker {
     if (origin.hasReference() && !transaction.takenReference().equals(entry.operationKey)) {
       addFailure(origin, transaction, "applied without its reference");
     }
-    String expectedTypes = CHANGED_TYPES.get(findings.getFunctionName(origin.name()));
+    String function = findings.getFunctionName(origin.name());
+    String expectedTypes =
+        origin.hasMemo() && function.equals("issue_receipt")
+            ? "balance, lot, memo, receipt"
+            : CHANGED_TYPES.get(function);
     if (expectedTypes != null && !expectedTypes.equals(transaction.changedTypes())) {
       addFailure(
           origin,

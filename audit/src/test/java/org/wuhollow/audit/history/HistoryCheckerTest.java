@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
-import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,8 +25,6 @@ import org.wuhollow.audit.Findings;
 import org.wuhollow.audit.format.Authorization;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Proposal;
-import org.wuhollow.audit.state.StateValue;
-import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.AppliedChange;
 import org.wuhollow.audit.validate.Transaction;
 import org.wuhollow.audit.validate.ValidatedTransaction;
@@ -47,7 +44,7 @@ import org.wuhollow.testsupport.ByteMutator;
 /** Plants one fault at a time in a history or a ledger of three blocks. */
 class HistoryCheckerTest {
   private static final ByteString GENESIS = ByteString.copyFromUtf8("genesis");
-  private static final ContractDefinition CONTRACT =
+  static final ContractDefinition CONTRACT =
       ContractDefinition.newBuilder()
           .setId(1)
           .setName("grain")
@@ -55,7 +52,7 @@ class HistoryCheckerTest {
           .addFunctions(FunctionDefinition.newBuilder().setName("get_balance").setIsQuery(true))
           .build();
   private static final List<String> ARGUMENTS = List.of("2", "7");
-  private static final List<String> CHANGED_KEYS = List.of("balance/2/s/corn", "receipt/2/7");
+  static final List<String> CHANGED_KEYS = List.of("balance/2/s/corn", "receipt/2/7");
   private static final int LEDGER_HEIGHT = 3;
 
   @TempDir Path directory;
@@ -374,7 +371,7 @@ class HistoryCheckerTest {
   private Findings runChecker(Path... files) throws IOException {
     HistoryChecker checker = HistoryChecker.load(directory, List.of(files), _ -> {});
     var findings = new Findings();
-    checker.onStart(new StockEqualToHeight(), findings);
+    checker.onStart(new StockEqualToHeight(() -> replayHeight), findings);
     checker.onConfiguration(Configuration.newBuilder().addContracts(CONTRACT).build());
     for (replayHeight = 0; replayHeight <= LEDGER_HEIGHT; replayHeight++) {
       ledger.stream().filter(t -> t.height() == replayHeight).forEach(checker::onTransaction);
@@ -387,18 +384,22 @@ class HistoryCheckerTest {
   private Path writeHistory(String name) throws IOException {
     Path file = directory.resolve(name);
     try (OutputStream output = Files.newOutputStream(file)) {
-      output.write(new byte[] {'W', 'H', 'H', 'I', 0, 0, 0, 1});
-      HistoryHeader.newBuilder()
-          .setNetworkId(Digest.compute(Digest.NETWORK_ID, GENESIS))
-          .setContract(CONTRACT)
-          .build()
-          .writeDelimitedTo(output);
+      writeHeader(GENESIS, output);
       for (HistoryEvent event : events) {
         event.writeDelimitedTo(output);
       }
       HistoryEvent.newBuilder().setEnd(true).build().writeDelimitedTo(output);
     }
     return file;
+  }
+
+  static void writeHeader(ByteString genesis, OutputStream output) throws IOException {
+    output.write(new byte[] {'W', 'H', 'H', 'I', 0, 0, 0, 1});
+    HistoryHeader.newBuilder()
+        .setNetworkId(Digest.compute(Digest.NETWORK_ID, genesis))
+        .setContract(CONTRACT)
+        .build()
+        .writeDelimitedTo(output);
   }
 
   private void addOperation(long callId, String transaction) {
@@ -455,14 +456,14 @@ class HistoryCheckerTest {
     addResult(callId, createAnswer(height, stock));
   }
 
-  private static Result.Builder createAnswer(long height, int stock) {
+  static Result.Builder createAnswer(long height, long stock) {
     String json =
         String.format(
             Locale.ROOT,
             """
-        {"warehouse": "2", "site": "s", "commodity": "corn", "quantity": "0.00%d", "unit": "lb",
+        {"warehouse": "2", "site": "s", "commodity": "corn", "quantity": "%s", "unit": "lb",
          "bushels": "0.00"}""",
-            stock);
+            BigDecimal.valueOf(stock, 3));
     return Result.newBuilder()
         .setKind(Kind.ANSWERED)
         .setHeight(height)
@@ -501,39 +502,26 @@ class HistoryCheckerTest {
             0,
             10,
             reference.isEmpty() ? -1 : 0);
+    return createTransaction(toId(name), proposal, flag, height, 0, keys);
+  }
+
+  static ValidatedTransaction createTransaction(
+      ByteString id,
+      Proposal proposal,
+      ValidityFlag flag,
+      long height,
+      int index,
+      List<String> keys) {
     return new ValidatedTransaction(
         height,
-        0,
+        index,
         new Verdict(flag, Verdict.NO_SUBJECT),
-        new Transaction(
-            toId(name), proposal, new Authorization.Direct(ByteString.EMPTY), null, null),
+        new Transaction(id, proposal, new Authorization.Direct(ByteString.EMPTY), null, null),
         null,
         keys.stream().map(key -> new AppliedChange(1, key.getBytes(UTF_8), null, null)).toList());
   }
 
   private static ByteString toId(String name) {
     return ByteString.copyFromUtf8(name);
-  }
-
-  /** Every site weighs in pounds, and every balance equals the height. */
-  private final class StockEqualToHeight implements StateView {
-    @Override
-    public StateValue get(int contractId, byte[] key) {
-      byte[] value =
-          new String(key, UTF_8).startsWith("site/")
-              ? new byte[] {1, 0, 0, 0}
-              : ByteBuffer.allocate(Long.BYTES).putLong(replayHeight).array();
-      return new StateValue(1, List.of(), value);
-    }
-
-    @Override
-    public void scan(int contractId, byte[] startKey, byte[] endKey, RowVisitor visitor) {
-      throw new UnsupportedOperationException("these histories have no range read");
-    }
-
-    @Override
-    public void forEachRowInParallel(int contractId, BiConsumer<byte[], StateValue> action) {
-      throw new UnsupportedOperationException("the history checker visits no whole contract");
-    }
   }
 }

@@ -207,7 +207,8 @@ public final class Benchmark {
         new LoadLoop(model, clients, startNanos, statistics, affectedOrganizations, progress);
     loop.skipArrivals(Duration.between(startTime, now).toNanos());
     runningLoop = loop;
-    if (organizations.size() < population.getMembers().getCount()) {
+    if (organizations.size() < population.getMembers().getCount()
+        && organizations.keySet().stream().anyMatch(population.getMembers()::receivesReceipts)) {
       follower.startFollowing(loop);
     }
     double coveredS;

@@ -1,10 +1,14 @@
 package org.wuhollow.bench.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -12,11 +16,13 @@ import org.wuhollow.bench.preload.GrainRecords;
 import org.wuhollow.bench.preload.RecordChange;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
-import org.wuhollow.core.transaction.KeyEntry;
-import org.wuhollow.core.transaction.Proposal;
-import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.core.transaction.Delta;
+import org.wuhollow.core.transaction.KeyView;
+import org.wuhollow.core.transaction.ProposalView;
+import org.wuhollow.core.transaction.ResultView;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
 
@@ -133,12 +139,33 @@ final class LedgerFollower implements AutoCloseable {
     int index = 0;
     for (BundleEntry entry : Bundle.decode(bundle).entries()) {
       if (entry instanceof BundleEntry.Transaction transaction && isValid(flags, index++)) {
-        Proposal proposal = Proposal.decode(transaction.proposal());
-        for (KeyEntry key : TransactionResult.decode(proposal, transaction.result()).keys()) {
-          records.decodeChange(key).ifPresent(changes::add);
+        ProposalView proposal = ProposalView.parse(transaction.proposal());
+        if (proposal.contractId() == records.getContract().getId()) {
+          ResultView result =
+              ResultView.parse(proposal, transaction.result(), NetworkConfiguration.RULES_VERSION);
+          for (KeyView key : result.keys()) {
+            decodeChange(result, key).ifPresent(changes::add);
+          }
         }
       }
     }
+  }
+
+  private Optional<RecordChange> decodeChange(ResultView result, KeyView key) {
+    // Only receipts and balances are tracked, and the first byte excludes most other keys.
+    byte initial = result.bytes()[key.getKeyOffset()];
+    if (!key.isChanged() || key.isDeleted() || initial != (key.hasDeltas() ? 'b' : 'r')) {
+      return Optional.empty();
+    }
+    var text = new String(result.bytes(), key.getKeyOffset(), key.getKeyLength(), UTF_8);
+    return key.hasDeltas()
+        ? records.decodeInflow(text, key.getDeltas().stream().mapToLong(Delta::amount).sum())
+        : records.decodeReceipt(
+            text,
+            Arrays.copyOfRange(
+                key.getValueBytes(),
+                key.getValueOffset(),
+                key.getValueOffset() + key.getValueLength()));
   }
 
   private static boolean isValid(ByteString flags, int index) {

@@ -13,10 +13,7 @@ import org.wuhollow.bench.BenchException;
 import org.wuhollow.bench.preload.ReceiptState.Status;
 import org.wuhollow.bench.workload.Workload;
 import org.wuhollow.core.config.OrganizationSet;
-import org.wuhollow.core.transaction.Change;
-import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.IntegerValues;
-import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.grain.GrainContract;
 import org.wuhollow.grain.model.Goods;
@@ -153,28 +150,15 @@ public final class GrainRecords {
   }
 
   /** Returns nothing for a key that the generator does not track. */
-  public Optional<RecordChange> decodeChange(KeyEntry entry) {
-    if (entry.change() == null || (entry.stateKey().byteAt(0) & 0xff) != contract.getId()) {
-      return Optional.empty();
-    }
-    String key = StateKeys.getContractKey(entry.stateKey()).toStringUtf8();
-    if (entry.change() instanceof Change.Write write && key.startsWith("receipt/")) {
-      return decodeReceipt(key, write.value());
-    }
-    if (entry.change() instanceof Change.Add add && key.startsWith("balance/")) {
-      return decodeInflow(key, add.deltas().stream().mapToLong(Delta::amount).sum());
-    }
-    return Optional.empty();
-  }
-
-  private Optional<RecordChange> decodeReceipt(String key, ByteString value) {
-    Serials.Position position = serials.findPosition(GrainKeys.parseSerial(key));
+  public Optional<RecordChange> decodeReceipt(String key, byte[] value) {
+    Serials.Position position =
+        key.startsWith("receipt/") ? serials.findPosition(GrainKeys.parseSerial(key)) : null;
     if (position == null) {
       return Optional.empty();
     }
     int slot = position.slot();
     int generation = position.generation();
-    Receipt receipt = Receipt.decode(value.toByteArray());
+    Receipt receipt = Receipt.decode(value);
     // Other users' receipts can have a serial of the same form.
     boolean isTracked =
         key.startsWith(GrainKeys.buildReceiptPrefix(getWarehouseId(population.getBalance(slot))))
@@ -215,7 +199,8 @@ public final class GrainRecords {
             .hasAccount(members.findIndex(offer.buyerId()), members.findIndex(offer.bankId()));
   }
 
-  private Optional<RecordChange> decodeInflow(String key, long quantity) {
+  /** Returns nothing unless {@code quantity} is added to a tracked balance. */
+  public Optional<RecordChange> decodeInflow(String key, long quantity) {
     Matcher matcher = BALANCE_KEY.matcher(key);
     if (quantity <= 0 || !matcher.matches()) {
       return Optional.empty();

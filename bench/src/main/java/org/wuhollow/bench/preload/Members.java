@@ -51,6 +51,11 @@ public final class Members {
         .toArray();
   }
 
+  /** Returns whether the benchmark ever gives, offers or pledges a receipt to the organization. */
+  public boolean receivesReceipts(int index) {
+    return Arrays.binarySearch(holders, index) >= 0 || Arrays.binarySearch(banks, index) >= 0;
+  }
+
   public int getCount() {
     return ids.length;
   }

@@ -2,7 +2,6 @@ package org.wuhollow.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,8 +30,6 @@ import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.testing.ContractHarness;
 import org.wuhollow.core.config.ConfigurationDefaults;
-import org.wuhollow.core.transaction.Change;
-import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.grain.GrainContract;
 import org.wuhollow.node.ClusterDirectory;
@@ -185,12 +182,9 @@ final class SimulatedRun {
         addGuards(key, partyIds);
       }
       if (access.change() != null && key.startsWith("receipt/")) {
-        var write =
-            new Change.Write(
-                ByteString.copyFrom(harness.findEntry(key).orElseThrow().value()), null);
+
         records
-            .decodeChange(
-                new KeyEntry(StateKeys.create(CONTRACT_ID, key), KeyEntry.NOT_READ, write))
+            .decodeReceipt(key, harness.findEntry(key).orElseThrow().value())
             .ifPresent(change -> publishChange((RecordChange.Receipt) change, blockHeight));
       }
     }

@@ -54,8 +54,8 @@ final class ClientOptions {
     return LedgerClient.open(loadOrganization().getPath());
   }
 
-  LedgerReader openReader() throws IOException {
-    return LedgerReader.open(loadOrganization().getPath());
+  LedgerReader openReader(IdentityOption option) throws IOException {
+    return LedgerReader.open(loadOrganization().getPath(), loadIdentity(option.identity));
   }
 
   ClientIdentity loadIdentity(String name) throws IOException {

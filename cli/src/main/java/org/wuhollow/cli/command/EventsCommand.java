@@ -36,6 +36,7 @@ final class EventsCommand implements Callable<Integer> {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
   @Spec private CommandSpec specification;
+  @Mixin private IdentityOption identityOption = new IdentityOption();
   @Mixin private ClientOptions clientOptions;
 
   @Option(names = "--json", description = "Print each event as one line of JSON.")
@@ -96,7 +97,7 @@ final class EventsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var filter = new EventFilter(contracts, functions, organizations, keyPrefixes, eventNames);
-    try (LedgerReader reader = clientOptions.openReader();
+    try (LedgerReader reader = clientOptions.openReader(identityOption);
         EventStream stream = reader.openEvents(resolveStart(reader), filter)) {
       storeCursor(stream.getCursor());
       printEvents(stream);

@@ -28,6 +28,7 @@ final class ExportCommand implements Callable<Integer> {
 
   private record Summary(String file, long rowCount, long height) {}
 
+  @Mixin private IdentityOption identityOption = new IdentityOption();
   @Mixin private ClientOptions clientOptions;
   @Mixin private ReportOptions reportOptions;
   @Mixin private Output output;
@@ -93,7 +94,7 @@ final class ExportCommand implements Callable<Integer> {
             .withRowLimit(PAGE_ROW_COUNT);
     long rowCount = 0;
     ReportPage page;
-    try (LedgerReader reader = clientOptions.openReader()) {
+    try (LedgerReader reader = clientOptions.openReader(identityOption)) {
       do {
         page = reader.runReport(query, output::printPeriodicProgress);
         rowCount += writer.writePage(Output.JSON.readTree(page.json()));

@@ -19,7 +19,6 @@ import org.wuhollow.cli.csv.RowError;
 import org.wuhollow.cli.csv.RowResult;
 import org.wuhollow.cli.csv.RowRunner;
 import org.wuhollow.cli.csv.WarehouseLedger;
-import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.LedgerReader;
 import picocli.CommandLine.Command;
@@ -43,6 +42,7 @@ final class ImportCommand implements Callable<Integer> {
       List<ControlTotal> totals,
       List<RowError> errors) {}
 
+  @Mixin private IdentityOption identityOption = new IdentityOption();
   @Mixin private ClientOptions clientOptions;
   @Mixin private CsvFormatOptions formatOptions;
   @Mixin private ControlTotalOptions totalOptions;
@@ -56,12 +56,6 @@ final class ImportCommand implements Callable<Integer> {
 
   @Option(names = "--dry-run", description = "Check the file against the ledger; issue nothing.")
   private boolean isDryRun;
-
-  @Option(
-      names = "--identity",
-      paramLabel = "NAME",
-      description = "Signer (default: ${DEFAULT-VALUE}).")
-  private String identity = ClientIdentity.ADMIN_NAME;
 
   @Option(
       names = "--timeout-s",
@@ -81,12 +75,12 @@ final class ImportCommand implements Callable<Integer> {
     long rowCount = table.rows().size() + (long) table.errors().size();
     output.printProgress("Checking " + rowCount + " rows");
     try (LedgerClient client = clientOptions.openClient();
-        LedgerReader reader = clientOptions.openReader()) {
+        LedgerReader reader = clientOptions.openReader(identityOption)) {
       var ledger =
           new WarehouseLedger(
               client,
               reader,
-              clientOptions.loadIdentity(identity),
+              clientOptions.loadIdentity(identityOption.identity),
               kind,
               Duration.ofSeconds(timeoutSeconds));
       ImportPlanner.Plan plan = ImportPlanner.createPlan(table, options, ledger.fetchWarehouse());

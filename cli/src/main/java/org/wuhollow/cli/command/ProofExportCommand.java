@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
         "Writes a file that proves a valid transaction, or a receipt's holder at a height.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class ProofExportCommand implements Callable<Integer> {
+  @Mixin private IdentityOption identityOption = new IdentityOption();
   @Mixin private ClientOptions clientOptions;
   @Mixin private Output output;
 
@@ -55,7 +56,7 @@ final class ProofExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (LedgerReader reader = clientOptions.openReader()) {
+    try (LedgerReader reader = clientOptions.openReader(identityOption)) {
       byte[] bytes = exportProof(reader);
       Files.write(outputFile, bytes, StandardOpenOption.CREATE_NEW);
       ProofVerifyCommand.printProof(

@@ -21,6 +21,7 @@ import picocli.CommandLine.Parameters;
         "Lists holdings, offers, collateral, a receipt's history or provenance, or a daily position.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class ReportCommand implements Callable<Integer> {
+  @Mixin private IdentityOption identityOption = new IdentityOption();
   @Mixin private ClientOptions clientOptions;
   @Mixin private ReportOptions reportOptions;
   @Mixin private Output output;
@@ -55,7 +56,7 @@ final class ReportCommand implements Callable<Integer> {
             .withRowLimit(rowLimit)
             .withCursor(cursor);
     ReportPage page;
-    try (LedgerReader reader = clientOptions.openReader()) {
+    try (LedgerReader reader = clientOptions.openReader(identityOption)) {
       page = reader.runReport(query, output::printPeriodicProgress);
     }
     JsonNode value = Output.JSON.readTree(page.json());

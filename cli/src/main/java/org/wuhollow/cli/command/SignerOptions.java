@@ -1,16 +1,10 @@
 package org.wuhollow.cli.command;
 
 import java.time.Duration;
-import org.wuhollow.client.ClientIdentity;
 import picocli.CommandLine.Option;
 
 /** Who signs a request, and how long the command waits for its outcome. */
-final class SignerOptions {
-  @Option(
-      names = "--identity",
-      paramLabel = "NAME",
-      description = "Signer (default: ${DEFAULT-VALUE}).")
-  String identity = ClientIdentity.ADMIN_NAME;
+final class SignerOptions extends IdentityOption {
 
   @Option(
       names = "--timeout-s",

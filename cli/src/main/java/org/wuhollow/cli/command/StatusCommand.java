@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "status", description = "Shows the status of a transaction.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class StatusCommand implements Callable<Integer> {
+  @Mixin private IdentityOption identityOption = new IdentityOption();
   @Mixin private ClientOptions clientOptions;
   @Mixin private Output output;
 
@@ -80,15 +81,22 @@ final class StatusCommand implements Callable<Integer> {
 
   private int printReferenceStatus(String text) throws IOException {
     ReferenceStatus status;
-    try (LedgerReader reader = clientOptions.openReader()) {
+    try (LedgerReader reader = clientOptions.openReader(identityOption)) {
       status = reader.getReferenceStatus(text, minHeight);
     }
     ObjectNode document =
         Output.JSON.createObjectNode().put("reference", text).put("read_height", status.height());
+    if (status.flag().isPresent() && status.commit().isEmpty()) {
+      String flag = status.flag().get().name();
+      output.printResult(
+          document.put("state", "decided").put("flag", flag),
+          flag + ": the operation is never applied");
+      return ExitCodes.SUCCESS;
+    }
     if (status.commit().isEmpty()) {
       output.printResult(
           document.put("state", "unknown"),
-          "No valid transaction up to height " + status.height() + " has this reference");
+          "Not settled: no transaction up to height " + status.height() + " took this reference");
       return ExitCodes.UNSETTLED;
     }
     ReferenceStatus.Commit commit = status.commit().get();
