@@ -12,7 +12,7 @@ import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 
-/** The members of a simulated network. Orderer i belongs to organization i. */
+/** The members of a simulated network. Organization i has orderer i and one to three peers. */
 public final class SimulatedMembers {
   private SimulatedMembers() {}
 
@@ -25,10 +25,28 @@ public final class SimulatedMembers {
     for (int id = 1; id <= ordererCount; id++) {
       addMember(builder, id);
     }
+    for (int id = 1; id <= ordererCount; id++) {
+      for (int count = id % 3; count >= 0; count--) {
+        addPeer(builder, id);
+      }
+    }
     return NetworkConfiguration.fromGenesis(
         Genesis.newBuilder().setFormatVersion(1).setConfiguration(builder).build().toByteString());
   }
 
+  public static void addPeer(Configuration.Builder builder, int organizationId) {
+    int id = builder.getNextNodeId();
+    builder
+        .addPeers(
+            NodeDefinition.newBuilder()
+                .setId(id)
+                .setName("peer" + id)
+                .setOrganizationId(organizationId)
+                .setSigningKey(createKey(id).getVerifyingKey().getBytes()))
+        .setNextNodeId(id + 1);
+  }
+
+  /** Adds an organization with an orderer and without peers. */
   public static void addMember(Configuration.Builder builder, int id) {
     builder
         .addOrganizations(

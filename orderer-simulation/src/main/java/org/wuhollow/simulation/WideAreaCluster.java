@@ -71,6 +71,7 @@ public final class WideAreaCluster {
       long p99Ms) {}
 
   private final EventQueue events = new EventQueue();
+  private final SimulatedPeers peers = new SimulatedPeers(events);
   private final SplittableRandom random;
   private final int siteRotation;
   private final UnaryOperator<OrdererEnvironment> decorator;
@@ -218,6 +219,7 @@ public final class WideAreaCluster {
                 Path.of("/data"),
                 random.split(),
                 new OrdererMetrics(new CompositeMeterRegistry()))),
+        peers.createClient(scheduler),
         new OrdererListener() {
           @Override
           public void onFinalBlock(long height, Block block) {

@@ -24,6 +24,7 @@ import org.wuhollow.orderer.assembly.PayloadFetcher;
 import org.wuhollow.orderer.assembly.PendingWork;
 import org.wuhollow.orderer.assembly.ProposalChecker;
 import org.wuhollow.orderer.catchup.StatusExchange;
+import org.wuhollow.orderer.chain.BatchId;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.consensus.Consensus;
 import org.wuhollow.orderer.consensus.ConsensusApplication;
@@ -34,12 +35,15 @@ import org.wuhollow.orderer.consensus.DecisionPosition;
 import org.wuhollow.orderer.consensus.DecisionProgress;
 import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.orderer.lane.BatchAcceptor;
+import org.wuhollow.orderer.lane.LeaderLatency;
 import org.wuhollow.orderer.lane.OwnLane;
+import org.wuhollow.orderer.marker.MarkerProtocol;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
 import org.wuhollow.orderer.runtime.EpochContext;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockStore;
 import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.replication.BatchCertificate;
 import org.wuhollow.protocol.replication.BatchDescriptor;
 import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.protocol.replication.OrderingValue;
@@ -58,6 +62,8 @@ final class Epoch implements ConsensusApplication {
   private static final int MAX_FINALITY_REQUESTS = 4_096;
 
   private final EpochContext context;
+  private final MarkerProtocol markers;
+  private final LeaderLatency leaderLatency;
   private final BlockStore store;
   private final StatusExchange statusExchange;
   private final Host host;
@@ -81,11 +87,14 @@ final class Epoch implements ConsensusApplication {
 
   Epoch(
       EpochContext context,
+      MarkerProtocol markers,
       BlockStore store,
       Admission admission,
       StatusExchange statusExchange,
       Host host) {
     this.context = context;
+    this.markers = markers;
+    leaderLatency = new LeaderLatency(context.getConfiguration());
     this.store = store;
     this.statusExchange = statusExchange;
     this.host = host;
@@ -113,7 +122,7 @@ final class Epoch implements ConsensusApplication {
             admission.getQueue(),
             acceptor,
             this::isCurrent,
-            pendingWork::publishOwnCertificate);
+            this::publishOwnCertificate);
     statusTimer = new CoalescingTimer(context.getScheduler(), host::publishStatus);
   }
 
@@ -140,6 +149,12 @@ final class Epoch implements ConsensusApplication {
                     isContinuation),
                 this);
     consensus.start();
+  }
+
+  private void publishOwnCertificate(BatchCertificate certificate, long certificationMs) {
+    leaderLatency.recordCertificate(
+        BatchId.of(certificate.getBatch()), certificationMs, context.getTimeMs());
+    pendingWork.publishOwnCertificate(certificate);
   }
 
   private ConsensusFactory findFactory() {
@@ -230,6 +245,8 @@ final class Epoch implements ConsensusApplication {
     ConsensusStatus status = getConsensus().getStatus();
     consensusStatus = status;
     pendingWork.setLeaderId(status.leaderId());
+    leaderLatency.setLeaderId(
+        status.role() == ConsensusStatus.Role.FOLLOWER ? status.leaderId() : 0);
     if (status.isRejoinComplete() && rejoinHeight == Long.MAX_VALUE) {
       rejoinHeight = assembler.getTip().height();
     }
@@ -320,6 +337,7 @@ final class Epoch implements ConsensusApplication {
       requireApplicableUpdate(position, value.getConfigurationUpdate());
     }
     assembler.applyDecision(position, value).forEach(finalizer::addDecidedBlock);
+    leaderLatency.recordDecision(assembler.getTip().getCursors(), context.getTimeMs());
     pendingWork.removeDecidedItems();
   }
 
@@ -346,6 +364,16 @@ final class Epoch implements ConsensusApplication {
   @Override
   public long getOldestPendingAgeMs() {
     return pendingWork.getOldestPendingAgeMs();
+  }
+
+  @Override
+  public boolean isLeaderSlow() {
+    return leaderLatency.isLeaderSlow(context.getTimeMs());
+  }
+
+  @Override
+  public MarkerProtocol getDiskWitness() {
+    return markers;
   }
 
   @Override

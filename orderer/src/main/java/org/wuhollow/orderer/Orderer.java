@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,10 @@ import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.chain.OrderingMetadata;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionProgress;
+import org.wuhollow.orderer.marker.MarkerClient;
+import org.wuhollow.orderer.marker.MarkerProtocol;
+import org.wuhollow.orderer.marker.MarkerState;
+import org.wuhollow.orderer.marker.SuspensionRegistry;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
 import org.wuhollow.orderer.runtime.EpochContext;
 import org.wuhollow.orderer.runtime.NetworkClock;
@@ -57,6 +62,8 @@ public final class Orderer implements AutoCloseable {
 
   private final StatusExchange statusExchange;
   private final NetworkClock clock;
+  private final MarkerClient markerClient;
+  private final SuspensionRegistry suspensions;
   private final BlockFetcher fetcher;
   private final BlockServer server;
   private final UpdateSubmissions updateSubmissions;
@@ -81,15 +88,25 @@ public final class Orderer implements AutoCloseable {
   private NetworkConfiguration latestKnownConfiguration;
 
   private boolean isContinuation;
+  private boolean isSelfVouched;
   private boolean isStopping;
+  private boolean isLagging;
 
   /** From then on bundles are admitted, and wait in the queue during a change of epoch. */
   private boolean hasBeenCurrent;
 
-  private volatile OrdererStatus status = new OrdererStatus(false, 0, null, List.of(), false);
+  private volatile OrdererStatus status =
+      new OrdererStatus(false, 0, null, List.of(), false, MarkerState.SUSPENDED);
+
+  /** Creates an orderer that cannot reach its organization's peers. */
+  public Orderer(OrdererEnvironment environment, OrdererListener listener) {
+    this(environment, MarkerClient.UNREACHABLE, listener);
+  }
 
   /** Recovers the blocks on disk. The orderer does nothing else until {@link #start}. */
-  public Orderer(OrdererEnvironment environment, OrdererListener listener) {
+  public Orderer(
+      OrdererEnvironment environment, MarkerClient markerClient, OrdererListener listener) {
+    this.markerClient = markerClient;
     this.environment = environment;
     this.listener = listener;
     latestKnownConfiguration = environment.genesisConfiguration();
@@ -102,6 +119,7 @@ public final class Orderer implements AutoCloseable {
     server = new BlockServer(environment, store);
     updateSubmissions = new UpdateSubmissions(environment.scheduler(), store.getConfigurations());
     equivocations = new EquivocationArchive(environment);
+    suspensions = new SuspensionRegistry(environment);
     tickTimer = new CoalescingTimer(environment.scheduler(), this::tick);
     pruningTimer = new CoalescingTimer(environment.scheduler(), this::pruneBlocks);
     epochStartTimer = new CoalescingTimer(environment.scheduler(), this::startEpoch);
@@ -152,6 +170,7 @@ public final class Orderer implements AutoCloseable {
   public SubmitResponse submitBundle(int organizationId, ByteString bundle) {
     if (isStopping
         || !hasBeenCurrent
+        || isLagging
         || getConfiguration().findOrderer(environment.selfId()) == null) {
       environment.metrics().countEvent("bundle_unavailable");
       return Admission.createRefusal(SubmitResponse.Status.UNAVAILABLE, describeUnavailability());
@@ -179,6 +198,9 @@ public final class Orderer implements AutoCloseable {
   /** Records the height that a peer of {@code organizationId} has committed. */
   public void reportPeerHeight(int organizationId, long height) {
     admission.getPeerProgress().recordReport(organizationId, height, getTimeMs());
+    if (epoch != null) {
+      epoch.getDiskWitness().recordPeerContact();
+    }
     pruningTimer.scheduleWithin(PRUNING_INTERVAL_MS);
   }
 
@@ -211,8 +233,14 @@ public final class Orderer implements AutoCloseable {
     }
     LOG.warn("The operator vouches that this disk is not older than the orderer's last run");
     epoch.getConsensus().vouchForDisk();
+    epoch.getDiskWitness().releaseVotes();
     publishStatus();
     return true;
+  }
+
+  private void vouchByMarkers() {
+    isSelfVouched = true;
+    Objects.requireNonNull(epoch).getConsensus().vouchForDisk();
   }
 
   /** Handles a message from the authenticated node {@code senderId}. */
@@ -233,6 +261,18 @@ public final class Orderer implements AutoCloseable {
       case BLOCK_REQUEST -> server.serveBlocks(senderId, message.getBlockRequest());
       case BLOCK_RESPONSE -> fetcher.acceptResponse(senderId, message.getBlockResponse());
       case PAYLOAD_REQUEST -> server.servePayload(senderId, message.getPayloadRequest());
+      case SUSPENSION_REQUEST -> {
+        // Another epoch can have other peers, whose markers do not replace a record of this one.
+        if (message.getSuspensionRequest().getSuspends()
+            || message.getEpoch() == getConfiguration().getNumber()) {
+          suspensions.acceptRequest(senderId, message.getSuspensionRequest());
+        }
+      }
+      case SUSPENSION_RESPONSE -> {
+        if (epoch != null) {
+          epoch.getDiskWitness().acceptResponse(senderId, message.getSuspensionResponse());
+        }
+      }
       default -> handleEpochMessage(senderId, message);
     }
   }
@@ -263,12 +303,21 @@ public final class Orderer implements AutoCloseable {
     if (endsEpoch) {
       endEpoch(header);
     }
+    NetworkConfiguration previous = getConfiguration();
     store.append(block);
     int transactionCount =
         endsEpoch ? 0 : block.getPayloadsList().stream().mapToInt(Batches::countTransactions).sum();
     environment.metrics().recordBlock(transactionCount);
     admission.getPeerProgress().recordFinalBlock(header.height(), transactionCount, getTimeMs());
     if (endsEpoch) {
+      // The markers of one set of witnesses say nothing about votes under another.
+      isContinuation &=
+          !isSelfVouched
+              || MarkerProtocol.haveSameWitnesses(
+                  previous, getConfiguration(), environment.selfId());
+      isSelfVouched &= isContinuation;
+      // The next epoch's empty state would cover the markers even on an old disk.
+      suspensions.resolveStoredRecords(/* isDiskConfirmed= */ false);
       LOG.info(
           "Configuration {} is in force after block {}",
           getConfiguration().getNumber(),
@@ -309,9 +358,11 @@ public final class Orderer implements AutoCloseable {
     try {
       if (configuration.findOrderer(environment.selfId()) != null) {
         store.flushNow();
+        EpochContext context = new EpochContext(environment, configuration, clock);
         Epoch started =
             new Epoch(
-                new EpochContext(environment, configuration, clock),
+                context,
+                new MarkerProtocol(context, markerClient, suspensions, this::vouchByMarkers),
                 store,
                 admission,
                 statusExchange,
@@ -378,7 +429,8 @@ public final class Orderer implements AutoCloseable {
     if (consensusStatus != null) {
       equivocations.addProofs(getConfiguration().getNumber(), consensusStatus);
     }
-    boolean isCurrent = epoch != null && epoch.isCurrent();
+    isLagging = statusExchange.isLagging();
+    boolean isCurrent = epoch != null && epoch.isCurrent() && !isLagging;
     List<Integer> awaitedIds = List.of();
     if (consensusStatus != null && !consensusStatus.isRejoinComplete()) {
       awaitedIds = consensusStatus.awaitedOrdererIds();
@@ -396,7 +448,8 @@ public final class Orderer implements AutoCloseable {
             getConfiguration().getNumber(),
             consensusStatus,
             awaitedIds,
-            admission.isThrottling());
+            admission.isThrottling(),
+            epoch == null ? MarkerState.SUSPENDED : epoch.getDiskWitness().getState());
   }
 
   private String describeUnavailability() {

@@ -23,6 +23,7 @@ import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.rpc.BundleReceiver;
 import org.wuhollow.orderer.rpc.DeliveryEndpoint;
 import org.wuhollow.orderer.rpc.EventLoop;
+import org.wuhollow.orderer.rpc.GrpcMarkerClient;
 import org.wuhollow.orderer.rpc.OrderingEndpoint;
 import org.wuhollow.orderer.rpc.ReplicationEndpoint;
 import org.wuhollow.orderer.rpc.StreamMessageSender;
@@ -77,7 +78,9 @@ public final class OrdererNode implements AutoCloseable {
     this.loop = loop;
     OrdererEnvironment environment =
         wiring.environmentDecorator().apply(createEnvironment(context, loop));
-    orderer = new Orderer(environment, new Listener());
+    orderer =
+        new Orderer(
+            environment, new GrpcMarkerClient(context.getTransport(), loop), new Listener());
     delivery =
         new DeliveryEndpoint(
             wiring.deliveryDecorator().apply(orderer.getBlockSource()),
@@ -193,6 +196,7 @@ public final class OrdererNode implements AutoCloseable {
     details.put(
         "waiting_for", status.awaitedOrdererIds().stream().map(this::getOrdererName).toList());
     details.put("is_throttling", status.isThrottling());
+    details.put("markers", status.markerState().name().toLowerCase(Locale.ROOT));
     if (consensus != null) {
       details.put("consensus_role", consensus.role().name().toLowerCase(Locale.ROOT));
       details.put("view", consensus.view());

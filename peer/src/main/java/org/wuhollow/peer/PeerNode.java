@@ -30,6 +30,7 @@ import org.wuhollow.peer.concurrent.ThreadPriorities;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.marker.MarkerService;
 import org.wuhollow.peer.recovery.Recovery;
 import org.wuhollow.peer.reference.OrganizationReferences;
 import org.wuhollow.peer.report.AccessPolicy;
@@ -197,8 +198,11 @@ public final class PeerNode implements AutoCloseable {
             self.getOrganizationId(),
             () -> sumFileBytes(StateStores.getStateDirectory(context.getDirectory())));
     resources.push(recoveryService);
+    var markers = new MarkerService(context, self.getOrganizationId());
+    resources.push(markers);
     List<BindableService> services =
         List.of(
+            markers,
             synchronizer.getDeliveryService(),
             sessions,
             inspection,

@@ -18,6 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.cli.cluster.NodeReport;
+import org.wuhollow.peer.marker.MarkerService;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.storage.LocalFileSystem;
 
 /** Orderers that fail for long, or return with an old or empty disk, as real processes. */
 final class OrdererFaultTest {
@@ -111,7 +114,12 @@ final class OrdererFaultTest {
     startCluster(plugin, ordererCount);
     String absent = orderers.getLast();
     List<String> present = orderers.subList(0, ordererCount - 1);
-    cluster.getProcesses().killNodes(orderers);
+    List<String> peers = killAllNodes();
+    for (String peer : peers) {
+      LocalFileSystem.INSTANCE.deleteRecursively(
+          getDataDirectory(peer).resolve(MarkerService.DIRECTORY_NAME));
+    }
+    cluster.getProcesses().startNodes(peers);
     cluster.getProcesses().startNodes(present);
     for (String name : present) {
       waitUntilWaitingFor(name, List.of(absent));
@@ -121,17 +129,58 @@ final class OrdererFaultTest {
     assertDepositStalls("vouched");
 
     present.forEach(name -> runVouch(name).assertSuccess());
+    cluster.getProcesses().waitUntilReady(peers, TestCluster.TIMEOUT, _ -> {});
     depositCash("vouched");
     startAndWaitUntilReady(orderers);
     assertEveryDepositAppliedOnce();
   }
 
+  @ParameterizedTest
+  @CsvSource({"raft, 3", "bft, 4"})
+  void quorumResumesUnattendedAfterAllNodesAreKilled(String plugin, int ordererCount)
+      throws Exception {
+    startCluster(plugin, ordererCount, 2);
+    List<String> present = orderers.subList(0, ordererCount - 1);
+    for (String name : present) {
+      waitForReport(
+          name,
+          "active markers",
+          report -> report.details().path("markers").asText().equals("active"));
+    }
+    List<String> peers = killAllNodes();
+    startAndWaitUntilReady(Stream.concat(present.stream(), peers.stream()).toList());
+    depositCash("unattended");
+    startAndWaitUntilReady(orderers);
+    assertEveryDepositAppliedOnce();
+  }
+
+  /** Returns the names of the peers. */
+  private List<String> killAllNodes() throws Exception {
+    List<String> peers =
+        cluster.getDirectory().loadGenesisConfiguration().getPeers().stream()
+            .map(NodeDefinition::getName)
+            .toList();
+    cluster.getProcesses().killNodes(Stream.concat(orderers.stream(), peers.stream()).toList());
+    return peers;
+  }
+
   private void startCluster(String plugin, int ordererCount) throws IOException {
+    startCluster(plugin, ordererCount, 1);
+  }
+
+  private void startCluster(String plugin, int ordererCount, int peersPerOrganization)
+      throws IOException {
     cluster = new TestCluster(directory.resolve("cluster"));
     orderers =
         IntStream.rangeClosed(1, ordererCount).mapToObj(number -> "orderer" + number).toList();
     cluster
-        .startCluster("--ordering", plugin, "--orderers", Integer.toString(ordererCount))
+        .startCluster(
+            "--ordering",
+            plugin,
+            "--orderers",
+            Integer.toString(ordererCount),
+            "--peers-per-org",
+            Integer.toString(peersPerOrganization))
         .assertSuccess();
     cluster.invokeGrain("bank1", "open_account owner=trader1 account=test").assertSuccess();
     depositCash("first");

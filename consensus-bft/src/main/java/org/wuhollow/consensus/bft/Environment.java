@@ -10,5 +10,6 @@ record Environment(
     BftSettings settings,
     ConsensusApplication application,
     ReplicaStore store,
+    Durability durability,
     Chain chain,
     Outbox outbox) {}

@@ -7,8 +7,8 @@ import org.wuhollow.consensus.bft.message.Message.Equivocation;
 
 /** Decides when this replica suspects the leader. A suspicion only leads to a wish. */
 final class LeaderMonitor {
-  /** A correct leader needs two round trips from forwarding to decision, plus three fsyncs. */
-  private static final int EXPECTED_ROUND_TRIPS = 2;
+  /** A correct leader may have to fetch a forwarded batch, and then needs two round trips. */
+  private static final int EXPECTED_ROUND_TRIPS = 3;
 
   private static final long EXPECTED_PROCESSING_MS = 100;
 
@@ -22,7 +22,8 @@ final class LeaderMonitor {
     TIMED_OUT_BEFORE,
     VIEW_NOT_STARTED,
     WORK_NOT_DECIDED,
-    PERSISTENTLY_SLOW
+    PERSISTENTLY_SLOW,
+    SLOWER_THAN_OTHERS
   }
 
   private final Environment environment;
@@ -117,7 +118,10 @@ final class LeaderMonitor {
     if (Math.max(pendingMs, undecidedMs) > timeoutMs) {
       return Suspicion.WORK_NOT_DECIDED;
     }
-    return isSlow ? Suspicion.PERSISTENTLY_SLOW : null;
+    if (isSlow) {
+      return Suspicion.PERSISTENTLY_SLOW;
+    }
+    return environment.application().isLeaderSlow() ? Suspicion.SLOWER_THAN_OTHERS : null;
   }
 
   /** Returns whether the leader is slow now, and has been for over {@code timeoutMs} in total. */

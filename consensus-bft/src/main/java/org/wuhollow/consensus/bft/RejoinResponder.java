@@ -24,6 +24,7 @@ final class RejoinResponder {
 
   private final ReplicaStore store;
   private final Outbox outbox;
+  private final Durability durability;
 
   /** The last unanswered request of each orderer. */
   private final Map<Integer, RejoinRequest> requests = new TreeMap<>();
@@ -36,6 +37,7 @@ final class RejoinResponder {
   RejoinResponder(Environment environment) {
     this.store = environment.store();
     this.outbox = environment.outbox();
+    this.durability = environment.durability();
   }
 
   void onTick() {
@@ -59,21 +61,34 @@ final class RejoinResponder {
         && requests.values().stream().anyMatch(request -> request.minView() > store.getView());
   }
 
-  void sendResponses(Standing standing) {
-    requests.entrySet().removeIf(item -> tryRespond(item.getKey(), item.getValue(), standing));
+  void sendResponses(Standing standing, boolean isViewUncontested) {
+    requests
+        .entrySet()
+        .removeIf(item -> tryRespond(item.getKey(), item.getValue(), standing, isViewUncontested));
   }
 
-  private boolean tryRespond(int ordererId, RejoinRequest request, Standing standing) {
+  private boolean tryRespond(
+      int ordererId, RejoinRequest request, Standing standing, boolean isViewUncontested) {
     if (request.minView() > store.getView() || !syncingOrdererIds.add(ordererId)) {
       return false;
     }
     RejoinResponse response =
-        new RejoinResponse(request.nonce(), standing, store.getViewCertificate(), store.getLock());
-    store.runWhenDurable(
+        new RejoinResponse(
+            request.nonce(),
+            standing,
+            store.getViewCertificate(),
+            store.getLock(),
+            isViewUncontested);
+    Runnable sendResponse =
         () -> {
           syncingOrdererIds.remove(ordererId);
           outbox.send(ordererId, response);
-        });
+        };
+    if (standing == Standing.ESTABLISHED) {
+      durability.runWhenLockRecorded(sendResponse);
+    } else {
+      store.runWhenDurable(sendResponse);
+    }
     return true;
   }
 }

@@ -2,7 +2,10 @@ package org.wuhollow.consensus.bft;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.wuhollow.consensus.bft.message.Certificate;
 import org.wuhollow.consensus.bft.message.EntryId;
@@ -20,16 +23,25 @@ import org.wuhollow.orderer.rejoin.Standing;
  *
  * <pre>
  * QUERYING          -> FENCING      enough answers; the highest certified view is v
+ * QUERYING          -> OBSERVING    the same, and no certificate for view v+1 can have existed
+ * OBSERVING         -> SYNCING      a window above the highest lock is locked and decided here
+ * OBSERVING         -> FENCING      the view ends, or decides nothing without this replica
  * FENCING           -> CATCHING_UP  enough answers from view v+2 or later; the highest lock is kept
  * QUERYING, FENCING -> VOUCHED      the operator vouches for the disk
  * VOUCHED           -> SYNCING      the view of the last run has ended
  * CATCHING_UP       -> SYNCING      the entries up to that lock are here
  * SYNCING           -> COMPLETE     all of that is durable
  * </pre>
+ *
+ * <p>Every earlier decision is at most the highest lock, and a replica votes at most one window
+ * above a decision. OBSERVING thus outwaits all forgotten votes; models/resume-view.pml checks it.
  */
 final class Rejoiner {
+  private static final long OBSERVATION_TIMEOUT_MS = 3 * Timeouts.TICK_MS;
+
   private enum State {
     QUERYING,
+    OBSERVING,
     FENCING,
     VOUCHED,
     CATCHING_UP,
@@ -49,6 +61,17 @@ final class Rejoiner {
 
   /** The lowest view in which this replica may vote; 0 while that is unknown. */
   private long minView;
+
+  /** The highest view when the query was complete. */
+  private long queriedView;
+
+  /** No earlier process has wished to leave this view or a later one. */
+  private long firstRememberedView = Long.MAX_VALUE;
+
+  private final Map<Integer, Long> uncontestedViewsByOrderer = new TreeMap<>();
+  private long maxForgottenSequence;
+  private long observedSequence;
+  private long stalledMs;
 
   /** Extends every decision that was made before this process started. */
   private Certificate learnedLock = Certificate.ORIGIN;
@@ -70,6 +93,7 @@ final class Rejoiner {
     if (isNewEpoch) {
       // The directory is empty because the epoch is new, so there is no vote to forget.
       state = State.CATCHING_UP;
+      firstRememberedView = Membership.FIRST_VIEW;
     }
   }
 
@@ -89,6 +113,10 @@ final class Rejoiner {
     return isComplete() ? Standing.ESTABLISHED : marker.getInitialStanding();
   }
 
+  boolean remembersWishesOfView() {
+    return isComplete() && store.getView() >= firstRememberedView;
+  }
+
   boolean needsNextView() {
     return store.getView() < minView;
   }
@@ -103,12 +131,17 @@ final class Rejoiner {
   }
 
   boolean isExpected(RejoinResponse response) {
-    return isCollectingAnswers() && response.nonce() == round.getNonce();
+    return (isCollectingAnswers() || state == State.OBSERVING)
+        && response.nonce() == round.getNonce();
   }
 
   /** The store must already hold the response's certificates, or higher ones. */
   void addResponse(int senderId, RejoinResponse response) {
-    if (Math.max(Membership.FIRST_VIEW, response.viewCertificate().getView()) >= minView) {
+    long view = Math.max(Membership.FIRST_VIEW, response.viewCertificate().getView());
+    if (response.isViewUncontested()) {
+      uncontestedViewsByOrderer.put(senderId, view);
+    }
+    if (view >= minView) {
       // Only a verified lock proves a decision, and the store holds the highest one.
       round.addAnswer(
           senderId,
@@ -121,6 +154,7 @@ final class Rejoiner {
     if (isCollectingAnswers()) {
       state = State.VOUCHED;
       minView = initialView + 1;
+      firstRememberedView = Math.max(minView, store.getView()) + 1;
       sendRequests();
     }
   }
@@ -136,10 +170,13 @@ final class Rejoiner {
 
   void advance() {
     if (state == State.QUERYING && isRoundComplete()) {
-      state = State.FENCING;
-      minView = store.getView() + 2;
-      round = createRound(environment.membership(), random);
-      sendRequests();
+      queriedView = store.getView();
+      firstRememberedView = queriedView + 2;
+      maxForgottenSequence = store.getLock().getSequence() + environment.settings().windowSize();
+      state = State.OBSERVING;
+    }
+    if (state == State.OBSERVING) {
+      observeView();
     }
     if (state == State.FENCING && !needsNextView() && isRoundComplete()) {
       state = State.CATCHING_UP;
@@ -150,6 +187,46 @@ final class Rejoiner {
       state = State.SYNCING;
       store.runWhenDurable(this::complete);
     }
+  }
+
+  void onTick() {
+    long committedSequence = environment.chain().getHighestCommit().getSequence();
+    boolean isAdvancing =
+        committedSequence > observedSequence
+            || committedSequence > environment.chain().getDecidedSequence();
+    observedSequence = committedSequence;
+    stalledMs =
+        (state != State.OBSERVING || (isAdvancing && isViewUncontested()))
+            ? 0
+            : stalledMs + Timeouts.TICK_MS;
+  }
+
+  private void observeView() {
+    Membership membership = environment.membership();
+    if (store.getView() > queriedView
+        || store.getLock().getView() < queriedView
+        || !uncontestedViewsByOrderer.containsValue(queriedView)
+        || membership.getLeaderId(queriedView) == membership.selfId()
+        || stalledMs > OBSERVATION_TIMEOUT_MS) {
+      state = State.FENCING;
+      minView = queriedView + 2;
+      round = createRound(membership, random);
+      sendRequests();
+    } else if (isViewUncontested()
+        && environment.chain().getDecidedView() == queriedView
+        && Math.min(environment.chain().getDecidedSequence(), store.getLock().getSequence())
+            >= maxForgottenSequence) {
+      state = State.SYNCING;
+      learnedLock = store.getLock();
+      firstRememberedView = queriedView + 1;
+      store.runWhenDurable(this::complete);
+    }
+  }
+
+  /** Every quorum of wishes would include a correct orderer among those that deny having wished. */
+  private boolean isViewUncontested() {
+    return Collections.frequency(uncontestedViewsByOrderer.values(), queriedView)
+        >= round.getRequiredAnswerCount();
   }
 
   private boolean isCollectingAnswers() {

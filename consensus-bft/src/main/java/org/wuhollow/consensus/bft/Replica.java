@@ -193,6 +193,7 @@ final class Replica {
       subscriber.renewSubscription();
     }
     rejoinResponder.onTick();
+    rejoiner.onTick();
     if (runningMs % Timeouts.HEARTBEAT_INTERVAL_MS == 0) {
       heartbeats.sendHeartbeats(rejoiner.isComplete());
       viewState.retransmit(heartbeats.isStalled());
@@ -210,7 +211,8 @@ final class Replica {
     chain.applyCommits();
     publisher.sendNewDecisions();
     rejoiner.advance();
-    rejoinResponder.sendResponses(rejoiner.getStanding());
+    rejoinResponder.sendResponses(
+        rejoiner.getStanding(), rejoiner.remembersWishesOfView() && !viewState.hasWished());
     if (rejoiner.needsNextView() || rejoinResponder.needsNextView()) {
       viewState.wishForNextView();
     }
@@ -238,6 +240,7 @@ final class Replica {
 
   private void onRejoinComplete() {
     isCurrent = rejoiner.isNewEpoch();
+    environment.durability().runWhenLockRecorded(() -> {});
     heartbeats.onRejoinComplete();
     viewState.startVoting(this::advance);
     advance();

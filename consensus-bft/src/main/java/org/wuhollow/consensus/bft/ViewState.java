@@ -66,6 +66,10 @@ final class ViewState {
     return voter != null && voter.isOpen();
   }
 
+  boolean hasWished() {
+    return hasWished;
+  }
+
   EntryId getTipId() {
     return voter == null ? EntryId.ORIGIN : voter.getTipId();
   }
@@ -98,8 +102,8 @@ final class ViewState {
     }
     Message.ViewChange viewChange = environment.outbox().signViewChange(view, lock);
     environment
-        .store()
-        .runWhenDurable(
+        .durability()
+        .runWhenLockRecorded(
             () -> {
               if (leader == null) {
                 sentViewChange = viewChange;
@@ -118,14 +122,17 @@ final class ViewState {
     }
     hasWished = true;
     SignedVote wish = environment.outbox().signVote(Statement.createWish(view + 1));
-    environment
-        .store()
-        .runWhenDurable(
-            () -> {
-              sentWish = new Message.Vote(wish.statement(), wish.signature(), ByteString.EMPTY);
-              environment.outbox().broadcast(sentWish);
-              ownVoteConsumer.accept(wish);
-            });
+    Runnable sendWish =
+        () -> {
+          sentWish = new Message.Vote(wish.statement(), wish.signature(), ByteString.EMPTY);
+          environment.outbox().broadcast(sentWish);
+          ownVoteConsumer.accept(wish);
+        };
+    if (voter == null) {
+      environment.store().runWhenDurable(sendWish);
+    } else {
+      environment.durability().runWhenViewRecorded(sendWish);
+    }
     return true;
   }
 

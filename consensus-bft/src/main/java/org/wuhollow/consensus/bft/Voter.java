@@ -137,11 +137,13 @@ final class Voter {
     Entry entry = Entry.create(tipId, value);
     appendEntry(entry);
     SignedVote vote = environment.outbox().signVote(new Statement(Phase.PREPARE, view, tipId));
-    store.runWhenDurable(
-        () -> {
-          proposalConsumer.accept(new PrePrepare(view, entry, vote.signature()));
-          ownVoteConsumer.accept(vote);
-        });
+    environment
+        .durability()
+        .runWhenViewRecorded(
+            () -> {
+              proposalConsumer.accept(new PrePrepare(view, entry, vote.signature()));
+              ownVoteConsumer.accept(vote);
+            });
   }
 
   /** A vote also stands for the entry's ancestors, so only the last of each phase is repeated. */
@@ -195,9 +197,12 @@ final class Voter {
   }
 
   private void castVote(Phase phase, EntryId entryId, ByteString leaderSignature) {
+    if (environment.durability().witness().isBacklogged()) {
+      return;
+    }
     SignedVote vote = environment.outbox().signVote(new Statement(phase, view, entryId));
     Message.Vote message = new Message.Vote(vote.statement(), vote.signature(), leaderSignature);
-    store.runWhenDurable(
+    Runnable sendVote =
         () -> {
           if (phase == Phase.PREPARE) {
             lastPrepare = message;
@@ -207,7 +212,12 @@ final class Voter {
           }
           environment.outbox().broadcast(message);
           ownVoteConsumer.accept(vote);
-        });
+        };
+    if (phase == Phase.PREPARE) {
+      environment.durability().runWhenViewRecorded(sendVote);
+    } else {
+      environment.durability().runWhenLockRecorded(sendVote);
+    }
   }
 
   private void retransmitUnlessCommitted(Message.@Nullable Vote vote) {

@@ -8,13 +8,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.wuhollow.consensus.bft.message.Certificate;
 import org.wuhollow.consensus.bft.message.Entry;
 import org.wuhollow.consensus.bft.message.EntryId;
+import org.wuhollow.consensus.bft.message.Membership;
 import org.wuhollow.consensus.bft.message.Message;
 import org.wuhollow.consensus.bft.message.Message.Certified;
 import org.wuhollow.consensus.bft.message.Message.Equivocation;
@@ -35,28 +35,12 @@ import org.wuhollow.consensus.bft.message.Rank;
 import org.wuhollow.consensus.bft.message.SignaturePayloads;
 import org.wuhollow.consensus.bft.message.SignedVote;
 import org.wuhollow.consensus.bft.message.Statement;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.orderer.consensus.DecisionProgress;
 import org.wuhollow.orderer.consensus.ProposalVerdict;
-import org.wuhollow.orderer.rejoin.Standing;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
-/** One real replica, orderer 7, against six scripted ones. Orderer v leads view v. */
-class ScriptedPeerTest {
-  private static final SignaturePayloads PAYLOADS = new SignaturePayloads(TestReplica.EPOCH);
-  private static final Entry ENTRY_A = createEntry(EntryId.ORIGIN, "a");
-  private static final Entry ENTRY_B = createEntry(EntryId.ORIGIN, "b");
-  private static final Statement PREPARE_A = new Statement(Phase.PREPARE, 1, ENTRY_A.id());
-  private static final Statement COMMIT_A = new Statement(Phase.COMMIT, 1, ENTRY_A.id());
-
-  private final TestCluster cluster = new TestCluster(7);
-  private TestReplica replica;
-
-  @BeforeEach
-  void openFirstView() {
-    replica = cluster.start(7, new InMemoryFileSystem(), true);
-    cluster.events.runFor(10);
-    deliver(1, new Certified(certify(new Statement(Phase.COMMIT, 1, EntryId.ORIGIN))));
-  }
-
+class ScriptedPeerTest extends ScriptedPeers {
   @Test
   void preparesCommitsAndDecidesAtExactlyAQuorum() {
     propose(ENTRY_A);
@@ -427,68 +411,84 @@ class ScriptedPeerTest {
     assertThat(replica.getStatus().view()).isEqualTo(1);
   }
 
-  private void deliver(int senderId, Message message) {
-    replica.consensus.onMessage(senderId, MessageCodec.encode(message));
-    cluster.events.runFor(3 * TestCluster.FSYNC_MS);
+  @Test
+  void votesForDifferentEntriesFormNoCertificate() {
+    propose(ENTRY_A);
+    vote(new Statement(Phase.PREPARE, 1, ENTRY_B.id()), 2, 3);
+    vote(PREPARE_A, 4, 5);
+    assertThat(listOwnVotes()).containsExactly(PREPARE_A);
   }
 
-  private void propose(Entry entry) {
-    Statement statement = new Statement(Phase.PREPARE, 1, entry.id());
-    deliver(1, new PrePrepare(1, entry, sign(1, statement).signature()));
+  @Test
+  void secondProposalProvesEquivocation() {
+    propose(ENTRY_A);
+    propose(ENTRY_B);
+    assertThat(replica.getStatus().equivocationProofs())
+        .singleElement()
+        .extracting(proof -> SignedVote.decode(new ByteReader(proof.firstMessage())))
+        .isEqualTo(sign(1, PREPARE_A));
   }
 
-  private void vote(Statement statement, int... senderIds) {
-    IntStream.of(senderIds).forEach(id -> deliver(id, createVote(id, statement)));
+  @Test
+  void leaderCountsOnlyAuthenticViewChanges() {
+    deliver(1, new Certified(certify(Statement.createWish(7))));
+    Certificate forgedLock = new Certificate(PREPARE_A, certify(COMMIT_A).signatures());
+    List<LockReport> lockedReports = reportLocks(7, PREPARE_A.getRank());
+    deliver(1, new ViewChange(7, forgedLock, lockedReports.get(0).signature()));
+    deliver(2, new ViewChange(7, Certificate.ORIGIN, lockedReports.get(1).signature()));
+    ByteString payload = PAYLOADS.encodeViewChange(7, Certificate.ORIGIN.getRank());
+    for (int id = 3; id <= 6; id++) {
+      assertThat(listSent(NewView.class)).isEmpty();
+      deliver(id, new ViewChange(7, Certificate.ORIGIN, TestReplica.computeSignature(id, payload)));
+    }
+    assertThat(listSent(NewView.class).getLast().reports())
+        .map(LockReport::ordererId)
+        .containsExactly(3, 4, 5, 6, 7);
   }
 
-  private void answer(int senderId, long nonce, Certificate viewCertificate, Certificate lock) {
-    deliver(senderId, new RejoinResponse(nonce, Standing.ESTABLISHED, viewCertificate, lock));
+  @Test
+  void progressIncludesALockUntilALaterViewHasReplacedIt() {
+    List<DecisionProgress> reports = new ArrayList<>();
+    deliver(1, new Certified(certify(PREPARE_A)));
+    replica.consensus.requestProgress(reports::add);
+    deliver(1, new Certified(certify(Statement.createWish(2))));
+    replica.consensus.requestProgress(reports::add);
+    deliver(1, new Certified(certify(new Statement(Phase.COMMIT, 2, EntryId.ORIGIN))));
+    replica.consensus.requestProgress(reports::add);
+    assertThat(reports).map(DecisionProgress::acceptedSequence).containsExactly(1L, 1L, 0L);
   }
 
-  private void answerFetch(List<Entry> entries) {
-    int sourceId =
-        cluster.sentMessages.stream()
-            .filter(envelope -> envelope.message() instanceof FetchRequest)
-            .toList()
-            .getLast()
-            .recipientId();
-    deliver(sourceId, new FetchResponse(false, Certificate.ORIGIN, entries));
+  @Test
+  void lockedEntrySurvivesTheOpeningOfAView() {
+    propose(ENTRY_A);
+    deliver(1, new Certified(certify(new Statement(Phase.PREPARE, 2, ENTRY_A.id()))));
+    deliver(1, new Certified(certify(new Statement(Phase.COMMIT, 2, EntryId.ORIGIN))));
+    deliver(1, new FetchRequest(0, ENTRY_A.id()));
+    assertThat(listSent(FetchResponse.class).getLast().entries()).containsExactly(ENTRY_A);
   }
 
-  private <T> List<T> listSent(Class<T> type) {
-    return cluster.sentMessages.stream()
-        .map(TestCluster.Envelope::message)
-        .filter(type::isInstance)
-        .map(type::cast)
-        .toList();
+  @Test
+  void decisionsAreDurableBeforeTheirEntriesLeaveTheWriteAheadLog() {
+    decideEntries(EntryId.ORIGIN, 4);
+    for (long view = 2; view < 60; view++) {
+      deliver(1, new Certified(certify(Statement.createWish(view))));
+    }
+    replica = cluster.start(7, cluster.crash(7), false);
+    assertThat(replica.decidedValues).hasSize(4);
   }
 
-  private List<Statement> listOwnVotes() {
-    return listSent(Vote.class).stream().map(Vote::statement).distinct().toList();
+  @Test
+  void trailingBytesMakeAMessageInvalid() {
+    replica.consensus.onMessage(
+        1,
+        MessageCodec.encode(new Certified(certify(Statement.createWish(2))))
+            .concat(ByteString.fromHex("00")));
+    assertThat(replica.getStatus().view()).isEqualTo(1);
   }
 
-  private static Entry createEntry(EntryId parentId, String value) {
-    return Entry.create(parentId, ByteString.copyFromUtf8(value));
-  }
-
-  private static SignedVote sign(int id, Statement statement) {
-    return new SignedVote(
-        id, statement, TestReplica.computeSignature(id, PAYLOADS.encodeStatement(statement)));
-  }
-
-  private static Vote createVote(int id, Statement statement) {
-    return new Vote(statement, sign(id, statement).signature(), ByteString.EMPTY);
-  }
-
-  private static Certificate certify(Statement statement, int... signerIds) {
-    IntStream ids = signerIds.length == 0 ? IntStream.rangeClosed(1, 5) : IntStream.of(signerIds);
-    return Certificate.create(statement, ids.mapToObj(id -> sign(id, statement)).toList());
-  }
-
-  private static List<LockReport> reportLocks(long view, Rank rank) {
-    ByteString payload = PAYLOADS.encodeViewChange(view, rank);
-    return IntStream.rangeClosed(1, 5)
-        .mapToObj(id -> new LockReport(id, rank, TestReplica.computeSignature(id, payload)))
-        .toList();
+  @Test
+  void rankAndFaultBudgetAreExact() {
+    assertThat(PREPARE_A.getRank().isAbove(COMMIT_A.getRank())).isFalse();
+    assertThat(new Membership(List.of(1, 2, 3, 4, 5, 6), 4, 1).getMaxFaultyCount()).isEqualTo(1);
   }
 }

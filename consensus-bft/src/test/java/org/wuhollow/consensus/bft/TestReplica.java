@@ -17,6 +17,7 @@ import org.wuhollow.orderer.consensus.ConsensusApplication;
 import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionPosition;
+import org.wuhollow.orderer.consensus.DiskWitness;
 import org.wuhollow.orderer.consensus.MessageSigner;
 import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.orderer.consensus.Scheduler;
@@ -121,6 +122,11 @@ final class TestReplica implements ConsensusApplication, Scheduler, MessageSigne
 
   @Override
   public void onStatusChanged() {}
+
+  @Override
+  public DiskWitness getDiskWitness() {
+    return cluster.witness;
+  }
 
   @Override
   public long getMonotonicTimeMs() {

@@ -58,7 +58,13 @@ final class RaftConsensus implements Consensus {
 
   @Override
   public void start() throws IOException {
-    Replica newReplica = new Replica(context, retainedEntryCount, thread, new EventLoopListener());
+    Replica newReplica =
+        new Replica(
+            context,
+            retainedEntryCount,
+            thread,
+            application.getDiskWitness(),
+            new EventLoopListener());
     replica = newReplica;
     thread.setAfterEachTask(newReplica::advance);
     thread.executeTask(newReplica::start);
@@ -111,7 +117,7 @@ final class RaftConsensus implements Consensus {
     thread.executeTask(
         () -> {
           DecisionProgress progress = getReplica().getProgress();
-          executeOnEventLoop(() -> callback.accept(progress));
+          getReplica().runAfterDecisions(() -> executeOnEventLoop(() -> callback.accept(progress)));
         });
   }
 

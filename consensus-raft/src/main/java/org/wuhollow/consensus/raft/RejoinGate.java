@@ -118,6 +118,11 @@ final class RejoinGate {
         && !candidateLogEnd.isBefore(state.getLogEnd());
   }
 
+  /** Returns the log end that a disk must hold in order to replace this rejoin. */
+  LogPosition getRequiredLogEnd() {
+    return Collections.max(List.of(state.getDurableLogEnd(), learnedLogEnd));
+  }
+
   long getFirstFreshTerm() {
     return firstFreshTerm;
   }

@@ -25,16 +25,19 @@ import org.wuhollow.consensus.raft.RaftMessage.RejoinReply;
 import org.wuhollow.consensus.raft.RaftMessage.Resignation;
 import org.wuhollow.consensus.raft.RaftMessage.VoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
+import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionProgress;
+import org.wuhollow.orderer.consensus.DiskWitness;
 import org.wuhollow.orderer.rejoin.DiskLostMarker;
+import org.wuhollow.protocol.replication.VoteMarker;
 import org.wuhollow.storage.AtomicFile;
 
 /** One Raft replica: connects its parts, and dispatches messages and timers to them. */
 final class Replica {
-  /** Receives the replica's output, on the replica thread. */
+  /** Receives the replica's output, in order, on any thread. */
   interface Listener {
     /** Takes decisions, and runs {@code onApplied} on any thread once they are applied. */
     void onDecisions(List<DecisionReader.Decision> decisions, Runnable onApplied);
@@ -43,7 +46,6 @@ final class Replica {
 
     void onCatchUpRequired();
 
-    /** Can be called on any thread. */
     void onFailure(Throwable cause);
   }
 
@@ -54,6 +56,7 @@ final class Replica {
   private final ConsensusContext context;
   private final int retainedEntryCount;
   private final ReplicaThread thread;
+  private final DiskWitness witness;
   private final Listener listener;
   private final Membership membership;
   private final Messenger messenger;
@@ -72,11 +75,17 @@ final class Replica {
   private long scheduledElectionCheckMs;
   private @Nullable ReplicaStatus lastStatus;
 
-  Replica(ConsensusContext context, int retainedEntryCount, ReplicaThread thread, Listener listener)
+  Replica(
+      ConsensusContext context,
+      int retainedEntryCount,
+      ReplicaThread thread,
+      DiskWitness witness,
+      Listener listener)
       throws IOException {
     this.context = context;
     this.retainedEntryCount = retainedEntryCount;
     this.thread = thread;
+    this.witness = witness;
     this.listener = listener;
     DiskLostMarker marker = DiskLostMarker.open(context.fileSystem(), context.directory());
     // The context's generator belongs to the event loop.
@@ -84,7 +93,7 @@ final class Replica {
     LogBase base =
         new LogBase(new AtomicFile(context.fileSystem(), context.directory().resolve("log_base")));
     membership = new Membership(context.selfId(), context.ordererIds());
-    messenger = new Messenger(context);
+    messenger = new Messenger(context, thread, witness, this::findVotingState);
     voteCalls = new VoteCalls(messenger);
     directory = new RatisDirectory(context.fileSystem(), context.directory().resolve("ratis"));
     state = new RaftState(directory, base, voteCalls, this::startServer);
@@ -106,6 +115,8 @@ final class Replica {
           e);
     }
     state.skipTo(decisionReader.getLastRead());
+    VoteMarker recoveredState = createMarker();
+    context.scheduler().execute(() -> witness.reportRecoveredState(recoveredState));
     gate.start(context.isContinuation());
     onTick();
   }
@@ -177,7 +188,7 @@ final class Replica {
   }
 
   void vouchForDisk() throws IOException {
-    LOGGER.warn("An operator vouched for the disk of orderer {}", membership.selfId());
+
     gate.trustDisk();
   }
 
@@ -185,6 +196,7 @@ final class Replica {
   void advance() throws IOException {
     gate.checkCatchUp();
     replication.sendPending();
+    messenger.recordState();
     deliverDecisions();
     long electionDeadlineMs = election.checkDeadline();
     if (electionDeadlineMs < nextTickMs && electionDeadlineMs != scheduledElectionCheckMs) {
@@ -192,6 +204,20 @@ final class Replica {
       thread.scheduleTask(electionDeadlineMs - ReplicaThread.getTimeMs(), () -> {});
     }
     publishStatus();
+  }
+
+  /** Runs {@code action} on the event loop, after the listener has got all decisions so far. */
+  void runAfterDecisions(Runnable action) {
+    messenger.runWhenRecorded(action, /* mayDrop= */ false);
+  }
+
+  private @Nullable VoteMarker findVotingState() {
+    return gate.isParticipating() ? createMarker() : null;
+  }
+
+  private VoteMarker createMarker() {
+    LogPosition logEnd = gate.getRequiredLogEnd();
+    return VoteMarkers.create(context.epoch(), state.getTerm(), logEnd.term(), logEnd.index() + 1);
   }
 
   private void onTick() throws IOException {
@@ -223,7 +249,9 @@ final class Replica {
         return;
       }
       unappliedBatchCount.incrementAndGet();
-      listener.onDecisions(decisions, this::onBatchApplied);
+      // A leader's own log is part of the quorum.
+      messenger.runWhenRecorded(
+          () -> listener.onDecisions(decisions, this::onBatchApplied), /* mayDrop= */ false);
     }
   }
 
@@ -249,7 +277,7 @@ final class Replica {
     ReplicaStatus status = new ReplicaStatus(consensusStatus, canPropose, gate.getFirstFreshTerm());
     if (!status.equals(lastStatus)) {
       lastStatus = status;
-      listener.onStatusChanged(status);
+      runAfterDecisions(() -> listener.onStatusChanged(status));
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The thread that owns a replica's state. Its methods are thread-safe. */
 final class ReplicaThread {
@@ -19,6 +20,7 @@ final class ReplicaThread {
   private final Consumer<Throwable> onFailure;
   private Task afterEachTask = () -> {};
   private volatile boolean isStopped;
+  private volatile @Nullable Thread ownThread;
 
   ReplicaThread(String name, Consumer<Throwable> onFailure) {
     this.executor =
@@ -40,6 +42,15 @@ final class ReplicaThread {
 
   void executeTask(Task task) {
     executor.execute(() -> runTask(task));
+  }
+
+  /** Runs {@code task} at once if the caller is this thread. */
+  void runOrExecuteTask(Runnable task) {
+    if (Thread.currentThread().equals(ownThread)) {
+      task.run();
+    } else {
+      executeTask(task::run);
+    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // runTask reports every exception.
@@ -67,6 +78,7 @@ final class ReplicaThread {
     if (isStopped) {
       return;
     }
+    ownThread = Thread.currentThread();
     try {
       task.run();
       afterEachTask.run();

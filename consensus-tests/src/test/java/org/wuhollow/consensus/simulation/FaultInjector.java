@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.wuhollow.consensus.bft.message.Message;
 import org.wuhollow.consensus.bft.message.Phase;
 import org.wuhollow.protocol.replication.OrdererMessage;
@@ -29,7 +30,10 @@ final class FaultInjector {
     OLD_DISK_AFTER_VOTE,
     EMPTY_DISK,
     PAUSE,
-    SLOW_DISK
+    SLOW_DISK,
+    PEER_OUTAGE,
+    OLD_DISK_AFTER_PEER_OUTAGE,
+    ISOLATED_OLD_DISK
   }
 
   private static final List<BiPredicate<OrdererMessage, Message>> MESSAGE_KINDS =
@@ -108,6 +112,16 @@ final class FaultInjector {
           machine.runAfterNextCommitVote(
               () -> replaceDisk(machine, machine::restoreBackup, durationMs / 10));
       case EMPTY_DISK -> replaceDisk(machine, machine::eraseDisk, durationMs);
+      case PEER_OUTAGE -> machine.stopPeers(2 * durationMs);
+      case OLD_DISK_AFTER_PEER_OUTAGE -> {
+        machine.takeBackup();
+        machine.stopPeers(1_000 + durationMs);
+        machine.runAfterNextCommitVote(() -> restoreBesideSilentOrderers(machine));
+      }
+      case ISOLATED_OLD_DISK -> {
+        machine.takeBackup();
+        machine.runAfterNextCommitVote(() -> restoreBesideSilentOrderers(machine));
+      }
       case PAUSE -> machine.pause(durationMs);
       case SLOW_DISK -> machine.delayDisk(random.nextInt(10, 300), durationMs);
     }
@@ -143,6 +157,17 @@ final class FaultInjector {
     if (machine.isByzantine() || diskLossIds.contains(machine.getOrdererId())) {
       replacement.run();
     }
+  }
+
+  /** The rejoin rule then lacks answers, so that only the markers decide about the disk. */
+  private void restoreBesideSilentOrderers(Machine machine) {
+    replaceDisk(machine, machine::restoreBackup, 10);
+    List<Integer> silentIds =
+        Stream.generate(() -> select(machines).getOrdererId()).limit(maxDiskLossCount).toList();
+    network.addRule(
+        (from, to, _, _) ->
+            (to.equals(machine) && silentIds.contains(from.getOrdererId())) ? DROP : 0,
+        4_000);
   }
 
   private Predicate<Machine> drawSide() {

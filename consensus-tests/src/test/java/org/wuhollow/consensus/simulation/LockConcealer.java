@@ -30,7 +30,8 @@ final class LockConcealer {
               response.nonce(),
               Standing.ESTABLISHED,
               response.viewCertificate(),
-              Certificate.ORIGIN);
+              Certificate.ORIGIN,
+              /* isViewUncontested= */ true);
       default -> message;
     };
   }

@@ -14,9 +14,11 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.Orderer;
 import org.wuhollow.orderer.OrdererListener;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
+import org.wuhollow.orderer.marker.MarkerState;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.runtime.OrdererMetrics;
 import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.simulation.SimulatedScheduler;
 import org.wuhollow.simulation.SimulatedSigner;
@@ -129,7 +131,7 @@ final class Machine implements OrdererListener {
             world.events(), WALL_CLOCK_ORIGIN_MS + clockErrorMs, this::drawDiskDelayMs, this::fail);
     scheduler.runTask(
         () -> {
-          orderer = new Orderer(createEnvironment(), this);
+          orderer = new Orderer(createEnvironment(), world.peers().createClient(scheduler), this);
           orderer.start();
           if (isByzantine() && world.random().nextBoolean()) {
             orderer.vouchForDisk();
@@ -181,6 +183,24 @@ final class Machine implements OrdererListener {
   void failDiskAfter(int operationCount) {
     disk.failAfterOperations(operationCount);
     isDiskFailing = true;
+  }
+
+  /**
+   * Stops each peer of this orderer's organization with a high probability. Some lose their disk.
+   */
+  void stopPeers(long durationMs) {
+    for (NodeDefinition peer : world.topology().configurations().getLast().getPeers(ordererId)) {
+      if (world.random().nextInt(4) != 0) {
+        world.peers().stopPeer(peer.getId(), durationMs);
+      }
+      if (world.random().nextInt(6) == 0) {
+        world.peers().eraseMarker(peer.getId());
+      }
+    }
+  }
+
+  boolean hasActiveMarkers() {
+    return orderer != null && orderer.getStatus().markerState() == MarkerState.ACTIVE;
   }
 
   void takeBackup() {

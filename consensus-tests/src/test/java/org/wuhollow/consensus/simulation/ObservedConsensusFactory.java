@@ -7,6 +7,7 @@ import org.wuhollow.orderer.consensus.ConsensusApplication;
 import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
 import org.wuhollow.orderer.consensus.DecisionPosition;
+import org.wuhollow.orderer.consensus.DiskWitness;
 import org.wuhollow.orderer.consensus.ProposalVerdict;
 
 /** Shows a plugin's decisions to the invariants, including those that make no block. */
@@ -48,6 +49,16 @@ record ObservedConsensusFactory(ConsensusFactory delegate, List<Invariant> invar
           @Override
           public long getOldestPendingAgeMs() {
             return application.getOldestPendingAgeMs();
+          }
+
+          @Override
+          public boolean isLeaderSlow() {
+            return application.isLeaderSlow();
+          }
+
+          @Override
+          public DiskWitness getDiskWitness() {
+            return application.getDiskWitness();
           }
 
           @Override

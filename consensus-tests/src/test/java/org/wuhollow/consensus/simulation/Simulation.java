@@ -12,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.consensus.bft.BftSettings;
 import org.wuhollow.orderer.runtime.OrdererSettings;
+import org.wuhollow.simulation.SimulatedPeers;
 import org.wuhollow.testsupport.EventQueue;
 
 /** One run: faults under load, healing, and then the loss of f orderers. The seed fixes it all. */
@@ -34,6 +35,7 @@ final class Simulation {
       boolean isVouched) {}
 
   private final EventQueue events = new EventQueue();
+  private final SimulatedPeers peers = new SimulatedPeers(events);
   private final List<Machine> machines = new ArrayList<>();
   private final SplittableRandom random;
   private final Topology topology;
@@ -63,6 +65,7 @@ final class Simulation {
     runFaultPhase();
     LOGGER.info("{} ms: healing", events.getTimeMs());
     network.clearFaults();
+    peers.startAllPeers();
     machines.forEach(Machine::clearFaults);
     List<Machine> members =
         machines.stream()
@@ -72,8 +75,13 @@ final class Simulation {
     long healingMs = waitForProgress("ProgressAfterHealing", members, HEALING_TIMEOUT_MS);
     long failoverMs = 0;
     if (random.nextInt(4) == 0) {
+      boolean isPowerLoss =
+          topology.updates().isEmpty() && maxFaultyCount > 0 && random.nextBoolean();
       stopFaultBudget(members);
       failoverMs = waitForProgress("ProgressWithoutFaultyOrderers", members, FAILOVER_TIMEOUT_MS);
+      if (isPowerLoss) {
+        restartQuorum(members);
+      }
     }
     return new Result(
         network.getTraceHash(),
@@ -90,6 +98,7 @@ final class Simulation {
             events,
             random.split(),
             network,
+            peers,
             topology,
             new OrdererSettings(
                 64 << 10, 1 << random.nextInt(10, 16), 1 << random.nextInt(11, 17), 0),
@@ -186,6 +195,18 @@ final class Simulation {
     }
   }
 
+  /** Cuts the power of the remaining orderers, which must then resume without an operator. */
+  private void restartQuorum(List<Machine> members) {
+    events.runFor(2_500);
+    if (!members.stream().allMatch(Machine::hasActiveMarkers)) {
+      throw new InvariantViolation("MarkersResume", describeMachines());
+    }
+    members.forEach(machine -> workload.submitBundle(machine, () -> {}));
+    events.runFor(random.nextInt(150));
+    members.forEach(machine -> machine.crash(random.nextInt(500)));
+    waitForProgress("ProgressAfterPowerLoss", members, FAILOVER_TIMEOUT_MS);
+  }
+
   /** Stops the Byzantine orderers, or else the leader and its successors. */
   private void stopFaultBudget(List<Machine> members) {
     List<Machine> stopped =
@@ -198,7 +219,7 @@ final class Simulation {
       }
     }
     LOGGER.info("{} ms: stopping {}", events.getTimeMs(), stopped);
-    stopped.forEach(machine -> machine.crash(2 * FAILOVER_TIMEOUT_MS));
+    stopped.forEach(machine -> machine.crash(10 * FAILOVER_TIMEOUT_MS));
     members.removeAll(stopped);
   }
 

@@ -71,7 +71,8 @@ record Topology(
         if (key.change() == Change.REPLACE_ORDERER) {
           next.removeOrderers(count - 1);
         }
-        SimulatedMembers.addMember(next, count + 1);
+        SimulatedMembers.addMember(next, next.getNextNodeId());
+        SimulatedMembers.addPeer(next, 1);
         topology.addUpdate(next.build());
       }
     }

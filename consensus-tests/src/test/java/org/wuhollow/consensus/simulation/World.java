@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.wuhollow.consensus.bft.BftSettings;
 import org.wuhollow.orderer.runtime.OrdererSettings;
+import org.wuhollow.simulation.SimulatedPeers;
 import org.wuhollow.testsupport.EventQueue;
 
 /** What the machines of one run share. */
@@ -11,6 +12,7 @@ record World(
     EventQueue events,
     SplittableRandom random,
     SimulatedNetwork network,
+    SimulatedPeers peers,
     Topology topology,
     OrdererSettings ordererSettings,
     BftSettings bftSettings,

@@ -17,7 +17,7 @@ import org.wuhollow.protocol.PayloadWaste;
  * Divides the network's capacity among the lanes under {@code bft}. A faulty orderer ignores
  * admission, but cannot certify a batch without the receipts of correct orderers.
  *
- * <p>A lane may spend three times its useful cost plus a headroom, which shrinks while it floods.
+ * <p>A lane may spend a multiple of its useful cost plus a headroom, which shrinks while it floods.
  * While the peers lag, it also gets at most its max-min fair share of their rate. The owner applies
  * a slightly lower limit than the others, so a client's flood waits in the fair {@link
  * AdmissionQueue} and no receipt is delayed.
@@ -34,7 +34,7 @@ public final class LaneAllocator {
    * A flooding client takes half of a saturated lane, so only a factor above 2 lets the other
    * clients' rate grow.
    */
-  private static final double USEFUL_COST_FACTOR = 3;
+  private static final double USEFUL_COST_FACTOR = 2.75;
 
   private static final double OTHER_LANE_FACTOR = 1.1;
   private static final double OWN_BURST_SECONDS = 0.1;

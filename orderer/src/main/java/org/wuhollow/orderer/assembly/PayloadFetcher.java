@@ -201,7 +201,8 @@ public final class PayloadFetcher {
       fetch.askedIds.clear();
     }
     fetch.attemptCount++;
-    fetch.dueTimeMs = nowMs + REQUEST_TIMEOUT_MS;
+    // Two attempts have reached a correct holder, so the own link may be the slow one.
+    fetch.dueTimeMs = nowMs + (REQUEST_TIMEOUT_MS << Math.clamp(fetch.attemptCount - 2L, 0, 2));
     for (int ordererId : fetch.awaitedIds) {
       ranking.recordRequest(ordererId, fetch.request.getBatch(), nowMs);
       context.send(ordererId, OrdererMessage.newBuilder().setPayloadRequest(fetch.request));

@@ -1,14 +1,18 @@
 package org.wuhollow.orderer.catchup;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +30,10 @@ import org.wuhollow.protocol.replication.BlockResponse;
 import org.wuhollow.protocol.replication.ChainStatus;
 import org.wuhollow.protocol.replication.OrdererMessage;
 
-/** Fetches final blocks from the orderers that are ahead. It trusts signatures, not senders. */
+/**
+ * Fetches final blocks, in consecutive ranges from several orderers that are ahead. It trusts
+ * signatures, not senders.
+ */
 public final class BlockFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(BlockFetcher.class);
 
@@ -45,6 +52,11 @@ public final class BlockFetcher {
   private static final long MAX_BACKOFF_MS = 8_000;
   private static final int MAX_DAMAGED_HEIGHTS = 64;
 
+  /** Requests in flight plus responses that wait for earlier blocks. */
+  private static final int MAX_RANGE_COUNT = 4;
+
+  private static final int TARGET_RANGE_BYTES = BlockServer.MAX_RESPONSE_BYTES / 2;
+
   private static final class Source {
     final int ordererId;
     long height;
@@ -56,9 +68,11 @@ public final class BlockFetcher {
     long targetTimeMs;
     long statusTimeMs;
 
-    /** The last request, if it has timed out. Its response is still used once. */
-    @Nullable OpenRequest lateRequest;
+    /** The last request until its response. A response is still used after the timeout. */
+    @Nullable OpenRequest request;
 
+    boolean isAwaited;
+    long responseDelayMs;
     long requestTimeMs = Long.MIN_VALUE;
     long retryTimeMs = Long.MIN_VALUE;
     long backoffMs = MIN_BACKOFF_MS;
@@ -70,12 +84,15 @@ public final class BlockFetcher {
 
   private record OpenRequest(Source source, BlockRequest request, long sourceHeight) {}
 
+  private record Answer(OpenRequest request, BlockResponse response) {}
+
   private final OrdererEnvironment environment;
   private final BlockStore store;
   private final Consumer<Block> onFinal;
   private final Map<Integer, Source> sources = new TreeMap<>();
   private final TreeSet<Long> damagedHeights = new TreeSet<>();
-  private @Nullable OpenRequest openRequest;
+  private final NavigableMap<Long, Answer> earlyAnswersByHeight = new TreeMap<>();
+  private int rangeBlockCount = BlockServer.MAX_RESPONSE_BLOCKS / 4;
   private long progressTimeMs;
   private long lastSeenHeight;
 
@@ -115,29 +132,34 @@ public final class BlockFetcher {
       lastSeenHeight = store.getHeight();
       progressTimeMs = nowMs;
     }
-    if (openRequest != null && nowMs - openRequest.source().requestTimeMs >= REQUEST_TIMEOUT_MS) {
-      backOff(openRequest.source());
-      openRequest.source().lateRequest = openRequest;
-      openRequest = null;
+    for (Source source : sources.values()) {
+      if (source.isAwaited && nowMs - source.requestTimeMs >= REQUEST_TIMEOUT_MS) {
+        source.isAwaited = false;
+        backOff(source);
+      }
     }
-    if (openRequest != null || store.isBacklogged()) {
+    applyEarlyAnswers();
+    if (store.isBacklogged()) {
       return;
     }
     List<Source> available =
         sources.values().stream()
-            .filter(source -> nowMs >= source.retryTimeMs)
+            .filter(source -> !source.isAwaited && !isSilent(source) && nowMs >= source.retryTimeMs)
             .sorted(
-                Comparator.comparing(
-                        (Source source) -> nowMs - source.statusTimeMs > MAX_STATUS_AGE_MS)
+                Comparator.comparingLong((Source source) -> source.responseDelayMs)
                     .thenComparingLong(source -> source.requestTimeMs))
             .toList();
     List<Source> ahead =
         available.stream().filter(source -> source.height > store.getHeight()).toList();
     if (ahead.stream().anyMatch(source -> isUrgent || isOverdue(source, nowMs))) {
       requestNextBlocks(ahead);
-    } else {
+    } else if (sources.values().stream().noneMatch(source -> source.isAwaited)) {
       requestDamagedBlock(available);
     }
+  }
+
+  private boolean isSilent(Source source) {
+    return getTimeMs() - source.statusTimeMs > MAX_STATUS_AGE_MS;
   }
 
   private boolean isOverdue(Source source, long nowMs) {
@@ -146,22 +168,72 @@ public final class BlockFetcher {
   }
 
   private void requestNextBlocks(List<Source> ahead) {
-    long nextHeight = store.getHeight() + 1;
-    NetworkConfiguration configuration = store.getConfigurations().getCurrent();
-    BlockRequest.Builder request =
-        BlockRequest.newBuilder()
-            .setStartHeight(nextHeight)
-            .setConfigurationNumber(configuration.getNumber());
-    Optional<Source> holder =
-        ahead.stream().filter(source -> source.firstHeight <= nextHeight).findFirst();
-    if (holder.isPresent()) {
-      sendRequest(holder.get(), request.build());
-    } else if (ahead.size() >= configuration.getHeaderSignatureThreshold()) {
-      // Skipping discards the local blocks, so it takes the word of more than the lying orderers.
+    List<Source> idle = new ArrayList<>(ahead);
+    while (true) {
+      List<BlockRequest> ranges = listPendingRanges();
+      long startHeight = findFirstUnrequestedHeight(ranges);
+      boolean isNext = startHeight == store.getHeight() + 1;
+      // The blocks near the head arrive through normal ordering.
+      long minSourceHeight = isNext ? startHeight : startHeight + rangeBlockCount / 2;
+      Optional<Source> holder =
+          idle.stream()
+              .filter(
+                  source -> source.firstHeight <= startHeight && source.height >= minSourceHeight)
+              
+              .findFirst();
+      if (holder.isEmpty() && isNext) {
+        requestAcrossGap(idle);
+      }
+      if (holder.isEmpty() || (!isNext && ranges.size() >= MAX_RANGE_COUNT)) {
+        return;
+      }
+      long endHeight =
+          ranges.stream()
+              .mapToLong(BlockRequest::getStartHeight)
+              .filter(height -> height > startHeight)
+              .reduce(startHeight + rangeBlockCount, Math::min);
+      idle.remove(holder.get());
       sendRequest(
-          Collections.min(ahead, Comparator.comparingLong(source -> source.firstHeight)),
-          request.setAllowsGap(true).build());
+          holder.get(),
+          createRequest(startHeight).setMaxBlockCount((int) (endHeight - startHeight)).build());
     }
+  }
+
+  /** Returns the awaited and the early ranges, in ascending order. */
+  private List<BlockRequest> listPendingRanges() {
+    return Stream.concat(
+            sources.values().stream()
+                .filter(source -> source.isAwaited)
+                .map(source -> Objects.requireNonNull(source.request).request()),
+            earlyAnswersByHeight.values().stream().map(answer -> answer.request().request()))
+        .sorted(Comparator.comparingLong(BlockRequest::getStartHeight))
+        .toList();
+  }
+
+  private long findFirstUnrequestedHeight(List<BlockRequest> ranges) {
+    long height = store.getHeight() + 1;
+    for (BlockRequest range : ranges) {
+      if (range.getStartHeight() <= height) {
+        height = Math.max(height, range.getStartHeight() + BlockServer.getMaxBlockCount(range));
+      }
+    }
+    return height;
+  }
+
+  /** Skipping discards the local blocks, so it takes the word of more than the lying orderers. */
+  private void requestAcrossGap(List<Source> prunedSources) {
+    if (prunedSources.size()
+        >= store.getConfigurations().getCurrent().getHeaderSignatureThreshold()) {
+      sendRequest(
+          Collections.min(prunedSources, Comparator.comparingLong(source -> source.firstHeight)),
+          createRequest(store.getHeight() + 1).setAllowsGap(true).build());
+    }
+  }
+
+  private BlockRequest.Builder createRequest(long startHeight) {
+    return BlockRequest.newBuilder()
+        .setStartHeight(startHeight)
+        .setConfigurationNumber(store.getConfigurations().getCurrent().getNumber());
   }
 
   private void requestDamagedBlock(List<Source> available) {
@@ -181,47 +253,54 @@ public final class BlockFetcher {
 
   private void sendRequest(Source source, BlockRequest request) {
     source.requestTimeMs = getTimeMs();
-    source.lateRequest = null;
-    openRequest = new OpenRequest(source, request, source.height);
+    source.isAwaited = true;
+    source.request = new OpenRequest(source, request, source.height);
     environment
         .sender()
         .send(source.ordererId, OrdererMessage.newBuilder().setBlockRequest(request).build());
   }
 
   public void acceptResponse(int senderId, BlockResponse response) {
-    OpenRequest answered = openRequest;
-    if (answered == null
-        || answered.source().ordererId != senderId
-        || !answered.request().equals(response.getRequest())) {
-      acceptLateResponse(senderId, response);
+    Source source = sources.get(senderId);
+    OpenRequest answered = source == null ? null : source.request;
+    if (source == null || answered == null || !answered.request().equals(response.getRequest())) {
       return;
     }
-    openRequest = null;
-    if (applyResponse(answered, response)) {
-      answered.source().backoffMs = MIN_BACKOFF_MS;
-    } else {
-      backOff(answered.source());
+    source.request = null;
+    source.isAwaited = false;
+    source.responseDelayMs = getTimeMs() - source.requestTimeMs;
+    long startHeight = answered.request().getStartHeight();
+    if (startHeight <= store.getHeight() + 1) {
+      applyAnswer(new Answer(answered, response));
+    } else if (earlyAnswersByHeight.size() < MAX_RANGE_COUNT) {
+      earlyAnswersByHeight.putIfAbsent(startHeight, new Answer(answered, response));
     }
     fetchIfBehind(isFull(response));
   }
 
-  /** On a slow link or a busy machine every response is late, and must still make progress. */
-  private void acceptLateResponse(int senderId, BlockResponse response) {
-    Source source = sources.get(senderId);
-    OpenRequest late = source == null ? null : source.lateRequest;
-    if (late == null || !late.request().equals(response.getRequest())) {
-      return;
-    }
-    late.source().lateRequest = null;
-    if (applyResponse(late, response)) {
-      late.source().backoffMs = MIN_BACKOFF_MS;
+  private void applyEarlyAnswers() {
+    while (!earlyAnswersByHeight.isEmpty()
+        && earlyAnswersByHeight.firstKey() <= store.getHeight() + 1) {
+      applyAnswer(earlyAnswersByHeight.pollFirstEntry().getValue());
     }
   }
 
-  private boolean applyResponse(OpenRequest answered, BlockResponse response) {
-    return answered.request().getIsRepair()
-        ? applyRepair(response)
-        : applyBlocks(response, answered.sourceHeight());
+  private void applyAnswer(Answer answer) {
+    BlockResponse response = answer.response();
+    boolean isComplete =
+        response.getRequest().getIsRepair()
+            ? applyRepair(response)
+            : applyBlocks(response, answer.request().sourceHeight());
+    if (!isComplete) {
+      backOff(answer.request().source());
+    } else if (response.getBlocksCount() > 0) {
+      answer.request().source().backoffMs = MIN_BACKOFF_MS;
+      rangeBlockCount =
+          Math.clamp(
+              (long) TARGET_RANGE_BYTES * response.getBlocksCount() / response.getSerializedSize(),
+              1,
+              BlockServer.MAX_RESPONSE_BLOCKS);
+    }
   }
 
   /** Returns whether the source sent all that it could be expected to. */
@@ -286,11 +365,12 @@ public final class BlockFetcher {
   }
 
   private static boolean isFull(BlockResponse response) {
-    return response.getBlocksCount() >= BlockServer.MAX_RESPONSE_BLOCKS
+    return response.getBlocksCount() >= BlockServer.getMaxBlockCount(response.getRequest())
         || response.getSerializedSize() >= BlockServer.MAX_RESPONSE_BYTES;
   }
 
   private void backOff(Source source) {
+    source.responseDelayMs = REQUEST_TIMEOUT_MS;
     source.retryTimeMs = getTimeMs() + source.backoffMs;
     source.backoffMs = Math.min(2 * source.backoffMs, MAX_BACKOFF_MS);
   }

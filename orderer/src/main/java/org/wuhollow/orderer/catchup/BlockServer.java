@@ -91,7 +91,7 @@ public final class BlockServer {
 
   private void addBlocks(
       BlockResponse.Builder response, List<Block> configurationBlocks, long startHeight) {
-    int maxBlockCount = response.getRequest().getIsRepair() ? 1 : MAX_RESPONSE_BLOCKS;
+    int maxBlockCount = getMaxBlockCount(response.getRequest());
     long sizeBytes = 0;
     for (int index = 0; index < maxBlockCount && sizeBytes < MAX_RESPONSE_BYTES; index++) {
       Block block =
@@ -104,6 +104,11 @@ public final class BlockServer {
       response.addBlocks(block);
       sizeBytes += block.getSerializedSize();
     }
+  }
+
+  static int getMaxBlockCount(BlockRequest request) {
+    int count = request.getIsRepair() ? 1 : request.getMaxBlockCount();
+    return count > 0 ? Math.min(count, MAX_RESPONSE_BLOCKS) : MAX_RESPONSE_BLOCKS;
   }
 
   private TokenBucket getBucket(int ordererId) {

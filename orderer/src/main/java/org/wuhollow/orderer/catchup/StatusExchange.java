@@ -1,5 +1,7 @@
 package org.wuhollow.orderer.catchup;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,7 +17,16 @@ public final class StatusExchange {
   private static final long IDLE_INTERVAL_MS = 1_000;
   private static final long MIN_ANSWER_INTERVAL_MS = 100;
 
+  /** How long after over f other orderers this one may finalize a block and still be current. */
+  private static final long MAX_LAG_MS = 1_000;
+
+  /** Statuses come four times a second, so these cover more than {@link #MAX_LAG_MS}. */
+  private static final int MAX_UNREACHED_COUNT = 32;
+
+  private record Report(long height, long timeMs) {}
+
   private static final class Remote {
+    final Deque<Report> unreachedReports = new ArrayDeque<>();
     long nonce;
     long nextAnswerTimeMs = Long.MIN_VALUE;
 
@@ -47,6 +58,15 @@ public final class StatusExchange {
         store.getConfigurations().getCurrent(),
         environment.scheduler().getMonotonicTimeMs());
     Remote remote = remotes.computeIfAbsent(senderId, _ -> new Remote());
+    remote.unreachedReports.removeIf(report -> report.height() > status.getHeight());
+    if (remote.unreachedReports.isEmpty()
+        || remote.unreachedReports.getLast().height() < status.getHeight()) {
+      remote.unreachedReports.add(
+          new Report(status.getHeight(), environment.scheduler().getMonotonicTimeMs()));
+    }
+    if (remote.unreachedReports.size() > MAX_UNREACHED_COUNT) {
+      remote.unreachedReports.removeFirst();
+    }
     if (status.getEchoedNonce() == nonce) {
       remote.answeredHeight = Math.min(remote.answeredHeight, status.getHeight());
     }
@@ -85,6 +105,20 @@ public final class StatusExchange {
       hasCaughtUp = reachedCount + 1 >= store.getConfigurations().getCurrent().getOrdererQuorum();
     }
     return hasCaughtUp;
+  }
+
+  /** Returns whether a correct orderer has been ahead of this one for too long. */
+  public boolean isLagging() {
+    long maxTimeMs = environment.scheduler().getMonotonicTimeMs() - MAX_LAG_MS;
+    int aheadCount = 0;
+    for (int ordererId : listOtherIds()) {
+      Deque<Report> reports = remotes.getOrDefault(ordererId, new Remote()).unreachedReports;
+      reports.removeIf(report -> report.height() <= store.getHeight());
+      if (!reports.isEmpty() && reports.getFirst().timeMs() < maxTimeMs) {
+        aheadCount++;
+      }
+    }
+    return aheadCount >= store.getConfigurations().getCurrent().getHeaderSignatureThreshold();
   }
 
   /** Returns the orderers that have not answered, or whose height the store has not reached. */

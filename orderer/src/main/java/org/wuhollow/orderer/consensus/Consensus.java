@@ -55,7 +55,10 @@ public interface Consensus extends AutoCloseable {
   /** Called often, so it must be cheap. */
   ConsensusStatus getStatus();
 
-  /** Records the operator's statement that this node's disk is not older than its last run. */
+  /**
+   * Records, by the operator's statement or by a {@link DiskWitness}, that this node's disk is not
+   * older than its last run.
+   */
   void vouchForDisk();
 
   /**

@@ -53,4 +53,15 @@ public interface ConsensusApplication {
 
   /** Reports a change of role, leader or rejoin state in {@link Consensus#getStatus}. */
   void onStatusChanged();
+
+  /**
+   * Returns whether this orderer's batches take much longer than under a leader of normal speed.
+   */
+  default boolean isLeaderSlow() {
+    return false;
+  }
+
+  default DiskWitness getDiskWitness() {
+    return DiskWitness.NONE;
+  }
 }

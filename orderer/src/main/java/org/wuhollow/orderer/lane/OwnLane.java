@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.transaction.Bundle;
@@ -89,7 +89,7 @@ public final class OwnLane {
   private final AdmissionQueue queue;
   private final BatchAcceptor acceptor;
   private final BooleanSupplier isCurrent;
-  private final Consumer<BatchCertificate> onCertified;
+  private final ObjLongConsumer<BatchCertificate> onCertified;
   private final CoalescingTimer cutTimer;
   private final CoalescingTimer earlyCutTimer;
   private final CoalescingTimer retransmissionTimer;
@@ -112,7 +112,7 @@ public final class OwnLane {
       AdmissionQueue queue,
       BatchAcceptor acceptor,
       BooleanSupplier isCurrent,
-      Consumer<BatchCertificate> onCertified) {
+      ObjLongConsumer<BatchCertificate> onCertified) {
     this.context = context;
     this.certificates = new Certificates(context);
     this.store = store;
@@ -378,7 +378,7 @@ public final class OwnLane {
         .getMetrics()
         .recordStage(OrdererMetrics.Stage.CERTIFICATION, batch.sendTimeMs - batch.cutTimeMs);
 
-    onCertified.accept(certificate);
+    onCertified.accept(certificate, batch.sendTimeMs - batch.cutTimeMs);
     scheduleCut();
   }
 

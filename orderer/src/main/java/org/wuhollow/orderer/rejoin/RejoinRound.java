@@ -38,6 +38,10 @@ public final class RejoinRound<T> {
     this.nonce = nonce;
   }
 
+  public int getRequiredAnswerCount() {
+    return requiredAnswerCount;
+  }
+
   public long getNonce() {
     return nonce;
   }

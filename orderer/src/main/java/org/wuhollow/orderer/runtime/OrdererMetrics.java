@@ -19,6 +19,7 @@ public final class OrdererMetrics {
     ADMISSION,
     FSYNC,
     CERTIFICATION,
+    MARKER,
     DECISION,
     FINALIZATION
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.orderer.consensus.ConsensusApplication;
 import org.wuhollow.orderer.consensus.DecisionPosition;
+import org.wuhollow.orderer.consensus.DiskWitness;
 import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.protocol.replication.BatchCertificate;
@@ -73,6 +74,16 @@ final class FaultyApplication implements ConsensusApplication {
   @Override
   public long getOldestPendingAgeMs() {
     return delegate.getOldestPendingAgeMs();
+  }
+
+  @Override
+  public boolean isLeaderSlow() {
+    return delegate.isLeaderSlow();
+  }
+
+  @Override
+  public DiskWitness getDiskWitness() {
+    return delegate.getDiskWitness();
   }
 
   @Override

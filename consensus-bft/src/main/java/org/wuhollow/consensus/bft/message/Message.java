@@ -71,10 +71,23 @@ public sealed interface Message {
   /** Asks for the recipient's view and lock once it has entered {@code minView} or a later view. */
   record RejoinRequest(long nonce, long minView) implements Message {}
 
-  /** The sender's durable state. */
+  /**
+   * The sender's durable state.
+   *
+   * @param isViewUncontested whether no process of the sender has ever wished to leave its view
+   */
   record RejoinResponse(
-      long nonce, Standing standing, Certificate viewCertificate, Certificate lock)
-      implements Message {}
+      long nonce,
+      Standing standing,
+      Certificate viewCertificate,
+      Certificate lock,
+      boolean isViewUncontested)
+      implements Message {
+    public RejoinResponse(
+        long nonce, Standing standing, Certificate viewCertificate, Certificate lock) {
+      this(nonce, standing, viewCertificate, lock, false);
+    }
+  }
 
   /** Two votes of one orderer for different entries at one phase and rank. */
   record Equivocation(SignedVote first, SignedVote second) implements Message {

@@ -86,6 +86,7 @@ public final class MessageCodec {
         writer.writeByte(REJOIN_RESPONSE).writeSvarint(response.nonce());
         response.viewCertificate().encode(writer.writeByte(STANDINGS.indexOf(response.standing())));
         response.lock().encode(writer);
+        writer.writeByte(response.isViewUncontested() ? 1 : 0);
       }
       case Equivocation(SignedVote first, SignedVote second) -> {
         first.encode(writer.writeByte(EQUIVOCATION));
@@ -157,7 +158,8 @@ public final class MessageCodec {
               reader.readSvarint(),
               STANDINGS.get(reader.readInt("standing", 0, STANDINGS.size() - 1)),
               Certificate.decode(reader),
-              Certificate.decode(reader));
+              Certificate.decode(reader),
+              readBoolean(reader));
       case EQUIVOCATION -> new Equivocation(SignedVote.decode(reader), SignedVote.decode(reader));
       default -> throw new MalformedDataException("unknown message type " + type);
     };

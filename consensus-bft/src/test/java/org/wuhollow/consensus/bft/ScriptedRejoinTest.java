@@ -1,0 +1,140 @@
+package org.wuhollow.consensus.bft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.consensus.bft.message.Certificate;
+import org.wuhollow.consensus.bft.message.EntryId;
+import org.wuhollow.consensus.bft.message.Message;
+import org.wuhollow.consensus.bft.message.Message.Certified;
+import org.wuhollow.consensus.bft.message.Message.Heartbeat;
+import org.wuhollow.consensus.bft.message.Message.RejoinRequest;
+import org.wuhollow.consensus.bft.message.Message.RejoinResponse;
+import org.wuhollow.consensus.bft.message.Message.ViewChange;
+import org.wuhollow.consensus.bft.message.Phase;
+import org.wuhollow.consensus.bft.message.Statement;
+import org.wuhollow.core.block.VoteMarkers;
+import org.wuhollow.orderer.consensus.DecisionPosition;
+import org.wuhollow.orderer.consensus.DiskWitness;
+import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.protocol.replication.VoteMarker;
+import org.wuhollow.testsupport.InMemoryFileSystem;
+
+class ScriptedRejoinTest extends ScriptedPeers {
+  private static final int WINDOW_SIZE = 16;
+
+  @Test
+  void answersStateTheStandingAndTheDurableView() {
+    assertThat(askReplica())
+        .matches(RejoinResponse::isViewUncontested)
+        .extracting(RejoinResponse::standing)
+        .isEqualTo(Standing.ESTABLISHED);
+    vote(Statement.createWish(2), 1, 2, 3);
+    assertThat(askReplica().isViewUncontested()).isFalse();
+    vote(Statement.createWish(2), 4);
+
+    restartReplica();
+    assertThat(askReplica().viewCertificate().getView()).isEqualTo(2);
+    assertThat(askReplica().standing()).isEqualTo(Standing.REJOINING);
+    assertThat(askReplica().isViewUncontested()).isFalse();
+    cluster.crash(7);
+    replica = cluster.start(7, new InMemoryFileSystem(), false);
+    assertThat(askReplica().standing()).isEqualTo(Standing.DISK_LOST);
+  }
+
+  @Test
+  void vouchedReplicaVotesOnlyInALaterViewAndIsCurrentOnceThatOpens() {
+    restartReplica();
+    replica.consensus.vouchForDisk();
+    deliver(1, new Certified(certify(PREPARE_A)));
+    deliver(1, new Certified(certify(Statement.createWish(2))));
+    assertThat(listOwnVotes()).containsExactly(Statement.createWish(2));
+    assertThat(listSent(ViewChange.class)).isNotEmpty();
+    assertThat(askReplica().isViewUncontested()).isFalse();
+    assertThat(replica.getStatus().isRejoinComplete()).isFalse();
+    deliver(1, new Certified(certify(new Statement(Phase.COMMIT, 2, EntryId.ORIGIN))));
+    assertThat(replica.getStatus().isRejoinComplete()).isTrue();
+  }
+
+  @Test
+  void resumesInAnUncontestedViewOneWindowAboveTheHighestLock() {
+    EntryId tipId = decideEntries(answerQuery(5), WINDOW_SIZE - 1);
+    assertThat(listOwnVotes()).isEmpty();
+    assertThat(askReplica().standing()).isEqualTo(Standing.REJOINING);
+    assertThat(isFresh(100)).isFalse();
+
+    tipId = decideEntries(tipId, 1);
+    assertThat(askReplica().standing()).isEqualTo(Standing.ESTABLISHED);
+    assertThat(askReplica().isViewUncontested()).as("it may have forgotten a wish").isFalse();
+    assertThat(isFresh(tipId.sequence())).isFalse();
+    assertThat(isFresh(tipId.sequence() + 1)).isTrue();
+    Statement prepare = new Statement(Phase.PREPARE, 1, decideEntries(tipId, 1));
+    assertThat(listOwnVotes()).contains(prepare).noneMatch(vote -> vote.phase() == Phase.WISH);
+  }
+
+  @Test
+  void fencesAViewThatMayHaveEnded() {
+    decideEntries(answerQuery(4), WINDOW_SIZE);
+    cluster.events.runFor(500);
+    assertThat(listOwnVotes()).containsExactly(Statement.createWish(2));
+    assertThat(listSent(RejoinRequest.class).getLast().minView()).isEqualTo(3);
+  }
+
+  @Test
+  void votesAndPromisesWaitForTheWitnesses() {
+    List<VoteMarker> markers = new ArrayList<>();
+    cluster.witness =
+        new DiskWitness() {
+          @Override
+          public void runWhenRecorded(VoteMarker state, Runnable action) {
+            markers.add(state);
+          }
+
+          @Override
+          public void runWhenViewRecorded(VoteMarker state, Runnable action) {}
+        };
+    cluster.crash(7);
+    cluster.sentMessages.clear();
+    openFirstView();
+    decideEntries(EntryId.ORIGIN, 1);
+    assertThat(markers).endsWith(VoteMarkers.create(TestReplica.EPOCH, 1, 1, 1));
+    vote(Statement.createWish(2), 1, 2, 3, 4, 5);
+    deliver(1, new RejoinRequest(9, 0));
+    assertThat(markers).endsWith(VoteMarkers.create(TestReplica.EPOCH, 2, 1, 1));
+    assertThat(listSent(Message.class))
+        .allMatch(message -> message instanceof Heartbeat || message instanceof Certified);
+  }
+
+  /** Restarts after one decision, which five orderers report. Returns that decision. */
+  private EntryId answerQuery(int uncontestedCount) {
+    EntryId tipId = decideEntries(EntryId.ORIGIN, 1);
+    Certificate lock = certify(new Statement(Phase.PREPARE, 1, tipId));
+    restartReplica();
+    long nonce = listSent(RejoinRequest.class).getLast().nonce();
+    deliver(6, new RejoinResponse(nonce + 1, Standing.ESTABLISHED, Certificate.ORIGIN, lock, true));
+    for (int id = 1; id <= 5; id++) {
+      deliver(
+          id,
+          new RejoinResponse(
+              nonce, Standing.ESTABLISHED, Certificate.ORIGIN, lock, id <= uncontestedCount));
+    }
+    return decideEntries(EntryId.ORIGIN, 1);
+  }
+
+  private boolean isFresh(long sequence) {
+    return replica.consensus.isFreshDecision(new DecisionPosition(sequence, ByteString.EMPTY));
+  }
+
+  private void restartReplica() {
+    cluster.sentMessages.clear();
+    replica = cluster.start(7, cluster.crash(7), false);
+  }
+
+  private RejoinResponse askReplica() {
+    deliver(1, new RejoinRequest(9, 0));
+    return listSent(RejoinResponse.class).getLast();
+  }
+}

@@ -1,0 +1,43 @@
+package org.wuhollow.core.block;
+
+import java.util.Comparator;
+import org.wuhollow.protocol.replication.VoteMarker;
+
+/** The partial order of vote markers. A later epoch supersedes everything of an earlier one. */
+public final class VoteMarkers {
+  private static final Comparator<VoteMarker> POSITION_ORDER =
+      Comparator.comparingLong(VoteMarker::getPositionView)
+          .thenComparingLong(VoteMarker::getPositionSequence);
+
+  private VoteMarkers() {}
+
+  public static VoteMarker create(long epoch, long view, long positionView, long positionSequence) {
+    return VoteMarker.newBuilder()
+        .setEpoch(epoch)
+        .setView(view)
+        .setPositionView(positionView)
+        .setPositionSequence(positionSequence)
+        .build();
+  }
+
+  /** Returns whether a disk in {@code state} has forgotten nothing of {@code marker}. */
+  public static boolean covers(VoteMarker state, VoteMarker marker) {
+    if (state.getEpoch() != marker.getEpoch()) {
+      return state.getEpoch() > marker.getEpoch();
+    }
+    return state.getView() >= marker.getView() && POSITION_ORDER.compare(state, marker) >= 0;
+  }
+
+  /** Returns the lowest marker that covers both. */
+  public static VoteMarker merge(VoteMarker first, VoteMarker second) {
+    if (covers(first, second)) {
+      return first;
+    }
+    if (covers(second, first)) {
+      return second;
+    }
+    return first.getView() > second.getView()
+        ? second.toBuilder().setView(first.getView()).build()
+        : first.toBuilder().setView(second.getView()).build();
+  }
+}

@@ -1,0 +1,31 @@
+package org.wuhollow.orderer.consensus;
+
+import org.wuhollow.protocol.replication.VoteMarker;
+
+/**
+ * Keeps evidence of a plugin's state outside this machine, so that a later start can tell an intact
+ * disk from an old copy and call {@link Consensus#vouchForDisk} by itself. Each state must be
+ * durable, and include whatever the rejoin has taught. Actions can run inside the call.
+ */
+public interface DiskWitness {
+  /** Keeps no evidence. */
+  DiskWitness NONE = new DiskWitness() {};
+
+  /** Reports the state on the disk, once, before any message has changed it. */
+  default void reportRecoveredState(VoteMarker state) {}
+
+  /** Runs {@code action}, which sends a vote or promise, once the witnesses have {@code state}. */
+  default void runWhenRecorded(VoteMarker state, Runnable action) {
+    action.run();
+  }
+
+  /** Like {@link #runWhenRecorded}, for a vote that binds this node only within its view. */
+  default void runWhenViewRecorded(VoteMarker state, Runnable action) {
+    action.run();
+  }
+
+  /** Returns whether so many actions wait that the plugin should drop further votes. */
+  default boolean isBacklogged() {
+    return false;
+  }
+}

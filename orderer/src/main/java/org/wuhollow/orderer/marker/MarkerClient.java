@@ -1,0 +1,17 @@
+package org.wuhollow.orderer.marker;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.protocol.replication.OptionalMarker;
+
+/** Calls a peer's marker service. */
+public interface MarkerClient {
+  long TIMEOUT_MS = 2_000;
+
+  /** No call ever completes. */
+  MarkerClient UNREACHABLE = (_, _, _) -> {};
+
+  /** Later calls {@code callback} on the event loop, with null after a failure or the timeout. */
+  void exchangeMarker(
+      int peerId, OptionalMarker request, Consumer<@Nullable OptionalMarker> callback);
+}

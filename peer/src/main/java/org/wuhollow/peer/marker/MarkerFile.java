@@ -1,0 +1,71 @@
+package org.wuhollow.peer.marker;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import org.wuhollow.core.block.VoteMarkers;
+import org.wuhollow.protocol.replication.OptionalMarker;
+import org.wuhollow.protocol.replication.VoteMarker;
+import org.wuhollow.storage.FileHandle;
+import org.wuhollow.storage.FileSystem;
+
+/**
+ * One orderer's marker: four 64-bit numbers and a CRC-32C, overwritten with one fsync. Damage
+ * leaves no marker. That is safe, whereas falling back to the previous one would not be.
+ */
+final class MarkerFile implements AutoCloseable {
+  private static final int MARKER_BYTES = 4 * Long.BYTES;
+  private static final int FILE_BYTES = MARKER_BYTES + Integer.BYTES;
+
+  private final FileHandle handle;
+  private OptionalMarker stored = OptionalMarker.getDefaultInstance();
+
+  MarkerFile(FileSystem fileSystem, Path directory, int ordererId) throws IOException {
+    fileSystem.createDirectories(directory);
+    handle = fileSystem.openForWriting(directory.resolve("orderer-" + ordererId));
+    // An earlier process may have stopped between a write and its fsync.
+    handle.sync();
+    fileSystem.syncDirectory(directory);
+    if (handle.getSize() >= FILE_BYTES) {
+      ByteBuffer bytes = ByteBuffer.wrap(handle.readBytes(0, FILE_BYTES));
+      VoteMarker marker =
+          VoteMarkers.create(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong());
+      if (bytes.getInt() == computeChecksum(bytes)) {
+        stored = OptionalMarker.newBuilder().setMarker(marker).build();
+      }
+    }
+  }
+
+  /**
+   * Durably raises the marker to that of {@code request}, if it has one, and returns the result.
+   */
+  OptionalMarker exchangeMarker(OptionalMarker request) throws IOException {
+    if (!request.hasMarker()
+        || (stored.hasMarker() && VoteMarkers.covers(stored.getMarker(), request.getMarker()))) {
+      return stored;
+    }
+    VoteMarker marker = VoteMarkers.merge(stored.getMarker(), request.getMarker());
+    ByteBuffer bytes =
+        ByteBuffer.allocate(FILE_BYTES)
+            .putLong(marker.getEpoch())
+            .putLong(marker.getView())
+            .putLong(marker.getPositionView())
+            .putLong(marker.getPositionSequence());
+    handle.write(0, bytes.putInt(computeChecksum(bytes)).flip());
+    handle.sync();
+    stored = OptionalMarker.newBuilder().setMarker(marker).build();
+    return stored;
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.array(), 0, MARKER_BYTES);
+    return (int) checksum.getValue();
+  }
+
+  @Override
+  public void close() throws IOException {
+    handle.close();
+  }
+}
