@@ -35,7 +35,7 @@ final class Machine implements OrdererListener {
     SECOND_TWIN
   }
 
-  private static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
+  static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
   private static final int MAX_CLOCK_ERROR_MS = 20_000;
   private static final ThreadLocal<OrdererMetrics> DISCARDED_METRICS =
       ThreadLocal.withInitial(() -> new OrdererMetrics(new CompositeMeterRegistry()));
@@ -277,7 +277,9 @@ final class Machine implements OrdererListener {
 
   private void send(int recipientId, OrdererMessage message) {
     if (!message.hasConsensus()) {
-      world.network().send(this, recipientId, message, null);
+      if (!isByzantine() || !world.adversary().withholdMessage(this, recipientId, message)) {
+        world.network().send(this, recipientId, message, null);
+      }
       return;
     }
     if (!message.getConsensus().equals(lastSentBytes)) {
@@ -287,7 +289,8 @@ final class Machine implements OrdererListener {
     }
     OrdererMessage sent = message;
     if (isByzantine()) {
-      Message lie = LockConcealer.rewriteMessage(ordererId, message.getEpoch(), lastSentMessage);
+      Message lie =
+          world.adversary().rewriteMessage(ordererId, message.getEpoch(), lastSentMessage);
       sent = message.toBuilder().setConsensus(MessageCodec.encode(lie)).build();
     }
     world.network().send(this, recipientId, sent, lastSentMessage);
@@ -299,6 +302,7 @@ final class Machine implements OrdererListener {
           "{} ms: {} in epoch {}: {}", world.events().getTimeMs(), this, epoch, message);
     }
     invariants.forEach(invariant -> invariant.onMessageSent(ordererId, epoch, message));
+    world.adversary().observeMessage(ordererId, epoch, message);
     if (commitVoteAction != null
         && message instanceof Message.Vote vote
         && vote.statement().phase() == Phase.COMMIT) {

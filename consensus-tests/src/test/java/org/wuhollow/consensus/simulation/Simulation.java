@@ -42,6 +42,7 @@ final class Simulation {
   private final int maxFaultyCount;
   private final SimulatedNetwork network;
   private final Workload workload;
+  private final Adversary adversary;
   private boolean isVouched;
 
   Simulation(long seed) {
@@ -54,9 +55,10 @@ final class Simulation {
     topology = Topology.get(ordererCount, change);
     maxFaultyCount = topology.getGenesis().getMaxFaultyOrderers();
     network = new SimulatedNetwork(events, random.split(), machines);
+    adversary = new Adversary(random.split(), topology);
     workload = new Workload(random.split(), topology);
     createMachines(ordererCount, random.nextBoolean() ? maxFaultyCount : 0);
-    LOGGER.info("Seed {}: {}, machines {}", seed, change, machines);
+    LOGGER.info("Seed {}: {}, {}, machines {}", seed, change, adversary.getStrategy(), machines);
   }
 
   /** Throws {@link InvariantViolation} at the first violation. */
@@ -73,6 +75,10 @@ final class Simulation {
                 machine -> !machine.isByzantine() && topology.isFinalMember(machine.getOrdererId()))
             .collect(Collectors.toCollection(ArrayList::new));
     long healingMs = waitForProgress("ProgressAfterHealing", members, HEALING_TIMEOUT_MS);
+    if (adversary.getStrategy() == Adversary.Strategy.WITHHOLD_CERTIFICATES
+        && machines.stream().anyMatch(Machine::isByzantine)) {
+      releaseCertificatesAfterDiskLosses(members);
+    }
     long failoverMs = 0;
     if (random.nextInt(4) == 0) {
       boolean isPowerLoss =
@@ -93,12 +99,17 @@ final class Simulation {
   }
 
   private void createMachines(int ordererCount, int byzantineCount) {
+    Set<Integer> byzantineIds = new TreeSet<>();
+    while (byzantineIds.size() < byzantineCount) {
+      byzantineIds.add(random.nextInt(1, ordererCount + 1));
+    }
     World world =
         new World(
             events,
             random.split(),
             network,
             peers,
+            adversary,
             topology,
             new OrdererSettings(
                 64 << 10, 1 << random.nextInt(10, 16), 1 << random.nextInt(11, 17), 0),
@@ -113,13 +124,11 @@ final class Simulation {
                 new BlockAgreement(),
                 new ChainIntegrity(topology),
                 new NoEquivocation(),
+                new AuthenticEvidence(topology, byzantineIds),
+                new BoundedBlockTime(events),
                 new NoVoteInAbandonedView(),
                 new LockRetention(topology, byzantineCount),
                 workload));
-    Set<Integer> byzantineIds = new TreeSet<>();
-    while (byzantineIds.size() < byzantineCount) {
-      byzantineIds.add(random.nextInt(1, ordererCount + 1));
-    }
     for (int id : topology.listOrdererIds()) {
       List<Machine.Kind> kinds =
           byzantineIds.contains(id)
@@ -193,6 +202,25 @@ final class Simulation {
       isVouched = true;
       statelessMachines.forEach(Machine::vouchIfDiskIsOriginal);
     }
+  }
+
+  /** Every correct orderer replaces its disk in turn, so that none holds the withheld batches. */
+  private void releaseCertificatesAfterDiskLosses(List<Machine> members) {
+    machines.stream()
+        .filter(Machine::isByzantine)
+        .forEach(machine -> workload.submitBundle(machine, () -> {}));
+    events.runFor(300);
+    // A restarted twin no longer proposes its certificates itself.
+    machines.stream().filter(Machine::isByzantine).forEach(machine -> machine.crash(0));
+    for (Machine machine : members) {
+      waitForProgress("ProgressAfterDiskLoss", members, HEALING_TIMEOUT_MS);
+      machine.crash(0);
+      machine.eraseDisk();
+    }
+    waitForProgress("ProgressAfterDiskLoss", members, HEALING_TIMEOUT_MS);
+    adversary.releaseCertificates(network);
+    events.runFor(500);
+    waitForProgress("ProgressAfterWithheldCertificates", members, HEALING_TIMEOUT_MS);
   }
 
   /** Cuts the power of the remaining orderers, which must then resume without an operator. */

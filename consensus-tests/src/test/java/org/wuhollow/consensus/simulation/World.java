@@ -13,6 +13,7 @@ record World(
     SplittableRandom random,
     SimulatedNetwork network,
     SimulatedPeers peers,
+    Adversary adversary,
     Topology topology,
     OrdererSettings ordererSettings,
     BftSettings bftSettings,

@@ -179,7 +179,6 @@ public final class BlockFetcher {
           idle.stream()
               .filter(
                   source -> source.firstHeight <= startHeight && source.height >= minSourceHeight)
-              
               .findFirst();
       if (holder.isEmpty() && isNext) {
         requestAcrossGap(idle);

@@ -60,7 +60,7 @@ final class MarkerFile implements AutoCloseable {
 
   private static int computeChecksum(ByteBuffer bytes) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes.array(), 0, MARKER_BYTES);
+    checksum.update(bytes.slice(0, MARKER_BYTES));
     return (int) checksum.getValue();
   }
 
