@@ -27,7 +27,6 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import org.wuhollow.core.config.HostNames;
 import org.wuhollow.protocol.NodeDefinition;
 
 /**

@@ -3,7 +3,7 @@ package org.wuhollow.cli.governance;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.wuhollow.core.config.HostNames;
+import org.wuhollow.transport.HostNames;
 
 /** The address at which other members reach a node. */
 public record Endpoint(String host, int port) {

@@ -1,4 +1,4 @@
-package org.wuhollow.core.config;
+package org.wuhollow.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

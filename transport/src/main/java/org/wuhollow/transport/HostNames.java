@@ -1,4 +1,4 @@
-package org.wuhollow.core.config;
+package org.wuhollow.transport;
 
 import java.net.URI;
 import java.net.URISyntaxException;
