@@ -9,9 +9,6 @@ import org.wuhollow.protocol.LoadReport;
 
 /** Measures the organizations' shares of recent blocks, for the admission control of clients. */
 final class LoadMeter {
-  /** The JIT compiler has compiled the transaction path after about this many transactions. */
-  static final long WARM_UP_TRANSACTION_COUNT = 50_000;
-
   private static final double TIME_CONSTANT_NANOS = 1.5e9;
 
   private static final class DecayingCount {
@@ -21,9 +18,8 @@ final class LoadMeter {
   private final int organizationId;
   private final Map<Integer, DecayingCount> countsByOrganization = new HashMap<>();
   private final BundlingAdvisor bundlingAdvisor = new BundlingAdvisor();
-  private long transactionCount;
   private long lastBlockNanos;
-  private volatile LoadReport report = LoadReport.newBuilder().setIsWarmingUp(true).build();
+  private volatile LoadReport report = LoadReport.getDefaultInstance();
 
   LoadMeter(int organizationId) {
     this.organizationId = organizationId;
@@ -43,24 +39,20 @@ final class LoadMeter {
     for (CommittedTransaction transaction : block.transactions()) {
       getCount(transaction.organizationId()).value++;
     }
-    transactionCount += block.transactions().size();
-    double maxCount = 1;
+    
     double totalCount = 0;
     for (DecayingCount count : countsByOrganization.values()) {
-      maxCount = Math.max(maxCount, count.value);
       totalCount += count.value;
     }
     double equalCount = Math.max(1, totalCount) / block.configuration().getOrganizations().size();
     report =
         LoadReport.newBuilder()
-            .setShareDeficitPercent(computeDeficitPercent(maxCount))
             .setEqualShareDeficitPercent(computeDeficitPercent(equalCount))
             .setSessionCount(sessionCount)
             .setBundlingWindowMs(
                 bundlingAdvisor.computeWindowMs(
                     block.configuration().getOrganizations().size(),
                     RootWindows.computeMaxWindowMs(block.configuration())))
-            .setIsWarmingUp(transactionCount < WARM_UP_TRANSACTION_COUNT)
             .build();
   }
 
