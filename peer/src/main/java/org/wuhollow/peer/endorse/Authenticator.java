@@ -18,6 +18,7 @@ import org.wuhollow.core.transaction.SessionSignature;
 import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.storage.DamagedLogException;
@@ -53,6 +54,11 @@ public final class Authenticator {
     credentials = new CredentialStore(cacheBudget);
     sessionKeys = new OrganizationCache<>(cacheBudget);
     delegations = new OrganizationCache<>(cacheBudget);
+  }
+
+  /** Called by the committing thread only. */
+  public void recordBlock(CommittedBlock block) {
+    credentials.recordBlock(block);
   }
 
   /** Rivals see proposals too, so only the creator's organization may present one. */

@@ -1,15 +1,17 @@
 package org.wuhollow.peer.endorse;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.ledger.CommittedBlock;
+import org.wuhollow.peer.ledger.CommittedTransaction;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.protocol.ClientRecord;
@@ -25,28 +27,71 @@ public final class CredentialStore {
   private static final int HEAP_BYTES_PER_KEY = 768;
   private static final int HEAP_BYTES_PER_ROLE = 64;
 
-  private record CachedCredential(
-      ByteString stateKey, long configurationNumber, Credential credential) {}
+  private static final class CachedCredential {
+    final long configurationNumber;
+    final Credential credential;
+
+    /** A height at which the state had this version of the identity. */
+    volatile long confirmedHeight;
+
+    CachedCredential(LedgerSnapshot snapshot, Credential credential) {
+      this.credential = credential;
+      configurationNumber = snapshot.getConfiguration().getNumber();
+      confirmedHeight = snapshot.getHeight();
+    }
+  }
+
+  /** All identities are the same at these heights, both inclusive. */
+  private record StableHeights(long first, long last) {
+    boolean contains(long height) {
+      return first <= height && height <= last;
+    }
+  }
 
   private final OrganizationCache<String, CachedCredential> cache;
+  private volatile StableHeights stableHeights = new StableHeights(0, -1);
 
   public CredentialStore(Budget cacheBudget) {
     cache = new OrganizationCache<>(cacheBudget);
   }
 
+  /** Spares reads of the state while blocks change no identity. Called by one thread only. */
+  void recordBlock(CommittedBlock block) {
+    StableHeights previous = stableHeights;
+    boolean isStable = previous.last() == block.height() - 1;
+    for (CommittedTransaction transaction : block.transactions()) {
+      isStable &= transaction.proposalView().contractId() != StateKeys.IDENTITY_CONTRACT_ID;
+    }
+    stableHeights = new StableHeights(isStable ? previous.first() : block.height(), block.height());
+  }
+
   /** Throws UNAUTHORIZED unless the identity may act at the snapshot's height. */
   public Credential loadCredential(LedgerSnapshot snapshot, int organizationId, String identity) {
-    NetworkConfiguration configuration = snapshot.getConfiguration();
     CachedCredential cached = cache.get(organizationId, identity);
-    ByteString stateKey =
-        cached == null ? StateKeys.createIdentityKey(organizationId, identity) : cached.stateKey();
-    StateEntry entry = snapshot.get(stateKey);
-    long version = entry == null ? Versions.ABSENT : entry.version();
-    if (cached != null
-        && cached.credential().identityVersion() == version
-        && cached.configurationNumber() == configuration.getNumber()) {
-      return cached.credential();
+    if (cached != null && cached.configurationNumber != snapshot.getConfiguration().getNumber()) {
+      cached = null;
     }
+    StableHeights stable = stableHeights;
+    if (cached != null
+        && stable.contains(cached.confirmedHeight)
+        && stable.contains(snapshot.getHeight())) {
+      return cached.credential;
+    }
+    StateEntry entry = snapshot.get(StateKeys.createIdentityKey(organizationId, identity));
+    if (cached != null && cached.credential.identityVersion() == getVersion(entry)) {
+      cached.confirmedHeight = snapshot.getHeight();
+      return cached.credential;
+    }
+    return cacheCredential(snapshot, organizationId, identity, entry);
+  }
+
+  private static long getVersion(@Nullable StateEntry entry) {
+    return entry == null ? Versions.ABSENT : entry.version();
+  }
+
+  private Credential cacheCredential(
+      LedgerSnapshot snapshot, int organizationId, String identity, @Nullable StateEntry entry) {
+    NetworkConfiguration configuration = snapshot.getConfiguration();
     String subject = describeIdentity(configuration, organizationId, identity);
     Organization organization = configuration.findOrganization(organizationId);
     Credential credential;
@@ -55,7 +100,7 @@ public final class CredentialStore {
     } else if (identity.equals(Proposal.ADMIN_IDENTITY)) {
       List<VerifyingKey> keys =
           organization.getAdminKeysList().stream().map(VerifyingKey::fromValidatedBytes).toList();
-      credential = new Credential(version, keys, Set.of());
+      credential = new Credential(getVersion(entry), keys, Set.of());
     } else if (entry == null) {
       throw new RequestFailure(Failure.Code.UNAUTHORIZED, subject + " is not enrolled");
     } else {
@@ -64,7 +109,7 @@ public final class CredentialStore {
     cache.put(
         organizationId,
         identity,
-        new CachedCredential(stateKey, configuration.getNumber(), credential),
+        new CachedCredential(snapshot, credential),
         (long) HEAP_BYTES_PER_KEY * credential.keys().size()
             + (long) HEAP_BYTES_PER_ROLE * credential.roles().size()
             + (entry == null ? 0 : entry.value().size()));

@@ -99,12 +99,16 @@ final class ResultConverter {
               unsafeWrap(write.value()),
               write.guards() == null ? null : OrganizationSet.copyOf(write.guards()));
       case org.wuhollow.contract.spi.Change.Delete _ -> new Change.Delete();
-      case org.wuhollow.contract.spi.Change.Add add ->
-          new Change.Add(
-              add.deltas().stream()
-                  .map(delta -> new Delta(delta.amount(), delta.minimum(), delta.maximum()))
-                  .toList());
+      case org.wuhollow.contract.spi.Change.Add add -> convertDeltas(add);
     };
+  }
+
+  private static Change convertDeltas(org.wuhollow.contract.spi.Change.Add add) {
+    List<Delta> deltas = new ArrayList<>(add.deltas().size());
+    for (var delta : add.deltas()) {
+      deltas.add(new Delta(delta.amount(), delta.minimum(), delta.maximum()));
+    }
+    return new Change.Add(deltas);
   }
 
   private static RangeRead convertRange(SimulationResult.RangeRead range, int contractId) {

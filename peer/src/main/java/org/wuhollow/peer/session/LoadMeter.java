@@ -39,7 +39,7 @@ final class LoadMeter {
     for (CommittedTransaction transaction : block.transactions()) {
       getCount(transaction.organizationId()).value++;
     }
-    
+
     double totalCount = 0;
     for (DecayingCount count : countsByOrganization.values()) {
       totalCount += count.value;

@@ -67,6 +67,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private final LedgerView ledger;
   private final int organizationId;
   private final ConflictSketch conflicts = new ConflictSketch(System::nanoTime);
+  private final Authenticator authenticator;
   private final KeyClaims claims;
   private final LoadMeter loadMeter;
   private final RootSigner signer;
@@ -88,7 +89,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
       NodeContext context, int organizationId, LedgerView ledger, Sources sources) {
     this.ledger = ledger;
     this.organizationId = organizationId;
-    var authenticator =
+    authenticator =
         new Authenticator(context.getClock(), sources.blocks(), new Budget(CACHE_BUDGET_BYTES));
     signer =
         new RootSigner(
@@ -298,6 +299,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     // Claims go first: a request that waits for this height must not meet them.
     claims.releaseClaims(block);
     conflicts.recordBlock(block);
+    authenticator.recordBlock(block);
     signer.recordBlock(block, organizationId);
     loadMeter.recordBlock(block, ownSessions.size(), System.nanoTime());
     Map<Session, StatusResponse.Builder> notifications = watcher.collectNotifications(block);

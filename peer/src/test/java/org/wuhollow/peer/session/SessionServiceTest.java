@@ -227,6 +227,23 @@ class SessionServiceTest {
   }
 
   @Test
+  void revocationOverridesTheCacheBeforeAndAfterItsBlockIsAnnounced() throws Exception {
+    Authorization delegation = signDelegation("clerk", CLERK_KEY, 1, expiryMs);
+    ledger.commitBlock();
+    assertThat(getRefusal("clerk", delegation, SESSION_KEY)).isEmpty();
+    putIdentity("clerk", true, 2);
+    ledger.publishHeight(2);
+    assertThat(getRefusal("clerk", delegation, SESSION_KEY)).contains("revoked");
+
+    var revocation = ProposalView.parse(createProposal(1, "admin", REVOKE, 0, "clerk"));
+    ledger.announceBlock(
+        2,
+        new CommittedTransaction(new Hash(1, 0, 0, 0), 0, ValidityFlag.VALID, 0, revocation, null));
+    ledger.commitBlock();
+    assertThat(getRefusal("clerk", delegation, SESSION_KEY)).contains("revoked");
+  }
+
+  @Test
   void refusesAProposalThatTheSessionDidNotSign() throws Exception {
     EndorseRequest.Builder request =
         createDelegatedRequest(
