@@ -32,7 +32,7 @@ public record Hash(long word0, long word1, long word2, long word3) {
     return fromRange(view.getArray(), view.getStart(), view.getLength());
   }
 
-  private static Hash fromRange(byte[] bytes, int offset, int length) {
+  static Hash fromRange(byte[] bytes, int offset, int length) {
     if (length != BYTES) {
       throw new MalformedDataException("a hash has 32 bytes, not " + length);
     }
@@ -48,7 +48,7 @@ public record Hash(long word0, long word1, long word2, long word3) {
   }
 
   public static Hash decode(ByteReader reader) {
-    return fromBytes(reader.readRaw(BYTES));
+    return fromRange(reader.getArray(), reader.skipRaw(BYTES), BYTES);
   }
 
   public void encode(ByteWriter writer) {
@@ -57,15 +57,15 @@ public record Hash(long word0, long word1, long word2, long word3) {
 
   public byte[] toByteArray() {
     byte[] bytes = new byte[BYTES];
-    copyTo(bytes);
+    copyTo(bytes, 0);
     return bytes;
   }
 
-  void copyTo(byte[] target) {
-    WORD.set(target, 0, word0);
-    WORD.set(target, Long.BYTES, word1);
-    WORD.set(target, 2 * Long.BYTES, word2);
-    WORD.set(target, 3 * Long.BYTES, word3);
+  void copyTo(byte[] target, int offset) {
+    WORD.set(target, offset, word0);
+    WORD.set(target, offset + Long.BYTES, word1);
+    WORD.set(target, offset + 2 * Long.BYTES, word2);
+    WORD.set(target, offset + 3 * Long.BYTES, word3);
   }
 
   public ByteString toByteString() {

@@ -12,32 +12,50 @@ import org.wuhollow.core.codec.ByteWriter;
 /** Computes one hash incrementally. It cannot be used after {@link #finish}. */
 public final class Hasher {
   /** Creating a digest costs as much as hashing a transaction, so each thread keeps one. */
-  private static final ThreadLocal<IdleEngine> IDLE_ENGINE =
-      ThreadLocal.withInitial(IdleEngine::new);
+  private static final ThreadLocal<Engine> THREAD_ENGINE = ThreadLocal.withInitial(Engine::new);
 
-  private static final class IdleEngine {
-    @Nullable Engine engine;
-  }
-
+  /** Short inputs collect in a buffer, since each call of the digest costs half a compression. */
   private static final class Engine {
     final MessageDigest digest = createDigest();
-    final byte[] hashBuffer = new byte[Hash.BYTES];
+    final byte[] buffer = new byte[1_024];
+    final long ownerThreadId = Thread.currentThread().threadId();
+int bufferedCount;
+    boolean isInUse;
+
+    /** Returns whether the buffer has room for {@code length} bytes, after emptying it if needed. */
+    boolean reserveBytes(int length) {
+      if (length > buffer.length - bufferedCount) {
+        flushBuffer();
+      }
+      return length <= buffer.length;
+    }
+
+    void flushBuffer() {
+      digest.update(buffer, 0, bufferedCount);
+      bufferedCount = 0;
+    }
   }
 
   private @Nullable Engine engine;
 
   public Hasher(HashDomain domain) {
-    IdleEngine idle = IDLE_ENGINE.get();
-    Engine acquired = idle.engine == null ? new Engine() : idle.engine;
-    idle.engine = null;
-    acquired.digest.update(domain.code);
+    Engine acquired = THREAD_ENGINE.get();
+    if (acquired.isInUse) {
+      acquired = new Engine();
+      THREAD_ENGINE.set(acquired);
+    }
+    acquired.isInUse = true;
+    acquired.buffer[0] = domain.code;
+    acquired.bufferedCount = 1;
     engine = acquired;
   }
 
   public Hasher update(Hash hash) {
-    byte[] hashBuffer = getEngine().hashBuffer;
-    hash.copyTo(hashBuffer);
-    return update(hashBuffer);
+    Engine current = getEngine();
+    current.reserveBytes(Hash.BYTES);
+    hash.copyTo(current.buffer, current.bufferedCount);
+    current.bufferedCount += Hash.BYTES;
+    return this;
   }
 
   public Hasher update(byte[] bytes) {
@@ -45,11 +63,18 @@ public final class Hasher {
   }
 
   public Hasher update(byte[] bytes, int offset, int length) {
-    getEngine().digest.update(bytes, offset, length);
+    Engine current = getEngine();
+    if (current.reserveBytes(length)) {
+      System.arraycopy(bytes, offset, current.buffer, current.bufferedCount, length);
+      current.bufferedCount += length;
+    } else {
+      current.digest.update(bytes, offset, length);
+    }
     return this;
   }
 
   public Hasher update(ByteBuffer bytes) {
+    getEngine().flushBuffer();
     getEngine().digest.update(bytes);
     return this;
   }
@@ -59,20 +84,32 @@ public final class Hasher {
   }
 
   public Hasher update(ByteString bytes) {
-    ArrayView view = ArrayView.of(bytes);
-    return update(view.getArray(), view.getStart(), view.getLength());
+    Engine current = getEngine();
+    int length = bytes.size();
+    if (!current.reserveBytes(length)) {
+      ArrayView view = ArrayView.of(bytes);
+      return update(view.getArray(), view.getStart(), length);
+    }
+    bytes.copyTo(current.buffer, current.bufferedCount);
+    current.bufferedCount += length;
+    return this;
   }
 
   public Hash finish() {
     Engine released = getEngine();
+    released.flushBuffer();
     try {
-      released.digest.digest(released.hashBuffer, 0, Hash.BYTES);
+      released.digest.digest(released.buffer, 0, Hash.BYTES);
     } catch (DigestException e) {
       throw new IllegalStateException("SHA-256 did not produce " + Hash.BYTES + " bytes", e);
     }
+    Hash hash = Hash.fromRange(released.buffer, 0, Hash.BYTES);
     engine = null;
-    IDLE_ENGINE.get().engine = released;
-    return Hash.fromBytes(released.hashBuffer);
+    // An engine that another thread finishes is not reused, since nothing would publish its state.
+    if (released.ownerThreadId == Thread.currentThread().threadId()) {
+      released.isInUse = false;
+    }
+    return hash;
   }
 
   private Engine getEngine() {
