@@ -1,5 +1,6 @@
 package org.wuhollow.core.config;
 
+import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -14,14 +15,20 @@ public final class GuardRules {
   private static final byte SEPARATOR = '/';
   private static final int MAX_ID_DIGITS = 10;
 
-  private final Map<String, int[]> segmentsByKeyType = new HashMap<>();
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Rule(byte[] keyType, int[] segments, @Nullable Rule next) {}
+
+  /** Hash chains, so that a look-up needs no copy of the key's type. */
+  private final @Nullable Rule[] rulesByHash;
 
   public GuardRules(List<GuardRule> rules) {
-    rules.forEach(
-        rule ->
-            segmentsByKeyType.put(
-                rule.getKeyTypeBytes().toString(StandardCharsets.ISO_8859_1),
-                rule.getOrganizationSegmentsList().stream().mapToInt(Integer::intValue).toArray()));
+    rulesByHash = new Rule[4 * Integer.highestOneBit(rules.size() + 1)];
+    for (GuardRule rule : rules) {
+      byte[] keyType = rule.getKeyTypeBytes().toByteArray();
+      int[] segments = rule.getOrganizationSegmentsList().stream().mapToInt(Integer::intValue).toArray();
+      int slot = computeSlot(keyType, 0, keyType.length);
+      rulesByHash[slot] = new Rule(keyType, segments, rulesByHash[slot]);
+    }
   }
 
   /** Returns the derived guards of a state key, or null if it matches no rule and is unwritable. */
@@ -58,9 +65,17 @@ public final class GuardRules {
   }
 
   private int @Nullable [] findSegments(byte[] bytes, int start, int end) {
-    return segmentsByKeyType.get(
-        new String(
-            bytes, start, findSegmentEnd(bytes, start, end) - start, StandardCharsets.ISO_8859_1));
+    int typeEnd = findSegmentEnd(bytes, start, end);
+    for (Rule rule = rulesByHash[computeSlot(bytes, start, typeEnd)]; rule != null; rule = rule.next) {
+      if (Arrays.equals(bytes, start, typeEnd, rule.keyType, 0, rule.keyType.length)) {
+        return rule.segments;
+      }
+    }
+    return null;
+  }
+
+  private int computeSlot(byte[] bytes, int start, int end) {
+    return start == end ? 0 : (31 * bytes[start] + 7 * bytes[end - 1] + end - start) & (rulesByHash.length - 1);
   }
 
   /** Returns 0 if the segment is missing or is no canonical organization ID. */

@@ -28,6 +28,7 @@ public final class NetworkConfiguration {
   public static final int MAX_ORDERERS = 64;
   public static final String RAFT = "raft";
   public static final String BFT = "bft";
+private static final int CONTRACT_ID_COUNT = 256;
 
   /** The updates since the genesis, latest first. Successive configurations share the list. */
   private record UpdateLink(SignedConfigurationUpdate update, @Nullable UpdateLink previous) {}
@@ -46,9 +47,9 @@ public final class NetworkConfiguration {
   private final Map<String, NodeDefinition> nodesByName = new HashMap<>();
   private final Map<Integer, List<NodeDefinition>> peersByOrganization;
   private final Map<Integer, VerifyingKey> nodeKeys = new HashMap<>();
-  private final Map<Integer, ContractDefinition> contractsById = new HashMap<>();
+  private final @Nullable ContractDefinition[] contractsById = new ContractDefinition[CONTRACT_ID_COUNT];
   private final Map<String, ContractDefinition> contractsByName = new HashMap<>();
-  private final Map<Integer, GuardRules> guardRules = new HashMap<>();
+  private final @Nullable GuardRules[] guardRules = new GuardRules[CONTRACT_ID_COUNT];
 
   private NetworkConfiguration(
       Genesis genesis,
@@ -76,9 +77,9 @@ public final class NetworkConfiguration {
                 Collectors.groupingBy(
                     NodeDefinition::getOrganizationId, Collectors.toUnmodifiableList()));
     for (ContractDefinition contract : message.getContractsList()) {
-      contractsById.put(contract.getId(), contract);
+      contractsById[contract.getId()] = contract;
       contractsByName.put(contract.getName(), contract);
-      guardRules.put(contract.getId(), new GuardRules(contract.getGuardRulesList()));
+      guardRules[contract.getId()] = new GuardRules(contract.getGuardRulesList());
     }
   }
 
@@ -261,7 +262,7 @@ public final class NetworkConfiguration {
   }
 
   public @Nullable ContractDefinition findContract(int id) {
-    return contractsById.get(id);
+    return id >= 0 && id < CONTRACT_ID_COUNT ? contractsById[id] : null;
   }
 
   public @Nullable ContractDefinition findContract(String name) {
@@ -270,7 +271,7 @@ public final class NetworkConfiguration {
 
   public GuardRules getGuardRules(int contractId) {
     return Objects.requireNonNull(
-        guardRules.get(contractId), "contractId is not in the configuration");
+        guardRules[contractId], "contractId is not in the configuration");
   }
 
   /** Returns false if a suspension bars the member from creating transactions of the contract. */

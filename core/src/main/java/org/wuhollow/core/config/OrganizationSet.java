@@ -20,8 +20,17 @@ public final class OrganizationSet {
 
   /** Accepts any order and duplicates. */
   public static OrganizationSet of(int... ids) {
-    int[] sorted = ids.clone();
-    Arrays.sort(sorted);
+    return ofFirst(ids, ids.length);
+  }
+
+  /** Like {@link #of}, for the first {@code length} of {@code ids}. */
+  public static OrganizationSet ofFirst(int[] ids, int length) {
+    int[] sorted = Arrays.copyOf(ids, length);
+    for (int i = 1; i < length; i++) {
+      if (sorted[i - 1] > sorted[i]) {
+        Arrays.sort(sorted);
+      }
+    }
     int count = 0;
     for (int id : sorted) {
       if (id < 1) {

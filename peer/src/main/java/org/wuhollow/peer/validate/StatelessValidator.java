@@ -245,7 +245,7 @@ final class StatelessValidator {
           scratchIds[count++] = organizationIds[i];
         }
       }
-      return OrganizationSet.of(Arrays.copyOf(scratchIds, count));
+      return OrganizationSet.ofFirst(scratchIds, count);
     }
   }
 }
