@@ -118,7 +118,7 @@ public class StageBenchmark {
 
     try (var index =
         new DuplicateIndex(
-            LocalFileSystem.INSTANCE, scratchDirectory.resolve("index"), Integer.MAX_VALUE, 0)) {
+            LocalFileSystem.INSTANCE, scratchDirectory.resolve("index"), Integer.MAX_VALUE, _ -> {})) {
       var validator = new BlockValidator(genesis.getNetworkId(), index);
       for (Input input : inputs) {
         input.slice().prefetchKeys(snapshot);

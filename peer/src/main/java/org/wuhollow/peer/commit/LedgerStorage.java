@@ -55,8 +55,7 @@ record LedgerStorage(
           new DuplicateIndex(
               environment.fileSystem(),
               environment.getDuplicateIndexDirectory(),
-              environment.settings().maxIndexFileEntries(),
-              head.height());
+              environment.settings().maxIndexFileEntries(), onFatalError);
       opened.push(duplicateIndex);
       var storage =
           new LedgerStorage(blockLog, store, configurations, duplicateIndex, statusIndex, head);
@@ -87,13 +86,15 @@ record LedgerStorage(
     }
   }
 
-  /** Reads the blocks of the window, and those that the status index has not sealed. */
-  private void loadRecentDecisions(StoredDecisions decisions) {
+  /** Loads the decisions of the window, and those that the status index has not sealed. */
+  private void loadRecentDecisions(StoredDecisions decisions) throws IOException {
     long lastHeight = savepointHead.height();
-    long firstHeight =
-        Math.min(
-            statusIndex.getSealedHeight() + 1, configurations.getFirstWindowHeight(lastHeight));
-    for (long height = firstHeight; height <= lastHeight; height++) {
+    long sealedHeight = Math.min(statusIndex.getSealedHeight(), lastHeight);
+    long firstHeight = Math.min(sealedHeight + 1, configurations.getFirstWindowHeight(lastHeight));
+    // IDs that have expired by now can lie in blocks below firstHeight.
+    duplicateIndex.evictThrough(lastHeight, 0);
+    duplicateIndex.loadDecisions(firstHeight, sealedHeight, decisions);
+    for (long height = sealedHeight + 1; height <= lastHeight; height++) {
       decisions.readDecisions(
           height,
           _ -> true,
@@ -103,6 +104,7 @@ record LedgerStorage(
           });
       finishIndexing(height);
     }
+duplicateIndex.saveThrough(lastHeight, savepointHead.commitHash());
   }
 
   private static Savepoint readSavepoint(StateStore store, LedgerEnvironment environment)

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.commit;
 
+import org.wuhollow.peer.validate.DecisionSource;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,7 +19,7 @@ import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
 
 /** Recovers the decisions of a committed block from the block log. */
-final class StoredDecisions {
+final class StoredDecisions implements DecisionSource {
   private final BlockLog blockLog;
   private final Hash networkId;
 
@@ -27,8 +28,14 @@ final class StoredDecisions {
     this.networkId = networkId;
   }
 
-  /** Passes each decision at a selected index, and its expiry height, to {@code consumer}. */
-  void readDecisions(long height, IntPredicate isSelected, ObjLongConsumer<Decision> consumer) {
+  @Override
+  public boolean hasCommitHash(long height, Hash commitHash) {
+    return height >= blockLog.getFirstHeight() && height <= blockLog.getLastHeight()
+        && blockLog.readBlock(height).getCommitHash().equals(commitHash.toByteString());
+  }
+
+@Override
+public void readDecisions(long height, IntPredicate isSelected, ObjLongConsumer<Decision> consumer) {
     try {
       decodeDecisions(height, isSelected, consumer);
     } catch (MalformedDataException e) {

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.validate;
 
+import org.wuhollow.core.transaction.Versions;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.ValidityFlag;
@@ -15,4 +16,7 @@ public record Decision(
     int index,
     ValidityFlag flag,
     int subject,
-    @Nullable ReferenceId takenReference) {}
+    @Nullable ReferenceId takenReference) {
+/** Returns the height and the index in the form of a version. */
+long position() { return Versions.of(height, index); }
+}

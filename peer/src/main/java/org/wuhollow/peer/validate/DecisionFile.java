@@ -14,10 +14,7 @@ import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.FileHandle;
 import org.wuhollow.storage.FileSystem;
 
-/**
- * An append-only list of decisions, of which only the last page is in memory. The file is scratch
- * space: it is never synced, and never read after a restart.
- */
+/** An append-only list of checksummed decisions, of which only the last page is in memory. */
 final class DecisionFile {
   /** The ID, the position as a version, the subject, the flag, the reference and a checksum. */
   private static final int ENTRY_BYTES = 32 + Long.BYTES + Integer.BYTES + 1 + 20 + Integer.BYTES;
@@ -38,14 +35,26 @@ final class DecisionFile {
     this.path = path;
   }
 
-  void append(Decision decision) throws IOException {
+  /** Opens a file of {@code entryCount} decisions for reading, or throws if it has another size. */
+  static DecisionFile openSealed(FileSystem fileSystem, Path path, int entryCount) throws IOException {
+    var decisions = new DecisionFile(fileSystem, path);
+    decisions.file = fileSystem.openForReading(path);
+    decisions.writtenCount = entryCount;
+    if (decisions.file.getSize() != (long) entryCount * ENTRY_BYTES) {
+      decisions.close();
+      throw decisions.describeDamage(entryCount - 1);
+    }
+    return decisions;
+  }
+
+void append(Decision decision) throws IOException {
     if (!lastPage.hasRemaining()) {
       extendOrWritePage();
     }
     int start = lastPage.position();
     Hash id = decision.transactionId();
     lastPage.putLong(id.word0()).putLong(id.word1()).putLong(id.word2()).putLong(id.word3());
-    lastPage.putLong(Versions.of(decision.height(), decision.index()));
+    lastPage.putLong(decision.position());
     lastPage.putInt(decision.subject()).put((byte) decision.flag().getNumber());
     ReferenceId reference = Objects.requireNonNullElse(decision.takenReference(), NO_REFERENCE);
     lastPage.putInt(reference.scope()).putLong(reference.high()).putLong(reference.low());
@@ -78,10 +87,20 @@ final class DecisionFile {
         reference.equals(NO_REFERENCE) ? null : reference);
   }
 
-  void delete() throws IOException {
+  /** Writes the last page. Nothing may be appended afterwards. */
+  void seal() throws IOException {
+    writePage();
+    lastPage = ByteBuffer.allocate(0);
+  }
+
+  /** Makes a sealed file durable. */
+  void sync() throws IOException {
+    requireNonNull(file).sync();
+  }
+
+  void close() throws IOException {
     if (file != null) {
       file.close();
-      fileSystem.deleteIfExists(path);
     }
   }
 
@@ -91,14 +110,13 @@ final class DecisionFile {
 
   private void extendOrWritePage() throws IOException {
     if (lastPage.capacity() < PAGE_ENTRIES * ENTRY_BYTES) {
-      lastPage = ByteBuffer.allocate(4 * lastPage.capacity()).put(lastPage.flip());
-      return;
-    }
+      lastPage = ByteBuffer.allocate(4 * lastPage.capacity()).put(lastPage.flip()); } else { writePage(); } }
+
+private void writePage() throws IOException {
     if (file == null) {
       file = fileSystem.openForWriting(path);
     }
-    file.write((long) writtenCount * ENTRY_BYTES, ByteBuffer.wrap(lastPage.array()));
-    writtenCount += PAGE_ENTRIES;
+    file.write((long) writtenCount * ENTRY_BYTES, ByteBuffer.wrap(lastPage.array(), 0, lastPage.position())); writtenCount += lastPage.position() / ENTRY_BYTES;
     lastPage.clear();
   }
 

@@ -1,73 +1,138 @@
 package org.wuhollow.peer.validate;
 
+import java.nio.ByteBuffer;
+import org.wuhollow.core.crypto.Hash;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.core.crypto.Hash;
-
-/** Consecutive decisions, indexed by ID and by reference, with the heights that they span. */
+import org.wuhollow.core.transaction.Versions;
+/**
+ * All decisions of the ledger above one position and up to another, indexed by ID and by reference.
+ * Positions have the form of a version.
+ */
 final class DecisionGeneration {
+  /** What a saved generation holds besides its decisions and its tables. */
+  record Summary(
+      KeyedHash keyedHash, long floorPosition, long lastPosition, long minExpiryHeight, long maxExpiryHeight, int size) {
+    static final int BYTES = 6 * Long.BYTES + Integer.BYTES;
+
+    static Summary createEmpty(long floorPosition) {
+      return new Summary(KeyedHash.createRandom(), floorPosition, floorPosition, Long.MAX_VALUE, 0, 0);
+    }
+
+    static Summary decode(ByteBuffer input) {
+      return new Summary(
+          new KeyedHash(input.getLong(), input.getLong()),
+          input.getLong(), input.getLong(), input.getLong(), input.getLong(), input.getInt());
+    }
+  }
+
   private final DecisionFile decisions;
   private final DecisionTable<Hash> byId;
   private final DecisionTable<ReferenceId> byReference;
-  private int size;
-  private long lastHeight;
-  private long minExpiryHeight = Long.MAX_VALUE;
+  private final KeyedHash keyedHash;
+  private final long floorPosition;
+  private long lastPosition;
+  private long minExpiryHeight;
 
   /** Covers the earlier generations too, so that a search can stop here. */
   private long maxExpiryHeight;
 
-  DecisionGeneration(SlotPool slotPool, DecisionFile decisions, long earlierMaxExpiryHeight) {
-    maxExpiryHeight = earlierMaxExpiryHeight;
+  private int size;
+
+  /** The tables are empty until {@link #decodeTables}. */
+  DecisionGeneration(Summary summary, SlotPool slotPool, DecisionFile decisions) {
     this.decisions = decisions;
     byId = new DecisionTable<>(slotPool, decisions, Decision::transactionId);
     byReference = new DecisionTable<>(slotPool, decisions, Decision::takenReference);
+    keyedHash = summary.keyedHash;
+    floorPosition = summary.floorPosition;
+    lastPosition = summary.lastPosition;
+    minExpiryHeight = summary.minExpiryHeight;
+    maxExpiryHeight = summary.maxExpiryHeight;
+    size = summary.size;
   }
 
-  static int computeTableHash(Hash transactionId) {
-    return KeyedHash.hashWords(transactionId.word0(), transactionId.word1());
+  DecisionFile getDecisions() {
+    return decisions;
   }
 
   int getSize() {
     return size;
   }
 
+  long getFloorPosition() {
+    return floorPosition;
+  }
+
+  long getLastPosition() {
+    return lastPosition;
+  }
+
   long getLastHeight() {
-    return lastHeight;
+    return Versions.getHeight(lastPosition);
   }
 
   long getMaxExpiryHeight() {
     return maxExpiryHeight;
   }
 
-  boolean spansExpiryHeight(long expiryHeight) {
-    return expiryHeight >= minExpiryHeight && expiryHeight <= maxExpiryHeight;
-  }
-
-  void add(Decision decision, long expiryHeight) throws IOException {
-    decisions.append(decision);
-    byId.put(decision.transactionId(), computeTableHash(decision.transactionId()), size);
-    ReferenceId reference = decision.takenReference();
-    if (reference != null) {
-      byReference.put(reference, reference.computeTableHash(), size);
-    }
-    size++;
-    lastHeight = decision.height();
-    minExpiryHeight = Math.min(minExpiryHeight, expiryHeight);
+  void raiseMaxExpiryHeight(long expiryHeight) {
     maxExpiryHeight = Math.max(maxExpiryHeight, expiryHeight);
   }
 
-  @Nullable Decision findById(Hash transactionId, int hash) throws IOException {
-    return byId.find(transactionId, hash);
+  long getMinExpiryHeight() { return minExpiryHeight; }
+
+  void add(Decision decision, long expiryHeight) throws IOException {
+    decisions.append(decision);
+    byId.put(decision.transactionId(), hashId(decision.transactionId()), size);
+    ReferenceId reference = decision.takenReference();
+    if (reference != null) {
+      byReference.put(reference, hashReference(reference), size);
+    }
+    size++;
+    lastPosition = decision.position();
+    minExpiryHeight = Math.min(minExpiryHeight, expiryHeight);
+    raiseMaxExpiryHeight(expiryHeight);
+  }
+
+  @Nullable Decision findById(Hash transactionId) throws IOException {
+    return byId.find(transactionId, hashId(transactionId));
   }
 
   /** Returns the last decision of this generation that took {@code reference}. */
-  @Nullable Decision findByReference(ReferenceId reference, int hash) throws IOException {
-    return byReference.find(reference, hash);
+  @Nullable Decision findByReference(ReferenceId reference) throws IOException {
+    return byReference.find(reference, hashReference(reference));
   }
 
-  void delete() throws IOException {
+  int prefetchSlots(Hash transactionId, @Nullable ReferenceId reference) {
+    return byId.prefetchSlot(hashId(transactionId))
+        ^ (reference == null ? 0 : byReference.prefetchSlot(hashReference(reference)));
+  }
+
+  /** Writes the {@link Summary}, and then the tables. */
+  void encode(ByteBuffer output) {
+    output.putLong(keyedHash.firstSecret()).putLong(keyedHash.secondSecret());
+    output.putLong(floorPosition).putLong(lastPosition);
+    output.putLong(minExpiryHeight).putLong(maxExpiryHeight).putInt(size);
+    output.put(byId.asByteBuffer()).put(byReference.asByteBuffer());
+  }
+
+  void decodeTables(ByteBuffer input) {
+    int tableBytes = input.remaining() / 2;
+    byId.asByteBuffer().put(input.slice(input.position(), tableBytes));
+    byReference.asByteBuffer().put(input.slice(input.position() + tableBytes, tableBytes));
+  }
+
+  void releaseTables() {
     byId.releaseSlots();
     byReference.releaseSlots();
-    decisions.delete();
+  }
+
+  private int hashId(Hash transactionId) {
+    return keyedHash.hashWords(transactionId.word0(), transactionId.word1());
+  }
+
+  private int hashReference(ReferenceId reference) {
+    return keyedHash.hashWords(keyedHash.hashWords(reference.high(), reference.low()), reference.scope());
   }
 }

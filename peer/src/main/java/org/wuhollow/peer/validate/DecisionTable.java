@@ -1,5 +1,7 @@
 package org.wuhollow.peer.validate;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -14,6 +16,7 @@ final class DecisionTable<K> {
   static final int MAX_ENTRY_COUNT = 0xffff;
 
   private static final int ENTRY_MASK = 0xffff;
+private static final ValueLayout.OfInt SLOT = ValueLayout.JAVA_INT.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   private final SlotPool slotPool;
   private final DecisionFile decisions;
@@ -35,22 +38,32 @@ final class DecisionTable<K> {
   /** Maps {@code key} to an entry of the file, instead of any earlier one. */
   void put(K key, int hash, int entryNumber) throws IOException {
     slots.setAtIndex(
-        ValueLayout.JAVA_INT, findSlotIndex(key, hash), (hash & ~ENTRY_MASK) | (entryNumber + 1));
+        SLOT, findSlotIndex(key, hash), (hash & ~ENTRY_MASK) | (entryNumber + 1));
   }
 
   @Nullable Decision find(K key, int hash) throws IOException {
-    int slot = slots.getAtIndex(ValueLayout.JAVA_INT, findSlotIndex(key, hash));
+    int slot = slots.getAtIndex(SLOT, findSlotIndex(key, hash));
     return slot == 0 ? null : readDecision(slot);
   }
 
-  void releaseSlots() {
+  /** Loads the first slot of {@code hash} into the processor's cache, and returns its content. */
+  int prefetchSlot(int hash) {
+    return slots.getAtIndex(SLOT, hash & slotMask);
+  }
+
+  /** Returns the slots' memory, for saving and restoring it. */
+  ByteBuffer asByteBuffer() {
+    return slots.asByteBuffer();
+  }
+
+void releaseSlots() {
     slotPool.releaseArray(slots);
   }
 
   /** Returns the slot of {@code key}, or else the free slot that it would get. */
   private int findSlotIndex(K key, int hash) throws IOException {
     for (int index = hash & slotMask; ; index = (index + 1) & slotMask) {
-      int slot = slots.getAtIndex(ValueLayout.JAVA_INT, index);
+      int slot = slots.getAtIndex(SLOT, index);
       if (slot == 0
           || (((slot ^ hash) & ~ENTRY_MASK) == 0
               && key.equals(keyFunction.apply(readDecision(slot))))) {

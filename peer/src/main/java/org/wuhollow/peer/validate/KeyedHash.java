@@ -6,23 +6,21 @@ import java.nio.ByteOrder;
 import java.security.SecureRandom;
 
 /**
- * Hash codes for tables whose keys a client chooses. They depend on a secret of this process, so
+ * Hash codes for tables whose keys a client chooses. They depend on a local secret, so
  * that nobody can make keys cluster. No answer depends on them.
  */
-final class KeyedHash {
+record KeyedHash(long firstSecret, long secondSecret) {
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final SecureRandom RANDOM = new SecureRandom();
-  private static final long FIRST_SECRET = RANDOM.nextLong();
-  private static final long SECOND_SECRET = RANDOM.nextLong();
+  
+static KeyedHash createRandom() { return new KeyedHash(RANDOM.nextLong(), RANDOM.nextLong()); }
 
-  private KeyedHash() {}
-
-  static int hashWords(long first, long second) {
+  int hashWords(long first, long second) {
     return (int) mixWords(mixWords(first, second), 0);
   }
 
-  static int hashBytes(byte[] bytes, int offset, int length) {
+  int hashBytes(byte[] bytes, int offset, int length) {
     long state = mixWords(length, 0);
     int end = offset + length;
     for (int i = offset; i < end - Long.BYTES; i += Long.BYTES) {
@@ -38,9 +36,9 @@ final class KeyedHash {
     return hashWords(word, state);
   }
 
-  private static long mixWords(long first, long second) {
-    long left = first ^ FIRST_SECRET;
-    long right = second ^ SECOND_SECRET;
+  private long mixWords(long first, long second) {
+    long left = first ^ firstSecret;
+    long right = second ^ secondSecret;
     return (left * right) ^ Math.unsignedMultiplyHigh(left, right);
   }
 }
