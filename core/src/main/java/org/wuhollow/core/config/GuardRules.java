@@ -1,11 +1,8 @@
 package org.wuhollow.core.config;
 
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
-import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ArrayView;
 import org.wuhollow.protocol.GuardRule;
@@ -25,7 +22,8 @@ public final class GuardRules {
     rulesByHash = new Rule[4 * Integer.highestOneBit(rules.size() + 1)];
     for (GuardRule rule : rules) {
       byte[] keyType = rule.getKeyTypeBytes().toByteArray();
-      int[] segments = rule.getOrganizationSegmentsList().stream().mapToInt(Integer::intValue).toArray();
+      int[] segments =
+          rule.getOrganizationSegmentsList().stream().mapToInt(Integer::intValue).toArray();
       int slot = computeSlot(keyType, 0, keyType.length);
       rulesByHash[slot] = new Rule(keyType, segments, rulesByHash[slot]);
     }
@@ -66,7 +64,9 @@ public final class GuardRules {
 
   private int @Nullable [] findSegments(byte[] bytes, int start, int end) {
     int typeEnd = findSegmentEnd(bytes, start, end);
-    for (Rule rule = rulesByHash[computeSlot(bytes, start, typeEnd)]; rule != null; rule = rule.next) {
+    for (Rule rule = rulesByHash[computeSlot(bytes, start, typeEnd)];
+        rule != null;
+        rule = rule.next) {
       if (Arrays.equals(bytes, start, typeEnd, rule.keyType, 0, rule.keyType.length)) {
         return rule.segments;
       }
@@ -75,7 +75,9 @@ public final class GuardRules {
   }
 
   private int computeSlot(byte[] bytes, int start, int end) {
-    return start == end ? 0 : (31 * bytes[start] + 7 * bytes[end - 1] + end - start) & (rulesByHash.length - 1);
+    return start == end
+        ? 0
+        : (31 * bytes[start] + 7 * bytes[end - 1] + end - start) & (rulesByHash.length - 1);
   }
 
   /** Returns 0 if the segment is missing or is no canonical organization ID. */

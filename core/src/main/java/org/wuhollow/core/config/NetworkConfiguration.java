@@ -28,7 +28,7 @@ public final class NetworkConfiguration {
   public static final int MAX_ORDERERS = 64;
   public static final String RAFT = "raft";
   public static final String BFT = "bft";
-private static final int CONTRACT_ID_COUNT = 256;
+  private static final int CONTRACT_ID_COUNT = 256;
 
   /** The updates since the genesis, latest first. Successive configurations share the list. */
   private record UpdateLink(SignedConfigurationUpdate update, @Nullable UpdateLink previous) {}
@@ -47,7 +47,8 @@ private static final int CONTRACT_ID_COUNT = 256;
   private final Map<String, NodeDefinition> nodesByName = new HashMap<>();
   private final Map<Integer, List<NodeDefinition>> peersByOrganization;
   private final Map<Integer, VerifyingKey> nodeKeys = new HashMap<>();
-  private final @Nullable ContractDefinition[] contractsById = new ContractDefinition[CONTRACT_ID_COUNT];
+  private final @Nullable ContractDefinition[] contractsById =
+      new ContractDefinition[CONTRACT_ID_COUNT];
   private final Map<String, ContractDefinition> contractsByName = new HashMap<>();
   private final @Nullable GuardRules[] guardRules = new GuardRules[CONTRACT_ID_COUNT];
 
@@ -270,8 +271,7 @@ private static final int CONTRACT_ID_COUNT = 256;
   }
 
   public GuardRules getGuardRules(int contractId) {
-    return Objects.requireNonNull(
-        guardRules[contractId], "contractId is not in the configuration");
+    return Objects.requireNonNull(guardRules[contractId], "contractId is not in the configuration");
   }
 
   /** Returns false if a suspension bars the member from creating transactions of the contract. */

@@ -19,10 +19,12 @@ public final class Hasher {
     final MessageDigest digest = createDigest();
     final byte[] buffer = new byte[1_024];
     final long ownerThreadId = Thread.currentThread().threadId();
-int bufferedCount;
+    int bufferedCount;
     boolean isInUse;
 
-    /** Returns whether the buffer has room for {@code length} bytes, after emptying it if needed. */
+    /**
+     * Returns whether the buffer has room for {@code length} bytes, after emptying it if needed.
+     */
     boolean reserveBytes(int length) {
       if (length > buffer.length - bufferedCount) {
         flushBuffer();

@@ -118,7 +118,10 @@ public class StageBenchmark {
 
     try (var index =
         new DuplicateIndex(
-            LocalFileSystem.INSTANCE, scratchDirectory.resolve("index"), Integer.MAX_VALUE, _ -> {})) {
+            LocalFileSystem.INSTANCE,
+            scratchDirectory.resolve("index"),
+            Integer.MAX_VALUE,
+            _ -> {})) {
       var validator = new BlockValidator(genesis.getNetworkId(), index);
       for (Input input : inputs) {
         input.slice().prefetchKeys(snapshot);

@@ -149,7 +149,7 @@ final class Committer {
       }
     }
     storage.finishIndexing(block.height());
-storage.duplicateIndex().saveThrough(block.height(), block.commitHash());
+    storage.duplicateIndex().saveThrough(block.height(), block.commitHash());
     budget.release(block.source().block());
   }
 

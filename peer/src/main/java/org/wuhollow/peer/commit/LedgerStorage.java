@@ -55,7 +55,8 @@ record LedgerStorage(
           new DuplicateIndex(
               environment.fileSystem(),
               environment.getDuplicateIndexDirectory(),
-              environment.settings().maxIndexFileEntries(), onFatalError);
+              environment.settings().maxIndexFileEntries(),
+              onFatalError);
       opened.push(duplicateIndex);
       var storage =
           new LedgerStorage(blockLog, store, configurations, duplicateIndex, statusIndex, head);
@@ -104,7 +105,7 @@ record LedgerStorage(
           });
       finishIndexing(height);
     }
-duplicateIndex.saveThrough(lastHeight, savepointHead.commitHash());
+    duplicateIndex.saveThrough(lastHeight, savepointHead.commitHash());
   }
 
   private static Savepoint readSavepoint(StateStore store, LedgerEnvironment environment)

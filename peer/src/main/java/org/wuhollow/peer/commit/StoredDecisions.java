@@ -1,6 +1,5 @@
 package org.wuhollow.peer.commit;
 
-import org.wuhollow.peer.validate.DecisionSource;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,6 +13,7 @@ import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.ProposalView;
 import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.peer.validate.Decision;
+import org.wuhollow.peer.validate.DecisionSource;
 import org.wuhollow.peer.validate.ReferenceId;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
@@ -30,12 +30,14 @@ final class StoredDecisions implements DecisionSource {
 
   @Override
   public boolean hasCommitHash(long height, Hash commitHash) {
-    return height >= blockLog.getFirstHeight() && height <= blockLog.getLastHeight()
+    return height >= blockLog.getFirstHeight()
+        && height <= blockLog.getLastHeight()
         && blockLog.readBlock(height).getCommitHash().equals(commitHash.toByteString());
   }
 
-@Override
-public void readDecisions(long height, IntPredicate isSelected, ObjLongConsumer<Decision> consumer) {
+  @Override
+  public void readDecisions(
+      long height, IntPredicate isSelected, ObjLongConsumer<Decision> consumer) {
     try {
       decodeDecisions(height, isSelected, consumer);
     } catch (MalformedDataException e) {

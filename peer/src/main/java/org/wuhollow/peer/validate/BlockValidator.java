@@ -58,6 +58,9 @@ final class BlockValidator {
     IntStream.Builder rootSignerIds = IntStream.builder();
     int index = 0;
     for (Slice slice : slices) {
+      slice.prefetchCandidates();
+      duplicateIndex.prefetchSlots(slice.getOutcomes());
+      overlay.prefetchChains(slice);
       for (StatelessOutcome outcome : slice.getOutcomes()) {
         Verdict verdict =
             outcome instanceof Candidate candidate
@@ -115,7 +118,7 @@ final class BlockValidator {
           proposal.expiryHeight());
     }
     if (flag == ValidityFlag.VALID) {
-      applyChanges(candidate, slice.getKeys(), version);
+      applyChanges(candidate, slice, version);
     }
     if (flag != ValidityFlag.READ_BUDGET_EXCEEDED) {
       transactions.add(
@@ -125,16 +128,17 @@ final class BlockValidator {
     return verdict;
   }
 
-  private void applyChanges(Candidate candidate, ProbeBatch keys, long version) {
+  private void applyChanges(Candidate candidate, Slice slice, long version) {
     int keyIndex = candidate.firstKeyIndex();
     for (KeyView key : requireNonNull(candidate.result()).keys()) {
       if (key.isChanged()) {
-        applyChange(key, keys, keyIndex, version);
+        applyChange(key, slice, keyIndex, version);
       }
       keyIndex++;
     }
     if (candidate.hasReferenceKey()) {
-      int changeIndex = overlay.startChange(keys, keyIndex + 1);
+      int changeIndex =
+          overlay.startChange(slice.getKeys(), keyIndex + 1, slice.getKeyHash(keyIndex + 1));
       overlay
           .getChanges()
           .setValue(
@@ -148,9 +152,10 @@ final class BlockValidator {
     }
   }
 
-  private void applyChange(KeyView key, ProbeBatch keys, int keyIndex, long version) {
+  private void applyChange(KeyView key, Slice slice, int keyIndex, long version) {
+    ProbeBatch keys = slice.getKeys();
     ChangeBatch changes = overlay.getChanges();
-    int changeIndex = overlay.startChange(keys, keyIndex);
+    int changeIndex = overlay.startChange(keys, keyIndex, slice.getKeyHash(keyIndex));
     OrganizationSet guards =
         Objects.requireNonNullElse(key.getNewGuards(), keys.getGuards(keyIndex));
     if (key.isDeleted()) {

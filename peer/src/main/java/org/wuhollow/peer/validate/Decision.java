@@ -1,8 +1,8 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.core.transaction.Versions;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.protocol.ValidityFlag;
 
 /**
@@ -17,6 +17,8 @@ public record Decision(
     ValidityFlag flag,
     int subject,
     @Nullable ReferenceId takenReference) {
-/** Returns the height and the index in the form of a version. */
-long position() { return Versions.of(height, index); }
+  /** Returns the height and the index in the form of a version. */
+  long position() {
+    return Versions.of(height, index);
+  }
 }

@@ -36,7 +36,8 @@ final class DecisionFile {
   }
 
   /** Opens a file of {@code entryCount} decisions for reading, or throws if it has another size. */
-  static DecisionFile openSealed(FileSystem fileSystem, Path path, int entryCount) throws IOException {
+  static DecisionFile openSealed(FileSystem fileSystem, Path path, int entryCount)
+      throws IOException {
     var decisions = new DecisionFile(fileSystem, path);
     decisions.file = fileSystem.openForReading(path);
     decisions.writtenCount = entryCount;
@@ -47,7 +48,7 @@ final class DecisionFile {
     return decisions;
   }
 
-void append(Decision decision) throws IOException {
+  void append(Decision decision) throws IOException {
     if (!lastPage.hasRemaining()) {
       extendOrWritePage();
     }
@@ -110,13 +111,20 @@ void append(Decision decision) throws IOException {
 
   private void extendOrWritePage() throws IOException {
     if (lastPage.capacity() < PAGE_ENTRIES * ENTRY_BYTES) {
-      lastPage = ByteBuffer.allocate(4 * lastPage.capacity()).put(lastPage.flip()); } else { writePage(); } }
+      lastPage = ByteBuffer.allocate(4 * lastPage.capacity()).put(lastPage.flip());
+    } else {
+      writePage();
+    }
+  }
 
-private void writePage() throws IOException {
+  private void writePage() throws IOException {
     if (file == null) {
       file = fileSystem.openForWriting(path);
     }
-    file.write((long) writtenCount * ENTRY_BYTES, ByteBuffer.wrap(lastPage.array(), 0, lastPage.position())); writtenCount += lastPage.position() / ENTRY_BYTES;
+    file.write(
+        (long) writtenCount * ENTRY_BYTES,
+        ByteBuffer.wrap(lastPage.array(), 0, lastPage.position()));
+    writtenCount += lastPage.position() / ENTRY_BYTES;
     lastPage.clear();
   }
 

@@ -1,10 +1,11 @@
 package org.wuhollow.peer.validate;
 
-import java.nio.ByteBuffer;
-import org.wuhollow.core.crypto.Hash;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Versions;
+
 /**
  * All decisions of the ledger above one position and up to another, indexed by ID and by reference.
  * Positions have the form of a version.
@@ -12,17 +13,27 @@ import org.wuhollow.core.transaction.Versions;
 final class DecisionGeneration {
   /** What a saved generation holds besides its decisions and its tables. */
   record Summary(
-      KeyedHash keyedHash, long floorPosition, long lastPosition, long minExpiryHeight, long maxExpiryHeight, int size) {
+      KeyedHash keyedHash,
+      long floorPosition,
+      long lastPosition,
+      long minExpiryHeight,
+      long maxExpiryHeight,
+      int size) {
     static final int BYTES = 6 * Long.BYTES + Integer.BYTES;
 
     static Summary createEmpty(long floorPosition) {
-      return new Summary(KeyedHash.createRandom(), floorPosition, floorPosition, Long.MAX_VALUE, 0, 0);
+      return new Summary(
+          KeyedHash.createRandom(), floorPosition, floorPosition, Long.MAX_VALUE, 0, 0);
     }
 
     static Summary decode(ByteBuffer input) {
       return new Summary(
           new KeyedHash(input.getLong(), input.getLong()),
-          input.getLong(), input.getLong(), input.getLong(), input.getLong(), input.getInt());
+          input.getLong(),
+          input.getLong(),
+          input.getLong(),
+          input.getLong(),
+          input.getInt());
     }
   }
 
@@ -80,7 +91,9 @@ final class DecisionGeneration {
     maxExpiryHeight = Math.max(maxExpiryHeight, expiryHeight);
   }
 
-  long getMinExpiryHeight() { return minExpiryHeight; }
+  long getMinExpiryHeight() {
+    return minExpiryHeight;
+  }
 
   void add(Decision decision, long expiryHeight) throws IOException {
     decisions.append(decision);
@@ -133,6 +146,7 @@ final class DecisionGeneration {
   }
 
   private int hashReference(ReferenceId reference) {
-    return keyedHash.hashWords(keyedHash.hashWords(reference.high(), reference.low()), reference.scope());
+    return keyedHash.hashWords(
+        keyedHash.hashWords(reference.high(), reference.low()), reference.scope());
   }
 }

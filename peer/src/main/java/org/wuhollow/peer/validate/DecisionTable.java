@@ -1,10 +1,10 @@
 package org.wuhollow.peer.validate;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,8 @@ final class DecisionTable<K> {
   static final int MAX_ENTRY_COUNT = 0xffff;
 
   private static final int ENTRY_MASK = 0xffff;
-private static final ValueLayout.OfInt SLOT = ValueLayout.JAVA_INT.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final ValueLayout.OfInt SLOT =
+      ValueLayout.JAVA_INT.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   private final SlotPool slotPool;
   private final DecisionFile decisions;
@@ -37,8 +38,7 @@ private static final ValueLayout.OfInt SLOT = ValueLayout.JAVA_INT.withOrder(Byt
 
   /** Maps {@code key} to an entry of the file, instead of any earlier one. */
   void put(K key, int hash, int entryNumber) throws IOException {
-    slots.setAtIndex(
-        SLOT, findSlotIndex(key, hash), (hash & ~ENTRY_MASK) | (entryNumber + 1));
+    slots.setAtIndex(SLOT, findSlotIndex(key, hash), (hash & ~ENTRY_MASK) | (entryNumber + 1));
   }
 
   @Nullable Decision find(K key, int hash) throws IOException {
@@ -56,7 +56,7 @@ private static final ValueLayout.OfInt SLOT = ValueLayout.JAVA_INT.withOrder(Byt
     return slots.asByteBuffer();
   }
 
-void releaseSlots() {
+  void releaseSlots() {
     slotPool.releaseArray(slots);
   }
 

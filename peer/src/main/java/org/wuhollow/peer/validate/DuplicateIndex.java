@@ -1,20 +1,21 @@
 package org.wuhollow.peer.validate;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.function.Consumer;
 import java.util.Deque;
-import java.util.concurrent.ExecutorService;
-import org.wuhollow.storage.FileSystem;
-import org.wuhollow.core.crypto.Hash;
-import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import org.wuhollow.peer.concurrent.Threads;
-import java.io.UncheckedIOException;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.storage.FileSystem;
+
 /**
  * The recent decisions, by transaction ID and by the reference that they took. Thread-safe. A disk
  * error is an {@link UncheckedIOException}, after which the next start rebuilds the index.
@@ -42,18 +43,27 @@ public final class DuplicateIndex implements AutoCloseable {
   private long incompleteThroughHeight;
   private boolean isClosed;
 
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+  private int prefetchedSum;
+
   /** Creates an empty index, which {@link #loadDecisions} must fill first. */
-  public DuplicateIndex(FileSystem fileSystem, Path directory, int maxGenerationEntries, Consumer<Throwable> onFatalError)
+  public DuplicateIndex(
+      FileSystem fileSystem,
+      Path directory,
+      int maxGenerationEntries,
+      Consumer<Throwable> onFatalError)
       throws IOException {
     this.onFatalError = onFatalError;
     store = new GenerationStore(fileSystem, directory, maxGenerationEntries);
   }
 
   /**
-   * Loads the decisions of the blocks from {@code firstHeight} to {@code lastHeight}: from the saved
-   * generations, and from {@code source} wherever those leave a gap. The caller adds later ones.
+   * Loads the decisions of the blocks from {@code firstHeight} to {@code lastHeight}: from the
+   * saved generations, and from {@code source} wherever those leave a gap. The caller adds later
+   * ones.
    */
-  public synchronized void loadDecisions(long firstHeight, long lastHeight, DecisionSource source) throws IOException {
+  public synchronized void loadDecisions(long firstHeight, long lastHeight, DecisionSource source)
+      throws IOException {
     lastPosition = Versions.of(firstHeight, 0) - 1;
     for (DecisionGeneration saved : selectSavedGenerations(lastHeight, source)) {
       loadFromBlocks(saved.getFloorPosition(), source);
@@ -99,7 +109,9 @@ public final class DuplicateIndex implements AutoCloseable {
   synchronized boolean isTakenAbove(ReferenceId reference, long checkedHeight) {
     requireOpen();
     try {
-      for (int i = generations.size() - 1; i >= 0 && generations.get(i).getLastHeight() > checkedHeight; i--) {
+      for (int i = generations.size() - 1;
+          i >= 0 && generations.get(i).getLastHeight() > checkedHeight;
+          i--) {
         Decision holder = generations.get(i).findByReference(reference);
         if (holder != null) {
           return holder.height() > checkedHeight;
@@ -111,6 +123,21 @@ public final class DuplicateIndex implements AutoCloseable {
     }
   }
 
+  /** Loads the slots that the candidates will probe first, so that their cache misses overlap. */
+  synchronized void prefetchSlots(List<StatelessOutcome> outcomes) {
+    requireOpen();
+    int sum = 0;
+    for (int i = Math.max(0, generations.size() - 2); i < generations.size(); i++) {
+      DecisionGeneration generation = generations.get(i);
+      for (StatelessOutcome outcome : outcomes) {
+        if (outcome instanceof Candidate candidate) {
+          sum += generation.prefetchSlots(candidate.id(), candidate.reference());
+        }
+      }
+    }
+    prefetchedSum = sum;
+  }
+
   /** Returns whether the index holds, and has always held, all decisions of this expiry height. */
   public synchronized boolean isComplete(long expiryHeight) {
     return expiryHeight > incompleteThroughHeight;
@@ -118,8 +145,10 @@ public final class DuplicateIndex implements AutoCloseable {
 
   /** Starts to save the full generations up to the durable block at {@code height}. */
   public synchronized void saveThrough(long height, Hash commitHash) {
-    while (!unsavedGenerations.isEmpty() && unsavedGenerations.getFirst().getLastHeight() <= height) {
-      var saved = new GenerationStore.SavedGeneration(unsavedGenerations.removeFirst(), height, commitHash);
+    while (!unsavedGenerations.isEmpty()
+        && unsavedGenerations.getFirst().getLastHeight() <= height) {
+      var saved =
+          new GenerationStore.SavedGeneration(unsavedGenerations.removeFirst(), height, commitHash);
       writer.execute(() -> saveGeneration(saved));
     }
   }
@@ -158,7 +187,8 @@ public final class DuplicateIndex implements AutoCloseable {
    * Keeps the saved generations above {@link #lastPosition} and up to {@code lastHeight}, if they
    * belong to this ledger. Each start deletes the others, so the last one speaks for all.
    */
-  private List<DecisionGeneration> selectSavedGenerations(long lastHeight, DecisionSource source) throws IOException {
+  private List<DecisionGeneration> selectSavedGenerations(long lastHeight, DecisionSource source)
+      throws IOException {
     List<DecisionGeneration> selected = new ArrayList<>();
     for (GenerationStore.SavedGeneration saved : store.loadGenerations().reversed()) {
       DecisionGeneration generation = saved.generation();
@@ -183,7 +213,9 @@ public final class DuplicateIndex implements AutoCloseable {
               height ->
                   source.readDecisions(
                       height,
-                      index -> Versions.of(height, index) > floorPosition && Versions.of(height, index) <= maxPosition,
+                      index ->
+                          Versions.of(height, index) > floorPosition
+                              && Versions.of(height, index) <= maxPosition,
                       this::add));
     }
   }
@@ -203,7 +235,8 @@ public final class DuplicateIndex implements AutoCloseable {
     }
   }
 
-  private synchronized @Nullable Decision findDecision(Hash transactionId, long minExpiryHeight, long maxExpiryHeight) {
+  private synchronized @Nullable Decision findDecision(
+      Hash transactionId, long minExpiryHeight, long maxExpiryHeight) {
     requireOpen();
     Decision decision = null;
     try {
@@ -253,7 +286,9 @@ public final class DuplicateIndex implements AutoCloseable {
   private UncheckedIOException discardFiles(IOException cause) {
     var failure =
         new UncheckedIOException(
-            "Cannot use the duplicate index in %s: %s".formatted(store.getDirectory(), cause.getMessage()), cause);
+            "Cannot use the duplicate index in %s: %s"
+                .formatted(store.getDirectory(), cause.getMessage()),
+            cause);
     try {
       store.deleteFilesExcept(List.of());
     } catch (IOException e) {

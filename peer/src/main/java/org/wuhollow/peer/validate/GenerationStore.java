@@ -1,20 +1,21 @@
 package org.wuhollow.peer.validate;
 
-import java.util.ArrayList;
-import org.wuhollow.storage.AtomicFile;
-import java.nio.ByteBuffer;
-import org.wuhollow.storage.DamagedFileException;
-import org.wuhollow.storage.FileSystem;
-import org.wuhollow.core.crypto.Hash;
-import java.util.HashSet;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.nio.file.Path;
-import java.util.Set;
-import java.io.UncheckedIOException;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.storage.AtomicFile;
+import org.wuhollow.storage.DamagedFileException;
+import org.wuhollow.storage.FileSystem;
+
 /**
  * The files and the memory of a {@link DuplicateIndex}. A generation has a file of decisions and,
  * once that is durable and its blocks are committed, a file of its tables. See
@@ -68,7 +69,8 @@ final class GenerationStore implements AutoCloseable {
   /** May run beside searches of the sealed {@code generation}. */
   void saveGeneration(DecisionGeneration generation, byte[] encodedTables) throws IOException {
     generation.getDecisions().sync();
-    new AtomicFile(fileSystem, getPath(generation.getFloorPosition(), TABLES_SUFFIX)).write(encodedTables);
+    new AtomicFile(fileSystem, getPath(generation.getFloorPosition(), TABLES_SUFFIX))
+        .write(encodedTables);
   }
 
   /** Returns the intact saved generations in ledger order. */
@@ -121,17 +123,20 @@ final class GenerationStore implements AutoCloseable {
     Hash commitHash = new Hash(input.getLong(), input.getLong(), input.getLong(), input.getLong());
     var summary = DecisionGeneration.Summary.decode(input);
     DecisionFile decisions =
-        DecisionFile.openSealed(fileSystem, getPath(summary.floorPosition(), DECISIONS_SUFFIX), summary.size());
+        DecisionFile.openSealed(
+            fileSystem, getPath(summary.floorPosition(), DECISIONS_SUFFIX), summary.size());
     var generation = new DecisionGeneration(summary, slotPool, decisions);
     generation.decodeTables(input);
     return new SavedGeneration(generation, height, commitHash);
   }
 
   private int getTablesFileBytes() {
-return HEADER_BYTES + DecisionGeneration.Summary.BYTES + 2 * Integer.BYTES * slotPool.getSlotCount();
-}
+    return HEADER_BYTES
+        + DecisionGeneration.Summary.BYTES
+        + 2 * Integer.BYTES * slotPool.getSlotCount();
+  }
 
-private Path getPath(long floorPosition, String suffix) {
+  private Path getPath(long floorPosition, String suffix) {
     return directory.resolve(String.format(Locale.ROOT, "%020d%s", floorPosition, suffix));
   }
 }

@@ -6,15 +6,17 @@ import java.nio.ByteOrder;
 import java.security.SecureRandom;
 
 /**
- * Hash codes for tables whose keys a client chooses. They depend on a local secret, so
- * that nobody can make keys cluster. No answer depends on them.
+ * Hash codes for tables whose keys a client chooses. They depend on a local secret, so that nobody
+ * can make keys cluster. No answer depends on them.
  */
 record KeyedHash(long firstSecret, long secondSecret) {
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final SecureRandom RANDOM = new SecureRandom();
-  
-static KeyedHash createRandom() { return new KeyedHash(RANDOM.nextLong(), RANDOM.nextLong()); }
+
+  static KeyedHash createRandom() {
+    return new KeyedHash(RANDOM.nextLong(), RANDOM.nextLong());
+  }
 
   int hashWords(long first, long second) {
     return (int) mixWords(mixWords(first, second), 0);

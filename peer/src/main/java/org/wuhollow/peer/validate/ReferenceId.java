@@ -1,11 +1,12 @@
 package org.wuhollow.peer.validate;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.Hasher;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.transaction.ProposalView;
+
 /**
  * Identifies one organization's reference. A UUID is held exactly, and any other reference as 159
  * bits of a hash.
@@ -18,11 +19,16 @@ public record ReferenceId(int scope, long high, long low) {
     if (!proposal.hasCheckedHeight()) {
       return null;
     }
-    ByteBuffer reference = ByteBuffer.wrap(proposal.bytes(), proposal.referenceOffset(), proposal.referenceLength());
+    ByteBuffer reference =
+        ByteBuffer.wrap(proposal.bytes(), proposal.referenceOffset(), proposal.referenceLength());
     if (proposal.isReferencePacked()) {
       return new ReferenceId(proposal.organizationId(), reference.getLong(), reference.getLong());
     }
-    Hash hash = new Hasher(HashDomain.REFERENCE).update(new Hash(proposal.organizationId(), 0, 0, 0)).update(reference).finish();
+    Hash hash =
+        new Hasher(HashDomain.REFERENCE)
+            .update(new Hash(proposal.organizationId(), 0, 0, 0))
+            .update(reference)
+            .finish();
     return new ReferenceId((int) hash.word0() | Integer.MIN_VALUE, hash.word1(), hash.word2());
   }
 }

@@ -26,12 +26,16 @@ final class Slice {
   private final List<StatelessOutcome> outcomes = new ArrayList<>();
   private final List<Integer> rootSignerIds = new ArrayList<>();
   private final ProbeBatch keys = new ProbeBatch();
+  private int[] keyHashes = new int[0];
   private int prefetchedKeyCount;
 
   /** The state key of an identity of {@link #identityOrganizationId}, with room for any name. */
   private byte[] identityKey = new byte[0];
 
   private int identityOrganizationId;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+  private long prefetchedSum;
 
   List<StatelessOutcome> getOutcomes() {
     return outcomes;
@@ -69,6 +73,34 @@ final class Slice {
   void prefetchKeys(StateSnapshot snapshot) {
     prefetchedKeyCount = Math.min(keys.size(), PREFETCHED_KEYS_PER_TRANSACTION * outcomes.size());
     snapshot.probe(keys, 0, prefetchedKeyCount);
+    if (keyHashes.length < keys.size()) {
+      keyHashes = new int[2 * keys.size()];
+    }
+    for (int i = 0; i < keys.size(); i++) {
+      keyHashes[i] = StateOverlay.hashKey(keys, i);
+    }
+  }
+
+  /** Valid after {@link #prefetchKeys}. */
+  int getKeyHash(int keyIndex) {
+    return keyHashes[keyIndex];
+  }
+
+  /** Loads what stage 2 reads of the candidates, which another core has written. */
+  void prefetchCandidates() {
+    long sum = 0;
+    for (StatelessOutcome outcome : outcomes) {
+      if (outcome instanceof Candidate candidate && candidate.result() != null) {
+        sum += candidate.proposal().expiryHeight();
+        for (KeyView key : candidate.result().keys()) {
+          if (key.getValueLength() > 0) {
+            sum += key.getValueBytes()[key.getValueOffset()];
+            sum += key.getValueBytes()[key.getValueOffset() + key.getValueLength() - 1];
+          }
+        }
+      }
+    }
+    prefetchedSum = sum;
   }
 
   /** Probes those of the keys from {@code startIndex} up to {@code endIndex} that still need it. */

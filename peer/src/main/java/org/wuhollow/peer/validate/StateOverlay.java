@@ -32,6 +32,7 @@ final class StateOverlay {
   private static final int INITIAL_CAPACITY = 64;
   private static final int MAX_REUSED_BATCHES = 4;
   private static final long NO_CHANGE = 0;
+  private static final KeyedHash KEYED_HASH = KeyedHash.createRandom();
 
   /** The change at index i of {@code batch} has the sequence number {@code firstSequence + i}. */
   private record BlockChanges(long firstSequence, ChangeBatch batch) {
@@ -54,8 +55,9 @@ final class StateOverlay {
   /** Indexed by hash code. The other arrays are rings of the same length, indexed by sequence. */
   private long[] chainHeads = new long[INITIAL_CAPACITY];
 
-  private long[] olderSequences = new long[INITIAL_CAPACITY];
-  private int[] hashes = new int[INITIAL_CAPACITY];
+  /** A change's hash code, above the distance to the next older change of its chain. */
+  private long[] links = new long[INITIAL_CAPACITY];
+
   private BlockChanges[] owners = new BlockChanges[INITIAL_CAPACITY];
 
   /** The sequence numbers in key order. Kept only while blocks have range reads. */
@@ -64,9 +66,21 @@ final class StateOverlay {
   /** Null until the block's first range read. */
   private @Nullable RangeCache rangeCache;
 
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+  private long prefetchedSum;
+
+  /** Loads the start of each key's chain, so that the cache misses overlap. */
+  void prefetchChains(Slice slice) {
+    long sum = 0;
+    for (int i = 0; i < slice.getKeys().size(); i++) {
+      sum += links[getSlot(chainHeads[getSlot(slice.getKeyHash(i))])];
+    }
+    prefetchedSum = sum;
+  }
+
   /** Replaces the metadata of a probed key by that of its last change, if there is one. */
-  void refreshKey(ProbeBatch keys, int keyIndex) {
-    long sequence = findChange(keys, keyIndex, hashKey(keys, keyIndex));
+  void refreshKey(ProbeBatch keys, int keyIndex, int hash) {
+    long sequence = findChange(keys, keyIndex, hash);
     if (sequence != NO_CHANGE) {
       BlockChanges owner = owners[getSlot(sequence)];
       ChangeBatch batch = owner.batch;
@@ -93,13 +107,12 @@ final class StateOverlay {
    * Returns the index of a key in {@link #getChanges}. The caller sets that change, and then calls
    * {@link #finishChange}.
    */
-  int startChange(KeyBatch keys, int keyIndex) {
-    int hash = hashKey(keys, keyIndex);
+  int startChange(KeyBatch keys, int keyIndex, int hash) {
     long sequence = findChange(keys, keyIndex, hash);
     if (sequence >= current.firstSequence) {
       return current.getIndex(sequence);
     }
-    if (current.getEndSequence() - floorSequence == hashes.length) {
+    if (current.getEndSequence() - floorSequence == links.length / 2) {
       growArrays();
     }
     linkChange(current.getEndSequence(), hash, current);
@@ -150,9 +163,9 @@ final class StateOverlay {
   private long findChange(KeyBatch keys, int keyIndex, int hash) {
     for (long sequence = chainHeads[getSlot(hash)];
         sequence >= floorSequence;
-        sequence = olderSequences[getSlot(sequence)]) {
+        sequence -= (int) links[getSlot(sequence)]) {
       int slot = getSlot(sequence);
-      if (hashes[slot] == hash
+      if (getHash(links[slot]) == hash
           && areKeysEqual(keys, keyIndex, owners[slot].batch, owners[slot].getIndex(sequence))) {
         return sequence;
       }
@@ -162,28 +175,28 @@ final class StateOverlay {
 
   private void linkChange(long sequence, int hash, BlockChanges owner) {
     int slot = getSlot(sequence);
-    hashes[slot] = hash;
+    long distance = Math.min(sequence - chainHeads[getSlot(hash)], Integer.MAX_VALUE);
+    links[slot] = ((long) hash << Integer.SIZE) | distance;
     owners[slot] = owner;
-    olderSequences[slot] = chainHeads[getSlot(hash)];
+
     chainHeads[getSlot(hash)] = sequence;
   }
 
   private void growArrays() {
-    int[] oldHashes = hashes;
+    long[] oldLinks = links;
     BlockChanges[] oldOwners = owners;
-    int capacity = 2 * oldHashes.length;
+    int capacity = 2 * oldLinks.length;
     chainHeads = new long[capacity];
-    olderSequences = new long[capacity];
-    hashes = new int[capacity];
+    links = new long[capacity];
     owners = new BlockChanges[capacity];
     for (long sequence = floorSequence; sequence < current.getEndSequence(); sequence++) {
-      int oldSlot = (int) sequence & (oldHashes.length - 1);
-      linkChange(sequence, oldHashes[oldSlot], oldOwners[oldSlot]);
+      int oldSlot = (int) sequence & (oldLinks.length - 1);
+      linkChange(sequence, getHash(oldLinks[oldSlot]), oldOwners[oldSlot]);
     }
   }
 
   private int getSlot(long number) {
-    return (int) number & (hashes.length - 1);
+    return (int) number & (links.length - 1);
   }
 
   private StateKey copyKey(long sequence) {
@@ -191,8 +204,13 @@ final class StateOverlay {
     return new StateKey(owner.batch.copyKey(owner.getIndex(sequence)));
   }
 
-  private static int hashKey(KeyBatch keys, int index) {
-    return KeyedHash.hashBytes(
+  private static int getHash(long link) {
+    return (int) (link >>> Integer.SIZE);
+  }
+
+  /** Returns the {@code hash} that the other methods take. Thread-safe. */
+  static int hashKey(KeyBatch keys, int index) {
+    return KEYED_HASH.hashBytes(
         keys.getKeyBuffer(), keys.getKeyOffset(index), keys.getKeyLength(index));
   }
 

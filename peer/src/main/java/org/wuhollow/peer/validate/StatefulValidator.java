@@ -25,6 +25,8 @@ final class StatefulValidator {
   private final boolean isVersion1;
   private final long timeMs;
   private final Map<Integer, ReadBudget> budgetByOrganizationId = new HashMap<>();
+  private int lastOrganizationId;
+  private @Nullable ReadBudget lastBudget;
 
   /** {@code snapshot} must be at or above the overlay's floor. */
   StatefulValidator(
@@ -52,9 +54,7 @@ final class StatefulValidator {
     if (result == null) {
       return Verdict.of(ValidityFlag.CANCELLED);
     }
-    ReadBudget budget =
-        budgetByOrganizationId.computeIfAbsent(
-            candidate.proposal().organizationId(), _ -> ReadBudget.forBlock(limits));
+    ReadBudget budget = selectBudget(candidate.proposal().organizationId());
     if (budget.isExhausted()) {
       return Verdict.of(ValidityFlag.READ_BUDGET_EXCEEDED);
     }
@@ -80,10 +80,19 @@ final class StatefulValidator {
     return failure != null ? failure : Verdict.VALID;
   }
 
+  private ReadBudget selectBudget(int organizationId) {
+    if (lastBudget == null || organizationId != lastOrganizationId) {
+      lastOrganizationId = organizationId;
+      lastBudget =
+          budgetByOrganizationId.computeIfAbsent(organizationId, _ -> ReadBudget.forBlock(limits));
+    }
+    return lastBudget;
+  }
+
   private void readKeys(Slice slice, int startIndex, int endIndex) {
     slice.probeRemainingKeys(snapshot, startIndex, endIndex);
     for (int i = startIndex; i < endIndex; i++) {
-      overlay.refreshKey(slice.getKeys(), i);
+      overlay.refreshKey(slice.getKeys(), i, slice.getKeyHash(i));
     }
   }
 

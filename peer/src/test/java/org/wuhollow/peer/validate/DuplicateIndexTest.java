@@ -1,26 +1,28 @@
 package org.wuhollow.peer.validate;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.wuhollow.storage.FileHandle;
-import org.wuhollow.core.crypto.Hash;
-import java.io.IOException;
-import org.wuhollow.testsupport.InMemoryFileSystem;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.function.ObjLongConsumer;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import java.util.TreeSet;
-import java.io.UncheckedIOException;
-import org.wuhollow.protocol.ValidityFlag;
-import org.wuhollow.core.transaction.Versions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntPredicate;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.storage.FileHandle;
+import org.wuhollow.testsupport.InMemoryFileSystem;
+
 class DuplicateIndexTest {
   private static final Path DIRECTORY = Path.of("/duplicate-index");
   private static final int BLOCK_DECISIONS = 100;
@@ -40,11 +42,16 @@ class DuplicateIndexTest {
         }
 
         @Override
-        public void readDecisions(long height, IntPredicate isSelected, ObjLongConsumer<Decision> consumer) {
+        public void readDecisions(
+            long height, IntPredicate isSelected, ObjLongConsumer<Decision> consumer) {
           readHeights.add(height);
           IntStream.range(0, BLOCK_DECISIONS)
               .filter(isSelected)
-              .forEach(index -> consumer.accept(createDecision((int) (height - 1) * BLOCK_DECISIONS + index), height + WINDOW_BLOCKS));
+              .forEach(
+                  index ->
+                      consumer.accept(
+                          createDecision((int) (height - 1) * BLOCK_DECISIONS + index),
+                          height + WINDOW_BLOCKS));
         }
       };
 
@@ -57,10 +64,16 @@ class DuplicateIndexTest {
   private static Decision createDecision(int number) {
     Hash id = new Hash(new SplittableRandom(number / 2).nextLong(), 1, 2, number);
     return new Decision(
-        id, 1 + number / BLOCK_DECISIONS, number % BLOCK_DECISIONS, ValidityFlag.DELTA_OUT_OF_BOUNDS, number, new ReferenceId(1, 0, number));
+        id,
+        1 + number / BLOCK_DECISIONS,
+        number % BLOCK_DECISIONS,
+        ValidityFlag.DELTA_OUT_OF_BOUNDS,
+        number,
+        new ReferenceId(1, 0, number));
   }
 
-  private DuplicateIndex openIndex(int capacity, long firstHeight, long lastHeight) throws IOException {
+  private DuplicateIndex openIndex(int capacity, long firstHeight, long lastHeight)
+      throws IOException {
     readHeights.clear();
     var index = new DuplicateIndex(fileSystem, DIRECTORY, capacity, fatalErrors::add);
     index.loadDecisions(firstHeight, lastHeight, source);
@@ -80,7 +93,8 @@ class DuplicateIndexTest {
       assertThat(index.find(decision.transactionId(), decision.height() + WINDOW_BLOCKS))
           .isEqualTo(index.findWithAnyExpiry(decision.transactionId()))
           .isEqualTo(isExpected ? decision : null);
-      assertThat(index.isTakenAbove(decision.takenReference(), decision.height() - 1)).isEqualTo(isExpected);
+      assertThat(index.isTakenAbove(decision.takenReference(), decision.height() - 1))
+          .isEqualTo(isExpected);
       assertThat(index.isTakenAbove(decision.takenReference(), decision.height())).isFalse();
     }
   }
@@ -95,7 +109,8 @@ class DuplicateIndexTest {
       assertHoldsExactly(index, 1, 60);
 
       index.evictThrough(35, 25);
-      LongStream.rangeClosed(61, 90).forEach(height -> source.readDecisions(height, _ -> true, index::add));
+      LongStream.rangeClosed(61, 90)
+          .forEach(height -> source.readDecisions(height, _ -> true, index::add));
       assertHoldsExactly(index, 26, 90);
     }
     assertThat(getFile(0).toString()).contains(Versions.of(25, 99) + ".");
@@ -116,7 +131,9 @@ class DuplicateIndexTest {
     var reference = new ReferenceId(1, 2, 3);
     try (var index = openIndex(2, 1, 0)) {
       for (int height = 5; height <= 8; height++) {
-        index.add(new Decision(new Hash(height, 0, 0, 0), height, 0, ValidityFlag.VALID, 0, reference), 8);
+        index.add(
+            new Decision(new Hash(height, 0, 0, 0), height, 0, ValidityFlag.VALID, 0, reference),
+            8);
         assertThat(index.isTakenAbove(reference, height - 1)).isTrue();
         assertThat(index.isTakenAbove(reference, height)).isFalse();
       }
@@ -195,7 +212,8 @@ class DuplicateIndexTest {
     try (var index = openIndex(250, 1, 9)) {
       assertThatThrownBy(() -> index.findWithAnyExpiry(createDecision(0).transactionId()))
           .isInstanceOf(UncheckedIOException.class)
-          .hasMessageContaining("entry 0 of /duplicate-index/00000000000000065536.decisions is damaged");
+          .hasMessageContaining(
+              "entry 0 of /duplicate-index/00000000000000065536.decisions is damaged");
     }
     try (var index = openIndex(250, 1, 9)) {
       assertHoldsExactly(index, 1, 9);

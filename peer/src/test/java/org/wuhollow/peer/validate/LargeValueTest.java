@@ -75,7 +75,8 @@ class LargeValueTest {
     var deletedKeys = new ProbeBatch();
     for (StateRow row : deletedRows) {
       int index = deletedKeys.addStateKey(row.stateKey().toByteArray(), 0, row.stateKey().size());
-      overlay.finishChange(overlay.startChange(deletedKeys, index));
+      overlay.finishChange(
+          overlay.startChange(deletedKeys, index, StateOverlay.hashKey(deletedKeys, index)));
     }
     deletedRows.clear();
     for (int rowLimit : new int[] {1, 50, 51, 64, 128, 849, 850, 10_000}) {
