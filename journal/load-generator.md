@@ -61,3 +61,19 @@ All figures are single runs on a 32-core machine at a load average of 45 to 60.
 
 Plain instead of packed histograms changed the thread's CPU time from 12.0 s to 11.6 s, which is
 within the noise. Not yet tried: an idle machine, and calling the SDK from other threads than the scheduler's.
+
+## A generator that fell 37 s behind after 21 minutes
+
+The suspects were a leak in the SDK and the history's queue. But the planner alone stalls. Nobody buys from
+itself, so the largest buyer settles more offers than it gets, and its preloaded ones run out after about 38
+million operations of the network. Rejection sampling then needs up to 65,536 draws per settlement. The
+original run was not repeated. The table is from the planner alone on 40 million receipts, one run each on a
+shared machine, in µs per operation of that buyer.
+
+| Design | At 4 million | 28 | 36 | 40 | Heap, all 14 organizations |
+|---|---|---|---|---|---|
+| Rejection sampling beyond the first million ranks | 5.1 | 10.3 | 27.8 | not reached in 400 s | 728 MiB |
+| Every local receipt listed (kept) | 2.1 | 1.7 | 1.8 | 1.7 | 975 MiB |
+
+A filter at the peer would shrink each process's block stream, but the peer would decode every block again. It was
+not built. A warehouse's process reads no stream, since it never receives a receipt.

@@ -64,6 +64,27 @@ class CommandOutcomeTest {
     invokeGrain(call, "").assertInvalidRequest("empty");
   }
 
+  @Test
+  void cancelsOnlyAReferenceThatHasNotCommitted() {
+    String call = "open_account owner=trader1 account=cancelled";
+    String cancel = "cancel --as bank1 --timeout-s 120 --reference";
+    cluster.runCommand(cancel, "first").assertSuccess();
+    invokeGrain(call, "first").assertFailure("cancelled");
+    invokeGrain(call, "second").assertSuccess();
+    cluster.runCommand(cancel, "second").assertFailure("has committed");
+    invokeGrain(call + "2", "second").assertInvalidRequest("reference");
+  }
+
+  @Test
+  void repeatsARejectionAfterItsCauseHasEnded() {
+    String deposit = "deposit_cash owner=trader1 account=late amount=1";
+    invokeGrain(deposit, "early").assertFailure("rejected");
+    invokeGrain("open_account owner=trader1 account=late", "opening").assertSuccess();
+    invokeGrain(deposit, "early").assertFailure("rejected");
+    assertThat(cluster.runCommand("status --as bank1 --reference early").assertSuccess().output())
+        .startsWith("REJECTED");
+  }
+
   private CommandResult invokeGrain(String call, String reference) {
     return cluster.invokeGrain("bank1", call, "--reference", reference);
   }

@@ -40,10 +40,7 @@ record LedgerEntry(
     for (AppliedChange change : validated.changes()) {
       if (change.contractId() == proposal.contractId()) {
         String key = new String(change.key(), UTF_8);
-        // Whether these two are written depends on the contract's version and on earlier records.
-        if (!key.startsWith("memo/") && !key.startsWith("adjustment/")) {
-          changedTypes.add(key.substring(0, Math.max(0, key.indexOf('/'))));
-        }
+        changedTypes.add(key.substring(0, Math.max(0, key.indexOf('/'))));
       }
     }
     return new LedgerEntry(

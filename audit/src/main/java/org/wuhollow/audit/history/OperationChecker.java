@@ -173,9 +173,10 @@ final class OperationChecker {
     boolean isCancelled = call.outcome() == Kind.CANCELLED;
     if (application != null) {
       addFailure(call, application, "reported as " + call.outcome() + ", but applied");
-    } else if (!call.hasReference() || holder == null) {
+    } else if (!call.hasReference()) {
       return;
-    } else if (holder.decision().height() > call.height()
+    } else if (holder == null
+        || holder.decision().height() > call.height()
         || isCancelled != (holder.decision().flag() == ValidityFlag.REFERENCE_CANCELLED)) {
       // Without the record, another call could have committed, even if none did.
       reportHolder(call);

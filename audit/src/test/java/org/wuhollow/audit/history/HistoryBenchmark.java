@@ -95,7 +95,8 @@ final class HistoryBenchmark {
     long height = number / BLOCK_SIZE + 1L;
     int index = number % BLOCK_SIZE;
     var event = HistoryEvent.newBuilder().setCallId(2L * number);
-    var call = HistoryEvent.Call.newBuilder().setOrganizationId(1).setIdentity("b0");
+    var call =
+        HistoryEvent.Call.newBuilder().setOrganizationId(1).setIdentity("b0").setSdkInstance(index);
     event
         .setCall(
             call.clone()

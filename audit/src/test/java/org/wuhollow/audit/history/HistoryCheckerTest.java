@@ -230,6 +230,7 @@ class HistoryCheckerTest {
     addResult(3, Result.newBuilder().setKind(Kind.UNRESOLVED));
     addRequest("paid", Kind.REJECTED);
 
+    assertFailure("reported as REJECTED, but no transaction took its reference");
     addHolder("paid", ValidityFlag.VALID, 3);
     assertFailure("reported as REJECTED, but applied");
   }

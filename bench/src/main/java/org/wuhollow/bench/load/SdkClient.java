@@ -85,6 +85,7 @@ final class SdkClient implements OrganizationClient {
   void openInstance(int number) throws IOException {
     // The callbacks only add to queues, which costs less than a hand-over to another thread.
     instances.add(new Instance(number, LedgerClient.open(directory, Runnable::run)));
+    var _ = instances.getLast().client.connect();
   }
 
   @Override
