@@ -15,6 +15,10 @@
       <artifactId>wuhollow-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-contract-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>

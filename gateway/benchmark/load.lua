@@ -1,10 +1,16 @@
 -- Arguments: the run's index, the batch size (0 for single requests), and a file of tokens.
 local serial, batch_size, tokens = 0, 0, {}
+local thread_count = 0
+
+function setup(thread)
+  thread:set("thread_index", thread_count)
+  thread_count = thread_count + 1
+end
 
 function init(arguments)
-  serial, batch_size = arguments[1] * 100000000, tonumber(arguments[2])
+  serial, batch_size = arguments[1] * 100000000 + thread_index * 10000000, tonumber(arguments[2])
   for token in io.lines(arguments[3]) do tokens[#tokens + 1] = token end
-  math.randomseed(os.time())
+  math.randomseed(os.time() + serial)
   wrk.headers["Content-Type"] = "application/json"
 end
 

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createGatewayClient, expectSuccess } from "./gateways.js";
+import { createGatewayClient, expectSuccess, gateways, sendBatch } from "./gateways.js";
 
 const client = createGatewayClient("shipper1");
 
@@ -40,6 +40,7 @@ test("a repeated request is applied once, and its key fits no other request", as
   const params = { path: { id: first.transaction_id } };
   const transaction = await expectSuccess(client.GET("/v1/transactions/{id}", { params }));
   assert.equal(transaction.content?.changes[0]?.amount, "9007199254740993");
+  assert.equal(transaction.content?.changes[0]?.value?.delta, amount);
   const status = await expectSuccess(client.GET("/v1/transactions/{id}/status", { params }));
   assert.deepEqual(status, {
     state: "decided",
@@ -111,4 +112,54 @@ test("the gateway refuses what the types refuse", async () => {
   // @ts-expect-error: amount is a string.
   const numeric = await client.POST(path, { body: { bank: "bank1", account: "main", amount: 1 } });
   assert.equal(numeric.error?.code, "invalid_request");
+});
+
+test("a rejection and a cancellation are final, and a cancellation yields to a commit", async () => {
+  const body = { owner: "shipper1", account: "final" };
+  const depositCash = (key?: string) =>
+    client.POST("/v1/contracts/grain/transactions/deposit_cash", {
+      params: { header: { "Idempotency-Key": key } },
+      body: { ...body, amount: "1" },
+    });
+  const cancelKey = async (key: string) =>
+    (await expectSuccess(client.POST("/v1/references/cancel", { params: { query: { key } } })))
+      .outcome;
+  const findKey = (key: string) => client.GET("/v1/references", { params: { query: { key } } });
+
+  assert.equal((await depositCash("rejected")).error?.code, "rejected");
+  assert.equal((await findKey("cancelled")).error?.code, "not_found");
+  assert.equal(await cancelKey("cancelled"), "cancelled");
+  await expectSuccess(client.POST("/v1/contracts/grain/transactions/open_account", { body }));
+  for (const key of ["rejected", "cancelled"]) {
+    for (const { error } of [await depositCash(key), await findKey(key)]) {
+      assert.deepEqual([error?.status, error?.code, error?.settled], [422, key, true]);
+    }
+    assert.equal(await cancelKey(key), key);
+  }
+  const { idempotency_key, transaction_id } = await expectSuccess(depositCash());
+  assert.equal(await cancelKey(idempotency_key), "committed");
+  assert.equal((await expectSuccess(depositCash(idempotency_key))).transaction_id, transaction_id);
+});
+
+test("the items of a batch have their own tokens and outcomes", async () => {
+  const opening = {
+    contract: "grain",
+    transaction: "open_account",
+    arguments: { owner: "trader1", account: "batch" },
+    idempotency_key: "batch-1",
+  };
+  const query = { contract: "identity", query: "list_identities" };
+  const results = await sendBatch("bank1", [
+    opening,
+    opening,
+    { ...opening, token: gateways.auditor.token },
+    { ...query, token: gateways.auditor.token },
+    { ...query, token: gateways.trader1.token },
+    { ...opening, idempotency_key: "" },
+    { contract: "grain", transaction: "unknown" },
+  ]);
+  assert.deepEqual(
+    results.map(({ status }) => status),
+    [200, 200, 403, 200, 401, 400, 400],
+  );
 });

@@ -1,106 +1,41 @@
 import assert from "node:assert/strict";
-import { after, afterEach, test } from "node:test";
-import { chromium, type Page } from "playwright-core";
-import { createGatewayClient, expectSuccess, gateways, type UserName } from "./gateways.js";
+import { readFile } from "node:fs/promises";
+import { test } from "node:test";
+import {
+  applyFilters,
+  clickButton,
+  confirmForm,
+  findRow,
+  openPage,
+  reviewForm,
+  runAction,
+  runOperation,
+  saveScreenshot,
+  searchFor,
+  signalNodes,
+  signIn,
+  submitForm,
+  VIEWPORT,
+  waitForText,
+} from "./browser.js";
+import {
+  createGatewayClient,
+  expectSuccess,
+  submitBatch,
+  synchronizeGateways,
+} from "./gateways.js";
 
 // The tests are the steps of one working day, and run in order.
 
-const VIEWPORT = { width: 1360, height: 820 };
-const TIMEOUT_MS = 90_000;
 const MARKUP = '<img src="x" onerror="alert(1)"> & <b>Sons</b>';
-const browser = await chromium.launch({
-  executablePath: process.env.WUHOLLOW_CHROMIUM,
-  args: ["--disable-gpu", "--disable-quic"],
-});
-const browserErrors: string[] = [];
-after(() => browser.close());
-afterEach(() => assert.deepEqual(browserErrors.splice(0), []));
-
-async function signIn(name: UserName, token = gateways[name].token) {
-  const page = await browser.newPage({ viewport: VIEWPORT });
-  page.setDefaultTimeout(TIMEOUT_MS);
-  page.on("pageerror", (error) => browserErrors.push(error.message));
-  page.on("console", (message) => {
-    // Chromium also logs every response with an error status. Policy violations remain.
-    if (message.type() === "error" && !message.text().startsWith("Failed to load resource")) {
-      browserErrors.push(message.text());
-    }
-  });
-  const response = await page.goto(gateways[name].url);
-  assert.match(response?.headers()["content-security-policy"] ?? "", /^default-src 'none'/);
-  await page.getByLabel("Token").fill(token);
-  await clickButton(page, "Sign in");
-  return page;
-}
-
-function clickButton(page: Page, name: string, rowText?: string) {
-  const scope = rowText ? page.getByRole("row").filter({ hasText: rowText }) : page;
-  return scope.getByRole("button", { name, exact: true }).click();
-}
-
-/** The page's gateway first catches up with the other members' commits. */
-async function openPage(page: Page, label: string) {
-  const heights = await Promise.all(
-    Object.values(gateways).map((gateway) => fetchHeight(gateway, "0")),
-  );
-  const gateway = Object.values(gateways).find(({ url }) => page.url().startsWith(url));
-  assert.ok(gateway);
-  await fetchHeight(gateway, String(Math.max(...heights)));
-  await page.getByRole("navigation").getByRole("link", { name: label }).click();
-  await page.getByRole("heading", { level: 1, name: label }).waitFor();
-}
-
-async function fetchHeight({ url, token }: { url: string; token: string }, minHeight: string) {
-  const response = await fetch(`${url}/v1/contracts/identity/queries/list_identities`, {
-    headers: { Authorization: `Bearer ${token}`, "Min-Height": minHeight, "Timeout-Seconds": "90" },
-  });
-  return Number((await response.json()).height);
-}
-
-async function fillFields(page: Page, selector: string, values: Record<string, string>) {
-  for (const [name, value] of Object.entries(values)) {
-    const control = page.locator(`${selector} [name=${name}]`);
-    const isSelect = await control.evaluate((element) => element.tagName === "SELECT");
-    await (isSelect ? control.selectOption(value) : control.fill(value));
-  }
-}
-
-async function submitForm(page: Page, values: Record<string, string> = {}) {
-  await fillFields(page, "dialog", values);
-  await clickButton(page, "Submit");
-  await page.locator("body:not(:has(dialog)) .confirmation, dialog .alert").waitFor();
-  assert.deepEqual(await page.locator("dialog .alert").allTextContents(), []);
-  await page.locator("h1").waitFor();
-}
-
-async function runOperation(page: Page, summary: string, values: Record<string, string>) {
-  await openPage(page, "Operations");
-  await clickButton(page, summary);
-  await submitForm(page, values);
-}
-
-async function applyFilters(page: Page, values: Record<string, string>) {
-  await fillFields(page, ".filters", values);
-  await clickButton(page, "Apply");
-}
-
-function waitForText(page: Page, text: string) {
-  return page.getByRole("main").getByText(text).first().waitFor();
-}
-
-async function searchFor(page: Page, text: string) {
-  await page.getByLabel("Search").fill(text);
-  await page.keyboard.press("Enter");
-}
-
-async function saveScreenshot(page: Page, name: string) {
-  await page.screenshot({ path: `target/screenshots/${name}.png`, fullPage: true });
-}
-
+const DEADLINE = "2099-06-01T12:00";
 const clerk = await signIn("warehouse1");
 const trader = await signIn("trader1");
+const buyer = await signIn("trader2");
+const shipper = await signIn("shipper1");
+/** The buyer banks with bank1, and the trader with bank2. */
 const banker = await signIn("bank1");
-const buyer = await signIn("shipper1");
+const lender = await signIn("bank2");
 const auditor = await signIn("auditor");
 
 test("a wrong token is refused", async () => {
@@ -110,180 +45,411 @@ test("a wrong token is refused", async () => {
   await page.close();
 });
 
-test("a clerk issues receipts, and entered text stays text", async () => {
-  await openPage(clerk, "Stock");
-  await clickButton(clerk, "Register a site");
-  await submitForm(clerk, { site: "ames", location: MARKUP, license: "IA-1042" });
-  for (const serial of ["1", "2", "3", "4"]) {
+test("a clerk sees the net weight before issuing a receipt, and entered text stays text", async () => {
+  await runAction(clerk, ["Stock", "Register a site"], {
+    site: "ames",
+    location: MARKUP,
+    license: "IA-1042",
+  });
+  for (const serial of ["1", "2", "3", "4", "5", "6", "7"]) {
     await clickButton(clerk, "Issue a receipt", "IA-1042");
-    await fillFields(clerk, "dialog", {
+    const values = {
       ticket: `T${serial}`,
       serial,
       owner: "trader1",
       commodity: "corn",
       grade: "2",
-      gross: "80000",
-      tare: "26480",
-      moisture: "18.5",
+      gross: "80,000",
+      tare: "26,480",
       memo: MARKUP,
-    });
+    };
+    assert.match(await reviewForm(clerk, values), /no moisture given.*net 53,520 lb/);
+    assert.match(await reviewForm(clerk, { moisture: "18,5" }), /Not submitted.*moisture/);
+    assert.match(await reviewForm(clerk, { moisture: "0.18" }), /Not submitted.*moisture/);
+    assert.match(await reviewForm(clerk, { moisture: "18.5%" }), /50,897\.520 lb \(908\.88 bu\)/);
     await saveScreenshot(clerk, "form");
-    await submitForm(clerk);
+    await confirmForm(clerk);
   }
-  await waitForText(clerk, "203,590.080");
+  await waitForText(clerk, "356,282.640");
   await waitForText(clerk, MARKUP);
   assert.equal(await clerk.locator("main img, main b").count(), 0);
-  await saveScreenshot(clerk, "stock");
 });
 
-test("a trader sells a receipt, after the buyer's first attempt lacks funds", async () => {
-  for (const owner of ["trader1", "shipper1", "bank1"]) {
-    await runOperation(banker, "Open an account", { owner, account: "main" });
+test("a sale settles across banks after a lack of funds, and leaves the seller's open page", async () => {
+  for (const [page, owners] of [
+    [banker, ["trader2", "bank1"]],
+    [lender, ["trader1", "bank1", "bank2"]],
+  ] as const) {
+    for (const owner of owners) {
+      await runOperation(page, "Open an account", { owner, account: "main" });
+    }
   }
+  await runOperation(banker, "Open an account", { owner: "bank1", account: "clearing" });
   await saveScreenshot(banker, "operations");
+  for (const owner of ["bank1", "bank2"]) {
+    await runOperation(lender, "Deposit cash", { owner, account: "main", amount: "50,000" });
+  }
+  await runAction(banker, ["Accounts", "Pay sellers at another bank"], {
+    bank: "bank2",
+    account: "main",
+    bank_account: "clearing",
+    limit: "10,000",
+  });
+  await saveScreenshot(banker, "accounts");
   await openPage(trader, "Holdings");
   await clickButton(trader, "Offer", "warehouse1/1");
-  await submitForm(trader, { buyer: "shipper1", bank: "bank1", account: "main", price: "4064.97" });
-  await saveScreenshot(trader, "holdings");
+  await clickButton(trader, "main of trader1 at bank2: 0.00 USD");
+  assert.match(
+    await submitForm(trader, { buyer: "trader2", price_per_bushel: "4.4725" }),
+    /offered for 4,064\.98 USD to trader2/,
+  );
   await openPage(buyer, "Offers");
   await saveScreenshot(buyer, "offers");
-  await clickButton(buyer, "Buy", "4,064.97 USD");
-  await fillFields(buyer, "dialog", { account: "main" });
-  await clickButton(buyer, "Submit");
-  assert.match(await buyer.getByRole("alert").innerText(), /insufficient funds/);
+  await clickButton(buyer, "Buy", "4,064.98 USD");
+  await clickButton(buyer, "main of trader2 at bank1: 0.00 USD");
+  assert.match(await reviewForm(buyer), /insufficient funds/);
   await runOperation(banker, "Deposit cash", {
-    owner: "shipper1",
+    owner: "trader2",
     account: "main",
-    amount: "9000",
+    amount: "12,000.50",
   });
-  await fetchHeight(gateways.shipper1, String(await fetchHeight(gateways.bank1, "0")));
-  await submitForm(buyer);
+  await banker.locator(".confirmation a").click();
+  await waitForText(banker, "trader2 receives 12,000.50 USD in account main at bank1");
+  await synchronizeGateways();
+  assert.match(await reviewForm(buyer), /trader2 pays 4,064\.98 USD from account main at bank1/);
+  await saveScreenshot(buyer, "purchase");
+  await confirmForm(buyer);
   await waitForText(buyer, "There are no open offers.");
+  await findRow(trader, "warehouse1/1").waitFor({ state: "detached" });
   await openPage(trader, "Accounts");
-  await applyFilters(trader, { bank: "bank1" });
-  await waitForText(trader, "4,064.97 USD");
+  await waitForText(trader, "4,064.98 USD", "bank2");
 });
 
-test("submitting again after a lost answer applies a form once", async () => {
-  await openPage(banker, "Accounts");
-  await clickButton(banker, "Deposit cash", "main");
-  await fillFields(banker, "dialog", { amount: "50000" });
-  await banker.route(
-    "**/deposit_cash",
-    async (route) => {
-      await route.fetch();
-      await route.abort();
-    },
-    { times: 1 },
-  );
-  await clickButton(banker, "Submit");
-  assert.match(await banker.getByRole("alert").innerText(), /not known yet/);
-  await submitForm(banker);
-  await waitForText(banker, "50,000.00 USD");
+const submissions = banker.getByRole("region", { name: "Earlier submissions" });
+
+async function reviewDeposit(amount: string) {
+  await clickButton(banker, "Deposit cash");
+  return reviewForm(banker, { owner: "bank1", account: "main", amount });
+}
+
+async function fetchBankBalance() {
+  const query = { bank: "bank1", owner: "bank1", account: "main" };
+  const path = "/v1/contracts/grain/queries/get_account";
+  return (await expectSuccess(createGatewayClient("bank1").GET(path, { params: { query } }))).result
+    .balance;
+}
+
+test("a deposit without orderers survives Escape, Close and a reload, and applies once", async () => {
+  await openPage(banker, "Operations");
+  const exits = [
+    () => banker.keyboard.press("Escape"),
+    () => clickButton(banker, "Close"),
+    () => banker.reload(),
+  ];
+  for (const [index, leaveForm] of exits.entries()) {
+    await reviewDeposit("1,000");
+    assert.equal(await banker.locator(".confirmation").count(), 0);
+    signalNodes(/orderer/, "SIGSTOP");
+    try {
+      await clickButton(banker, "Submit");
+      await leaveForm();
+      await submissions.getByText("unsettled").waitFor();
+      await saveScreenshot(banker, "unsettled");
+    } finally {
+      signalNodes(/orderer/, "SIGCONT");
+    }
+    if (index > 0) {
+      await submissions.getByText("Committed in block").waitFor();
+    }
+    assert.match(await reviewDeposit("1000.00"), /submitted this before/);
+    await confirmForm(banker);
+    await submissions.waitFor({ state: "hidden" });
+    assert.equal(await fetchBankBalance(), `${index + 1}000.00`);
+  }
 });
 
-test("a bank officer opens a requested loan and refuses documents", async () => {
-  const common = { bank: "bank1", account: "main" };
-  await runOperation(trader, "Request a loan", {
-    ...common,
-    loan: "L1",
-    receipts: "warehouse1/2",
-    principal: "3000",
-    maturity: "2099-06-01T12:00",
+test("a lost answer is settled under the same key, and a lost request can be cancelled", async () => {
+  await reviewDeposit("500");
+  await banker.route("**/transactions/deposit_cash", async (route) => {
+    await route.fetch();
+    await route.abort();
   });
-  await openPage(banker, "Loans");
-  await clickButton(banker, "Open", "L1");
-  await submitForm(banker, { bank_account: "main" });
-  await saveScreenshot(banker, "loans");
-  await openPage(banker, "Collateral");
-  await waitForText(banker, "warehouse1/2");
+  await clickButton(banker, "Submit");
+  await banker.getByRole("dialog").getByText("not known yet").waitFor();
+  await banker.unrouteAll({ behavior: "wait" });
+  await banker.locator(".confirmation").waitFor();
 
+  await reviewDeposit("7");
+  await banker.route("**/transactions/deposit_cash", (route) => route.abort());
+  await clickButton(banker, "Submit");
+  await clickButton(banker, "Close");
+  await clickButton(banker, "Cancel submission");
+  await submissions.getByText("Not applied").waitFor();
+  await banker.unrouteAll({ behavior: "wait" });
+  assert.equal(await fetchBankBalance(), "3500.00");
+  assert.doesNotMatch(await reviewDeposit("7"), /submitted this before/);
+  await confirmForm(banker);
+  assert.equal(await fetchBankBalance(), "3507.00");
+  await clickButton(banker, "Dismiss");
+});
+
+test("a form takes a new key after a recorded rejection", async () => {
+  await clickButton(banker, "Withdraw cash");
+  await reviewForm(banker, { bank: "bank1", account: "main", amount: "3507" });
+  await submitBatch("bank1", "withdraw_cash", [{ bank: "bank1", account: "main", amount: "7" }]);
+  await clickButton(banker, "Submit");
+  assert.match(await banker.getByRole("alert").innerText(), /Not applied: insufficient funds/);
+  assert.equal(await banker.locator(".confirmation").count(), 0);
+  await submitBatch("bank1", "deposit_cash", [{ owner: "bank1", account: "main", amount: "7" }]);
+  await submitForm(banker);
+  assert.equal(await fetchBankBalance(), "0.00");
+});
+
+test("a split by 25,500 makes one receipt of that weight, which its parent links to", async () => {
+  await searchFor(trader, "T5");
+  await clickButton(trader, "Split");
+  const preview = await submitForm(trader, { quantities: "25,500" });
+  assert.match(preview, /25,500 lb/);
+  assert.match(preview, /25,397\.520 lb/);
+  assert.equal(
+    await trader.locator(".card", { hasText: "Replaced by" }).getByRole("link").count(),
+    2,
+  );
+  await waitForText(trader, "Last holder");
+  await saveScreenshot(trader, "successors");
+  await searchFor(trader, "6");
+  await waitForText(trader, "warehouse1/6");
+  await waitForText(trader, "Block 6");
+  await saveScreenshot(trader, "search");
+});
+
+test("a loan on selected receipts is partly repaid, and its collateral is changed", async () => {
+  await openPage(trader, "Holdings");
+  await trader.getByLabel("Select warehouse1/2", { exact: true }).check();
+  await trader.getByLabel("Select warehouse1/3", { exact: true }).check();
+  await clickButton(trader, "Borrow against selected");
+  await submitForm(trader, {
+    bank: "bank2",
+    account: "main",
+    loan: "L1",
+    principal: "3,000",
+    maturity: DEADLINE,
+  });
+  assert.match(
+    await runAction(lender, ["Loans", "Open", "L1"], { bank_account: "main" }),
+    /bank2 pays 3,000\.00 USD/,
+  );
+  await runAction(trader, ["Loans", "Repay", "L1"], { amount: "1,250" });
+  await waitForText(trader, "1,750.00 USD", "L1");
+  await runAction(trader, ["Loans", "Change collateral", "L1"], { receipts: "warehouse1/2" });
+  await saveScreenshot(trader, "loans");
+  await runAction(lender, ["Loans", "Approve change", "L1"]);
+  for (const page of [lender, trader]) {
+    await openPage(page, "Collateral");
+    assert.deepEqual(await page.locator("main td a").allTextContents(), ["warehouse1/2"]);
+  }
+  await openPage(lender, "Loans");
+  await applyFilters(lender, { status: "repaid" });
+  await waitForText(lender, "No loans or requests match.");
+});
+
+test("a bank officer sees who pays for documents, and refuses them", async () => {
+  await runOperation(banker, "Open an account", { owner: "trader1", account: "export" });
+  await runOperation(banker, "Deposit cash", { owner: "bank1", account: "main", amount: "5000" });
   await runOperation(buyer, "Request a letter of credit", {
-    ...common,
+    bank: "bank1",
+    account: "main",
     credit: "C1",
     beneficiary: "trader1",
     amount: "4100",
-    commodity: "wheat",
-    quantity: "900bu",
-    expires: "2099-06-01T12:00",
+    commodity: "corn",
+    quantity: "900 bu",
+    tolerance: "5%",
+    expires: DEADLINE,
   });
-  await openPage(banker, "Letters of credit");
-  await clickButton(banker, "Open", "C1");
-  await submitForm(banker);
-  await runOperation(trader, "Present documents", {
-    ...common,
-    credit: "C1",
+  await runAction(banker, ["Letters of credit", "Open", "C1"]);
+  await runAction(trader, ["Letters of credit", "Present", "C1"], {
+    account: "export",
     warehouse: "warehouse1",
     serial: "3",
   });
-  await openPage(banker, "Collateral");
-  await saveScreenshot(banker, "collateral");
   await openPage(banker, "Letters of credit");
   await clickButton(banker, "Decide", "C1");
+  assert.match(
+    await reviewForm(banker, { decision: "honor" }),
+    /trader2 pays 4,100\.00 USD.*held by trader2/s,
+  );
+  await banker.getByLabel("Who pays").selectOption("The bank");
+  assert.match(
+    await reviewForm(banker, { bank_account: "main" }),
+    /bank1 pays 4,100\.00 USD.*held by bank1/s,
+  );
+  await saveScreenshot(banker, "decide");
+  await banker.getByLabel("Who pays").selectOption("The applicant");
   await submitForm(banker, { decision: "refuse", discrepancies: "No invoice" });
   await waitForText(banker, "No invoice");
   await saveScreenshot(banker, "credits");
 });
 
-test("an auditor traces a delivered receipt to its lots", async () => {
-  await runOperation(buyer, "Register a site", { site: "gulf", location: "Gulf", license: "LA-7" });
-  await runOperation(trader, "Merge receipts", {
+test("expired offers and credits and overdue loans are not shown as open", async () => {
+  await runOperation(trader, "Offer for sale", {
     warehouse: "warehouse1",
-    serials: "3,4",
-    new_serial: "100000000001",
+    serial: "7",
+    buyer: "trader2",
+    bank: "bank2",
+    account: "main",
+    price: "1",
+    expires: DEADLINE,
   });
+  const page = await signIn("trader1");
+  await page.clock.setSystemTime("2099-06-02T00:00Z");
+  await openPage(page, "Holdings");
+  await waitForText(page, "The offer has expired");
+  assert.equal(await page.getByText("offered").count(), 0);
+  await openPage(page, "Loans");
+  await waitForText(page, "overdue", "L1");
+  await openPage(page, "Letters of credit");
+  await waitForText(page, "expired", "C1");
+  await page.close();
+});
+
+test("a receipt and a deposit are corrected with their owner's approval", async () => {
+  await searchFor(clerk, "warehouse1/6");
+  await clickButton(clerk, "Correct");
+  await submitForm(clerk, {
+    correction: "V1",
+    reason: "Wrong tare",
+    new_serial: "8",
+    quantity: "50,000",
+  });
+  await runAction(lender, ["Accounts", "Reverse a deposit", "trader1"], {
+    reversal: "X1",
+    amount: "14.98",
+    reason: "Wrong owner",
+  });
+  await openPage(trader, "Corrections");
+  await saveScreenshot(trader, "corrections");
+  assert.match(await runAction(trader, ["Corrections", "Approve", "V1"]), /voided.*50,000 lb/s);
+  assert.match(
+    await runAction(trader, ["Corrections", "Approve", "X1"]),
+    /trader1 pays 14\.98 USD/,
+  );
+  await searchFor(trader, "warehouse1/6");
+  await waitForText(trader, "Approve correction");
+  await waitForText(trader, "warehouse1/8");
+});
+
+test("an auditor traces a delivered receipt to its lots", async () => {
+  await runOperation(clerk, "Register a site", { site: "gulf", location: "Gulf", license: "LA-7" });
+  await openPage(trader, "Holdings");
+  await trader.getByLabel("Select warehouse1/3", { exact: true }).check();
+  await trader.getByLabel("Select warehouse1/4", { exact: true }).check();
+  await clickButton(trader, "Merge selected");
+  await submitForm(trader, { new_serial: "100000000001" });
   await runOperation(trader, "Ship a lot", {
     warehouse: "warehouse1",
     serial: "100000000001",
     shipper: "shipper1",
-    shipment: "B1",
-    destination: "shipper1",
+    shipment: "B1-barge-with-a-long-name",
+    destination: "warehouse1",
     destination_site: "gulf",
   });
-  await openPage(buyer, "Shipments");
-  await clickButton(buyer, "Deliver", "B1");
-  await submitForm(buyer, { ticket: "G1", serial: "1", gross: "101700", memo: MARKUP });
-  await waitForText(buyer, "95.040 lb");
+  await runAction(shipper, ["Shipments", "Accept", "B1"]);
+  await runAction(trader, ["Shipments", "Accept outturn", "B1"], { quantity: "100,000" });
+  await runAction(clerk, ["Shipments", "Deliver", "B1"], {
+    ticket: "G1",
+    serial: "4321",
+    gross: "100,000",
+    memo: MARKUP,
+  });
+  await waitForText(clerk, "1,795.040 lb");
+  await saveScreenshot(clerk, "shipments");
 
   await openPage(auditor, "Operations");
   await waitForText(auditor, "This token allows no operations.");
-  await searchFor(auditor, "shipper1/1");
+  await searchFor(auditor, "4321");
   await waitForText(auditor, MARKUP);
   assert.equal(await auditor.locator(".provenance .node").count(), 8);
   assert.equal(await auditor.locator(".provenance .edge").count(), 7);
+  const labels = await auditor.locator(".provenance .line-1").allTextContents();
+  assert.ok(labels.includes("shipper1/B1-barge-with-a-long-name"), String(labels));
   const subject = await auditor.locator(".provenance .subject").boundingBox();
   assert.ok(subject && subject.x + subject.width < VIEWPORT.width, "the receipt itself is visible");
   await saveScreenshot(auditor, "receipt");
   await auditor.locator(".provenance .receipt", { hasText: "warehouse1/3" }).click();
   await waitForText(auditor, "Present documents");
-  await saveScreenshot(auditor, "history");
+});
+
+test("a shortfall shows in the daily position, the holdings and the collateral", async () => {
+  await runOperation(clerk, "Adjust the stock", {
+    site: "ames",
+    commodity: "corn",
+    measured: "250,000",
+    reason: "Fire",
+  });
+  for (const [page, label] of [
+    [clerk, "Stock"],
+    [trader, "Holdings"],
+    [lender, "Collateral"],
+  ] as const) {
+    await openPage(page, label);
+    await waitForText(page, "3,590.080");
+    await saveScreenshot(page, label.toLowerCase());
+  }
+});
+
+test("5,000 receipts are totalled, sorted and exported", async () => {
+  const goods = { site: "gulf", owner: "trader2", commodity: "wheat", grade: "1" };
+  for (let start = 0; start < 5_000; start += 250) {
+    const numbers = Array.from({ length: 250 }, (_, index) => start + index + 1);
+    const calls = numbers.map((number) => ({
+      ...goods,
+      ticket: `W${number}`,
+      serial: `${10_000 + number}`,
+      gross: `${number}bu`,
+    }));
+    const results = await submitBatch("warehouse1", "issue_receipt", calls);
+    assert.deepEqual(
+      results.filter(({ status }) => status !== 200),
+      [],
+    );
+  }
+  await openPage(buyer, "Holdings");
+  await waitForText(buyer, "12,502,500.00 bu");
+  await waitForText(buyer, "5,000 titles");
+  await clickButton(buyer, "Bushels");
+  await clickButton(buyer, "Bushels");
+  assert.match(await buyer.locator("main tbody tr").first().innerText(), /warehouse1\/15000/);
+  await saveScreenshot(buyer, "large-holdings");
+  const [download] = await Promise.all([
+    buyer.waitForEvent("download"),
+    clickButton(buyer, "Export CSV"),
+  ]);
+  const lines = (await readFile(await download.path(), "utf8")).split("\r\n");
+  assert.equal(lines.filter((line) => line.includes(",wheat,")).length, 5_000);
 });
 
 /** Races withdrawals that the account cannot all pay, until a block holds an invalid one. */
 async function commitInvalidTransaction() {
   const client = createGatewayClient("bank1");
   const account = { owner: "bank1", account: "race" };
-  await expectSuccess(
-    client.POST("/v1/contracts/grain/transactions/open_account", { body: account }),
-  );
+  await submitBatch("bank1", "open_account", [account]);
   for (let attempt = 0; attempt < 50; attempt++) {
-    await expectSuccess(
-      client.POST("/v1/contracts/grain/transactions/deposit_cash", {
-        body: { ...account, amount: "2" },
-      }),
+    await submitBatch("bank1", "deposit_cash", [{ ...account, amount: "2" }]);
+    const results = await submitBatch(
+      "bank1",
+      "withdraw_cash",
+      Array(8).fill({ bank: "bank1", account: "race", amount: "1" }),
     );
-    const body = { bank: "bank1", account: "race", amount: "1" };
-    await Promise.all(
-      Array.from({ length: 8 }, () =>
-        client.POST("/v1/contracts/grain/transactions/withdraw_cash", { body }),
-      ),
-    );
-    const { blocks } = await expectSuccess(
-      client.GET("/v1/blocks", { params: { query: { limit: 8 } } }),
-    );
-    const block = blocks.find((candidate) => candidate.invalid_count > 0);
-    if (block) {
-      return block.height;
+    for (const {
+      body: { height = "1" },
+    } of results) {
+      const block = await expectSuccess(
+        client.GET("/v1/blocks/{height}", { params: { path: { height } } }),
+      );
+      if (block.transactions.some(({ flag }) => flag === "DELTA_OUT_OF_BOUNDS")) {
+        return height;
+      }
     }
   }
   assert.fail("no withdrawal became invalid");
@@ -297,12 +463,30 @@ test("an auditor sees the network's health and why a transaction is invalid", as
   await auditor.locator(".headline", { hasText: /\d tx\/s/ }).waitFor();
   await saveScreenshot(auditor, "network");
   await openPage(auditor, "Blocks");
-  await saveScreenshot(auditor, "blocks");
   await auditor.getByRole("link", { name: height, exact: true }).click();
-  const row = auditor.getByRole("row").filter({ hasText: "DELTA_OUT_OF_BOUNDS" }).first();
-  assert.match(await row.innerText(), /account\/\d+\/\d+\/USD\/race/);
+  const row = findRow(auditor, "DELTA_OUT_OF_BOUNDS").first();
+  assert.match(await row.innerText(), /insufficient funds in account bank1\/bank1\/USD\/race/);
   await saveScreenshot(auditor, "block");
   await row.getByRole("link").click();
   await waitForText(auditor, "Changes that were not applied");
   await saveScreenshot(auditor, "transaction");
+});
+
+test("an outage neither prevents signing in nor signs anyone out", async () => {
+  await openPage(buyer, "Network");
+  signalNodes(/^trader2-peer/, "SIGKILL");
+  await buyer.reload();
+  await waitForText(buyer, "you can neither read nor submit");
+  const page = await signIn("unused");
+  await page.getByText("you can neither read nor submit").waitFor({ timeout: 20_000 });
+
+  await buyer.route("**/v1/**", (route) => route.abort());
+  await buyer.reload();
+  await buyer.getByText("The gateway did not answer.").waitFor();
+  await buyer.unrouteAll({ behavior: "wait" });
+  await clickButton(buyer, "Try again");
+  signalNodes(/^(?!trader2).*-peer/, "SIGKILL");
+  await waitForText(buyer, "No peer is ready.");
+  assert.match(await buyer.locator(".tiles").innerText(), /Halted.*Height\s+[1-9]/s);
+  await saveScreenshot(buyer, "outage");
 });

@@ -2,13 +2,21 @@ import { encodeQuery } from "./dom.js";
 
 // Session storage ends with the tab, and is never sent without being asked for, as a cookie is.
 const TOKEN_KEY = "wuhollow-token";
+const POST_TIMEOUT_MS = 30_000;
+const MAX_EXACT_DIGIT_COUNT = 15;
 
 export class ApiError extends Error {
-  /** @param {Pick<Schemas["Problem"], "code" | "detail">} problem */
+  /** @param {Pick<Schemas["Problem"], "code" | "detail" | "settled">} problem */
   constructor(problem) {
     super(problem.detail);
     this.code = problem.code;
+    this.isSettled = problem.settled ?? false;
   }
+}
+
+/** @param {unknown} error */
+export function isAccessDenied(error) {
+  return error instanceof ApiError && ["unauthenticated", "forbidden"].includes(error.code);
 }
 
 export function hasToken() {
@@ -32,21 +40,32 @@ export function deleteToken() {
  * @returns {Promise<Result>}
  */
 export function fetchJson(path, query = {}, signal) {
-  return sendRequest(`${path}?${encodeQuery(query)}`, { signal }, {});
+  return sendRequest(`${path}?${encodeQuery(query)}`, { signal }, { "Timeout-Seconds": "15" });
 }
 
 /**
+ * @template Result
  * @param {string} path
  * @param {TextValues} values
- * @param {string} idempotencyKey
- * @returns {Promise<Schemas["Commit"]>}
+ * @param {Record<string, string>} headers
+ * @returns {Promise<Result>}
  */
-export function submitTransaction(path, values, idempotencyKey) {
+export function postJson(path, values, headers) {
   return sendRequest(
     path,
-    { method: "POST", body: JSON.stringify(values) },
-    { "Content-Type": "application/json", "Idempotency-Key": idempotencyKey },
+    { method: "POST", body: JSON.stringify(values), signal: AbortSignal.timeout(POST_TIMEOUT_MS) },
+    { "Content-Type": "application/json", ...headers },
   );
+}
+
+/**
+ * Keeps the text of a contract's number that a double would change.
+ * @param {string} _name @param {unknown} value @param {{source: string}} [context]
+ */
+function keepExactNumber(_name, value, context) {
+  return typeof value === "number" && context && context.source.length > MAX_EXACT_DIGIT_COUNT
+    ? context.source
+    : value;
 }
 
 /** @param {string} url @param {RequestInit} options @param {Record<string, string>} headers */
@@ -58,7 +77,7 @@ async function sendRequest(url, options, headers) {
       ...options,
       headers: { ...headers, Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     });
-    body = await response.json();
+    body = JSON.parse(await response.text(), keepExactNumber);
   } catch {
     throw new ApiError({ code: "unresolved", detail: "The gateway did not answer." });
   }

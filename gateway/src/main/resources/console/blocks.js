@@ -1,4 +1,5 @@
 import { fetchJson } from "./api.js";
+import { describeChanges } from "./changes.js";
 import { createElement, createLink } from "./dom.js";
 import { formatLabel, formatNumber, formatTime, truncateText } from "./format.js";
 import {
@@ -9,7 +10,6 @@ import {
   createHeader,
   createPagedTable,
   createReceiptLink,
-  createTable,
 } from "./widgets.js";
 
 /** @type {import("./widgets.js").Column<Schemas["Block"]>[]} */
@@ -170,14 +170,7 @@ export async function renderTransaction(context) {
       createCard("Arguments", createDetails(Object.entries(content.arguments))),
       createCard(
         flag === "VALID" ? "Changes" : "Changes that were not applied",
-        createTable(
-          [
-            ["Key", (change) => createCode(change.key)],
-            ["Change", (change) => change.kind],
-            ["Amount", (change) => change.amount && formatNumber(change.amount), "number"],
-          ],
-          content.changes,
-        ),
+        describeChanges(content.changes),
       ),
     ),
   ];

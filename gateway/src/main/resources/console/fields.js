@@ -34,7 +34,7 @@ export function readFields(form) {
   const values = {};
   for (const control of form.elements) {
     const isField = control instanceof HTMLInputElement || control instanceof HTMLSelectElement;
-    if (isField && control.value.trim() !== "") {
+    if (isField && control.name && !control.disabled && control.value.trim() !== "") {
       values[control.name] =
         control.type === "datetime-local"
           ? new Date(control.value).toISOString()

@@ -1,49 +1,84 @@
 import { createElement } from "./dom.js";
-import { formatMoney, formatTime, formatWeight } from "./format.js";
-import { createFilteredList, getFilters, selectMember } from "./lists.js";
-import { createActions, createBadge, createHeader, createReceiptLink } from "./widgets.js";
+import { formatMoney, formatTime, formatWeight, hasPassed } from "./format.js";
+import { createFilteredList, createLoader } from "./lists.js";
+import {
+  createActions,
+  createBadge,
+  createCard,
+  createHeader,
+  createPagedTable,
+  createReceiptLink,
+} from "./widgets.js";
+
+/** @type {import("./widgets.js").Column<Schemas["Correspondent"]>[]} */
+const CORRESPONDENT_COLUMNS = [
+  ["Paying bank", (row) => row.bank],
+  ["Collects in its account", (row) => row.bank_account],
+  ["Pays from", (row) => `${row.account} at ${row.correspondent}`],
+  ["Limit per payment", (row) => formatMoney(row.limit, row.currency), "number"],
+];
 
 /** @param {PageContext} context */
 export async function renderAccounts(context) {
   const { session, operations } = context;
   const filters = {
-    bank: selectMember(session, "bank"),
-    owner: session.organization,
-    currency: "USD",
+    party: session.organization,
+    bank: undefined,
+    owner: undefined,
+    currency: undefined,
   };
-  const { bank, owner } = getFilters(context, filters);
   /** @type {import("./widgets.js").Column<Schemas["Account"]>[]} */
   const columns = [
+    ["Bank", (row) => row.bank],
+    ["Owner", (row) => row.owner],
     ["Account", (row) => row.account],
     ["Balance", (row) => formatMoney(row.balance, row.currency), "number"],
     [
       "",
-      ({ account, currency }) =>
+      ({ bank, owner, account, currency }) =>
         createActions(
           bank === session.organization &&
             operations.createAction("deposit_cash", { owner, account, currency }),
+          bank === session.organization &&
+            operations.createAction(
+              "request_reversal",
+              { owner, account, currency },
+              "Reverse a deposit",
+            ),
           owner === session.organization &&
             operations.createAction("withdraw_cash", { bank, account, currency }),
         ),
     ],
   ];
+  const loadCorrespondents = createLoader(
+    { path: "reports/correspondents", filters: {} },
+    context.signal,
+  );
   return [
     createHeader(
       "Accounts",
-      "An owner's cash at one bank.",
-      operations.createAction("open_account", { owner }),
+      "The accounts that a member owns or keeps, at every bank.",
+      operations.createAction("open_account"),
+      operations.createAction("set_correspondent"),
     ),
     await createFilteredList(
       context,
-      {
-        path: "queries/list_accounts",
-        filters,
-        rowsName: "accounts",
-        cursorNames: ["from_account", "next_account"],
-      },
+      { path: "reports/accounts", filters },
       columns,
-      "The owner has no account at this bank.",
+      "No accounts match.",
     ),
+    ...(session.roles.includes("bank")
+      ? [
+          createCard(
+            "Payments between banks",
+            await createPagedTable(
+              CORRESPONDENT_COLUMNS,
+              loadCorrespondents,
+              "There is no correspondent bank.",
+            ),
+          ),
+        ]
+      : []),
   ];
 }
 
@@ -52,18 +87,36 @@ export async function renderLoans(context) {
   /** @type {import("./widgets.js").Column<Schemas["Loan"]>[]} */
   const columns = [
     ["Loan", (loan) => loan.loan],
+    ["Bank", (loan) => loan.bank],
     ["Borrower", (loan) => loan.borrower],
     ["Principal", (loan) => formatMoney(loan.principal, loan.currency), "number"],
     ["Repayment", (loan) => formatMoney(loan.repayment, loan.currency), "number"],
-    ["Maturity", (loan) => formatTime(loan.maturity)],
+    [
+      "Outstanding",
+      (loan) =>
+        loan.status === "open" && loan.outstanding && formatMoney(loan.outstanding, loan.currency),
+      "number",
+    ],
+    ["Maturity", (loan) => formatTime(loan.maturity), "wrap"],
     [
       "Receipts",
-      (loan) => createElement("div", { class: "stack" }, ...loan.receipts.map(createReceiptLink)),
+      ({ receipts, amendment }) =>
+        createElement(
+          "div",
+          { class: "stack" },
+          ...receipts.map(createReceiptLink),
+          amendment && createElement("small", {}, "Requested instead:"),
+          ...(amendment?.receipts ?? []).map(createReceiptLink),
+        ),
     ],
-    ["Status", (loan) => createBadge(loan.status)],
+    [
+      "Status",
+      (loan) =>
+        createBadge(loan.status === "open" && hasPassed(loan.maturity) ? "overdue" : loan.status),
+    ],
     ["", (loan) => createLoanActions(context, loan)],
   ];
-  const filters = { bank: selectMember(context.session, "bank"), borrower: undefined };
+  const filters = { party: context.session.organization, bank: undefined, status: undefined };
   return [
     createHeader(
       "Loans",
@@ -72,30 +125,49 @@ export async function renderLoans(context) {
     ),
     await createFilteredList(
       context,
-      {
-        path: "queries/list_loans",
-        filters,
-        rowsName: "loans",
-        cursorNames: ["from", "next_from"],
-      },
+      { path: "reports/loans", filters },
       columns,
-      "There are no loans or requests.",
+      "No loans or requests match.",
     ),
   ];
 }
 
 /** @param {PageContext} context @param {Schemas["Loan"]} loan */
-function createLoanActions({ session, operations }, { bank, borrower, loan, status }) {
+function createLoanActions(
+  { session, operations },
+  { bank, borrower, loan, status, receipts, amendment, maturity },
+) {
   const key = { bank, borrower, loan };
   const isBank = bank === session.organization;
   const isBorrower = borrower === session.organization;
   return createActions(
     isBank && status === "requested" && operations.createAction("open_loan", key, "Open"),
-    isBank && status === "open" && operations.createAction("enforce_loan", key, "Enforce"),
+    isBank &&
+      status === "open" &&
+      amendment &&
+      operations.createAction(
+        "approve_collateral_change",
+        { ...key, amendment: amendment.number },
+        "Approve change",
+      ),
+    isBank &&
+      status === "open" &&
+      hasPassed(maturity) &&
+      operations.createAction("enforce_loan", key, "Enforce"),
     isBorrower &&
       status === "requested" &&
       operations.createAction("withdraw_loan_request", key, "Withdraw"),
     isBorrower && status === "open" && operations.createAction("repay_loan", key, "Repay"),
+    isBorrower &&
+      status === "open" &&
+      operations.createAction(
+        "request_collateral_change",
+        {
+          ...key,
+          receipts: receipts.map(({ warehouse, serial }) => `${warehouse}/${serial}`).join(", "),
+        },
+        "Change collateral",
+      ),
   );
 }
 
@@ -104,6 +176,7 @@ export async function renderCredits(context) {
   /** @type {import("./widgets.js").Column<Schemas["Credit"]>[]} */
   const columns = [
     ["Credit", (credit) => credit.credit],
+    ["Bank", (credit) => credit.bank],
     ["Applicant", (credit) => credit.applicant],
     ["Beneficiary", (credit) => credit.beneficiary],
     ["Amount", (credit) => formatMoney(credit.amount, credit.currency), "number"],
@@ -115,10 +188,18 @@ export async function renderCredits(context) {
     ],
     ["Expires", (credit) => formatTime(credit.expires), "wrap"],
     ["Documents", describeDocuments, "wrap"],
-    ["Status", (credit) => createBadge(credit.status)],
+    [
+      "Status",
+      (credit) =>
+        createBadge(
+          ["requested", "open"].includes(credit.status) && hasPassed(credit.expires)
+            ? "expired"
+            : credit.status,
+        ),
+    ],
     ["", (credit) => createCreditActions(context, credit)],
   ];
-  const filters = { bank: selectMember(context.session, "bank"), applicant: undefined };
+  const filters = { party: context.session.organization, bank: undefined, status: undefined };
   return [
     createHeader(
       "Letters of credit",
@@ -127,14 +208,9 @@ export async function renderCredits(context) {
     ),
     await createFilteredList(
       context,
-      {
-        path: "queries/list_credits",
-        filters,
-        rowsName: "credits",
-        cursorNames: ["from", "next_from"],
-      },
+      { path: "reports/credits", filters },
       columns,
-      "There are no letters of credit or requests.",
+      "No letters of credit or requests match.",
     ),
   ];
 }
@@ -157,21 +233,31 @@ function describeDocuments({ presentation, discrepancies }) {
 /** @param {PageContext} context @param {Schemas["Credit"]} credit */
 function createCreditActions(
   { session, operations },
-  { bank, applicant, beneficiary, credit, status, expires },
+  { bank, applicant, beneficiary, credit, status, expires, presentation },
 ) {
   const key = { bank, applicant, beneficiary, credit };
   const isBank = bank === session.organization;
-  const isClosable =
-    status === "honored" || (status === "open" && Date.parse(expires) <= Date.now());
+  const isClosable = status === "honored" || (status === "open" && hasPassed(expires));
   return createActions(
     isBank && status === "requested" && operations.createAction("open_credit", key, "Open"),
-    isBank && status === "presented" && operations.createAction("decide_credit", key, "Decide"),
+    isBank &&
+      status === "presented" &&
+      operations.createAction(
+        "decide_credit",
+        { ...key, presentation: presentation?.number },
+        "Decide",
+      ),
     isBank && isClosable && operations.createAction("close_credit", key, "Close"),
     applicant === session.organization &&
       status === "requested" &&
       operations.createAction("withdraw_credit_request", key, "Withdraw"),
     beneficiary === session.organization &&
       status === "open" &&
+      !hasPassed(expires) &&
       operations.createAction("present_documents", key, "Present"),
+    beneficiary === session.organization &&
+      status === "presented" &&
+      hasPassed(expires) &&
+      operations.createAction("reclaim_documents", key, "Reclaim"),
   );
 }

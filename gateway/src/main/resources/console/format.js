@@ -29,6 +29,17 @@ export function formatTime(time) {
   );
 }
 
+/** The time of an idle ledger's last block is old, so this uses the browser's clock. @param {string} time */
+export function hasPassed(time) {
+  return Date.parse(time) <= Date.now();
+}
+
+/** @param {Schemas["Offer"]} offer */
+export function formatOffer({ price, currency, buyer, bank, account, expires }) {
+  const terms = `${formatMoney(price, currency)} to ${buyer}, payable to account ${account} at ${bank}`;
+  return `${terms}, ${hasPassed(expires) ? "expired" : "until"} ${formatTime(expires)}`;
+}
+
 /** @param {string} name */
 export function formatLabel(name) {
   return name.charAt(0).toUpperCase() + name.slice(1).replaceAll("_", " ");

@@ -42,6 +42,19 @@ export function createLoader({ path, filters, rowsName = "rows", cursorNames }, 
  * @param {string} emptyText
  */
 export async function createFilteredList(context, source, columns, emptyText) {
+  const loadPage = createLoader(
+    { ...source, filters: getFilters(context, source.filters) },
+    context.signal,
+  );
+  return createCard(
+    "",
+    createFilterForm(context, source),
+    await createPagedTable(columns, loadPage, emptyText),
+  );
+}
+
+/** @param {PageContext} context @param {Source} source */
+export function createFilterForm(context, source) {
   const filters = getFilters(context, source.filters);
   const parameters =
     context.operations.openApi.paths[`${GRAIN_PATH}/${source.path}`]?.get?.parameters;
@@ -50,7 +63,7 @@ export async function createFilteredList(context, source, columns, emptyText) {
     const field = {
       name,
       schema: parameter?.schema ?? {},
-      isRequired: parameter?.required ?? false,
+      isRequired: name === "party" || (parameter?.required ?? false),
       value: filters[name],
     };
     return createField(field, context.session, true);
@@ -72,15 +85,7 @@ export async function createFilteredList(context, source, columns, emptyText) {
     }
     location.hash = url;
   });
-  return createCard(
-    "",
-    form,
-    await createPagedTable(
-      columns,
-      createLoader({ ...source, filters }, context.signal),
-      emptyText,
-    ),
-  );
+  return form;
 }
 
 /**

@@ -1,20 +1,27 @@
-import { deleteToken, fetchJson, hasToken, saveToken } from "./api.js";
+import { deleteToken, fetchJson, hasToken, isAccessDenied, saveToken } from "./api.js";
 import { renderBlock, renderBlocks, renderTransaction } from "./blocks.js";
+import { renderCorrections } from "./corrections.js";
 import { buildPageUrl, createButton, createElement, createLink } from "./dom.js";
 import { renderAccounts, renderCredits, renderLoans } from "./finance.js";
-import { formatNumber } from "./format.js";
+import { renderHoldings } from "./holdings.js";
 import { renderNetwork } from "./network.js";
 import { Operations, renderOperations } from "./operations.js";
+import { PageView } from "./page-view.js";
 import { renderReceipt } from "./receipt.js";
-import { renderCollateral, renderHoldings, renderOffers, renderShipments } from "./titles.js";
+import { renderSearch } from "./search.js";
+import { createSubmissionList } from "./submission-list.js";
+import { Submissions } from "./submissions.js";
+import { renderCollateral, renderOffers, renderShipments } from "./titles.js";
 import { renderStock } from "./warehouse.js";
-import { createAlert, createCode, createTransactionLink } from "./widgets.js";
+import { createAlert, createCode } from "./widgets.js";
 
-/** @type {{name: string, render: (context: PageContext) => Promise<Node[]>, label?: string, section?: string}[]} */
+const SESSION_INTERVAL_MS = 2_000;
+
+/** @type {{name: string, render: (context: PageContext) => Promise<Node[]>, label?: string, section?: string, isStatic?: boolean}[]} */
 const PAGES = [
-  { name: "network", render: renderNetwork, label: "Network", section: "Ledger" },
+  { name: "network", render: renderNetwork, label: "Network", section: "Ledger", isStatic: true },
   { name: "blocks", render: renderBlocks, label: "Blocks" },
-  { name: "operations", render: renderOperations, label: "Operations" },
+  { name: "operations", render: renderOperations, label: "Operations", isStatic: true },
   { name: "holdings", render: renderHoldings, label: "Holdings", section: "Grain" },
   { name: "offers", render: renderOffers, label: "Offers" },
   { name: "stock", render: renderStock, label: "Stock" },
@@ -23,8 +30,10 @@ const PAGES = [
   { name: "collateral", render: renderCollateral, label: "Collateral" },
   { name: "loans", render: renderLoans, label: "Loans" },
   { name: "credits", render: renderCredits, label: "Letters of credit" },
-  { name: "block", render: renderBlock },
-  { name: "transaction", render: renderTransaction },
+  { name: "corrections", render: renderCorrections, label: "Corrections" },
+  { name: "block", render: renderBlock, isStatic: true },
+  { name: "transaction", render: renderTransaction, isStatic: true },
+  { name: "search", render: renderSearch },
   { name: "receipt", render: renderReceipt },
 ];
 
@@ -76,32 +85,18 @@ function showSignIn(error) {
   input.focus();
 }
 
-/** @param {string} text */
-function buildSearchUrl(text) {
-  const receipt = /^([^/]+)\/(\d+)$/.exec(text);
-  if (receipt) {
-    return buildPageUrl("receipt", { warehouse: receipt[1], serial: receipt[2] });
-  }
-  if (/^[0-9a-f]{64}$/i.test(text)) {
-    return buildPageUrl("transaction", { id: text });
-  }
-  return /^\d+$/.test(text)
-    ? buildPageUrl("block", { height: text })
-    : buildPageUrl("transaction", { key: text });
-}
-
 /** @param {Schemas["Session"]} session */
 function createTopBar(session) {
   const input = createElement("input", {
     type: "search",
     required: true,
     "aria-label": "Search",
-    placeholder: "Find a receipt (warehouse/serial), block, transaction ID or reference",
+    placeholder: "Find a serial, ticket, block, transaction ID or reference",
   });
   const search = createElement("form", {}, input);
   search.addEventListener("submit", (event) => {
     event.preventDefault();
-    location.hash = buildSearchUrl(input.value.trim());
+    location.hash = buildPageUrl("search", { text: input.value.trim() });
     search.reset();
   });
   const access = session.read_only ? "read-only" : session.roles.join(", ");
@@ -115,10 +110,7 @@ function createTopBar(session) {
       createElement("strong", {}, `${session.identity} of ${session.organization}`),
       createElement("small", {}, access),
     ),
-    createButton("Sign out", () => {
-      deleteToken();
-      location.reload();
-    }),
+    createButton("Sign out", signOut),
   );
 }
 
@@ -134,54 +126,36 @@ function listNavigationItems(currentName) {
   });
 }
 
-/** @param {string} summary @param {Schemas["Commit"]} commit */
-function describeCommit(summary, { height, transaction_id, result }) {
-  const values = Object.entries(result ?? {}).map(([name, value]) => ` · ${name}: ${value}`);
-  return createElement(
-    "p",
-    { class: "confirmation" },
-    `${summary}: committed in block ${formatNumber(height)} as `,
-    createTransactionLink(transaction_id),
-    ...values,
-  );
-}
-
 /** @param {Schemas["Session"]} session @param {OpenApiDocument} openApi */
 function showConsole(session, openApi) {
   const navigation = createElement("nav");
   const status = createElement("div", { role: "status" });
-  const main = createElement("main");
-  const operations = new Operations(openApi, session, (summary, commit) =>
-    showPage(describeCommit(summary, commit)),
-  );
-  let controller = new AbortController();
+  const submissions = new Submissions(session);
+  const operations = new Operations(openApi, session, submissions, {
+    // A confirmation must not stand beside the failure of a later operation.
+    handleFormOpen: () => status.replaceChildren(),
+    handleCommit: (...description) => {
+      showPage();
+      status.append(createElement("p", { class: "confirmation" }, ...description));
+    },
+  });
+  const view = new PageView();
 
-  /** @param {Node | string} confirmation */
-  async function showPage(confirmation = "") {
-    controller.abort();
-    controller = new AbortController();
-    const { signal } = controller;
+  function showPage() {
     const url = new URL(location.hash.slice(1) || "network", "https://console.invalid/");
     const name = url.pathname.slice(1);
     const page = PAGES.find((candidate) => candidate.name === name);
     const parameters = Object.fromEntries(url.searchParams);
     filtersByPage.set(name, parameters);
     navigation.replaceChildren(createBrand(), ...listNavigationItems(name));
-    status.replaceChildren(confirmation);
-    main.replaceChildren(createElement("p", { class: "empty" }, "Loading…"));
-    const context = {
-      session,
-      operations,
-      signal,
-      parameters,
-    };
-    const content = page
-      ? await page.render(context).catch((error) => [createAlert(error)])
-      : [createAlert("There is no such page.")];
-    if (!signal.aborted) {
-      main.replaceChildren(...content);
-      document.title = `${main.querySelector("h1")?.textContent ?? "Error"} · Wuhollow Ledger`;
-    }
+    status.replaceChildren();
+    view.showPage(
+      async (signal) =>
+        page?.render({ session, operations, signal, parameters }) ?? [
+          createAlert("There is no such page."),
+        ],
+      !page?.isStatic,
+    );
   }
 
   document.body.replaceChildren(
@@ -189,20 +163,74 @@ function showConsole(session, openApi) {
       "div",
       { class: "layout" },
       navigation,
-      createElement("div", { class: "content" }, createTopBar(session), status, main),
+      createElement(
+        "div",
+        { class: "content" },
+        createTopBar(session),
+        createSubmissionList(submissions, session),
+        status,
+        view.notice,
+        view.main,
+      ),
     ),
   );
-  addEventListener("hashchange", () => showPage());
+  addEventListener("hashchange", showPage);
+  navigation.addEventListener("click", ({ target }) => {
+    if (target instanceof HTMLAnchorElement && target.hash === location.hash) {
+      showPage();
+    }
+  });
   showPage();
+  pollSession(session, view);
+}
+
+/** Follows the ledger's height, and the end of the user's access. @param {Schemas["Session"]} session @param {PageView} view */
+async function pollSession(session, view) {
+  try {
+    /** @type {Schemas["Session"]} */
+    const current = await fetchJson("/v1/session");
+    if (current.roles_known && !session.roles_known) {
+      location.reload();
+    }
+    view.updateState(
+      current.height,
+      current.connected ? undefined : `No peer of ${session.organization} is ready.`,
+    );
+  } catch (error) {
+    if (isAccessDenied(error)) {
+      location.reload();
+    }
+    view.updateState(undefined, "The gateway does not answer.");
+  }
+  setTimeout(() => pollSession(session, view), SESSION_INTERVAL_MS);
 }
 
 async function startSession() {
+  document.body.replaceChildren(createElement("p", { class: "empty" }, "Signing in…"));
   try {
     showConsole(await fetchJson("/v1/session"), await fetchJson("/openapi.json"));
   } catch (error) {
-    deleteToken();
-    showSignIn(error);
+    if (isAccessDenied(error)) {
+      deleteToken();
+      showSignIn(error);
+    } else {
+      document.body.replaceChildren(
+        createElement(
+          "div",
+          { class: "card sign-in" },
+          createBrand(),
+          createAlert(error),
+          createButton("Try again", startSession, "primary"),
+          createButton("Sign out", signOut),
+        ),
+      );
+    }
   }
+}
+
+function signOut() {
+  deleteToken();
+  location.reload();
 }
 
 if (hasToken()) {

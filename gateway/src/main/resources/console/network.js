@@ -10,6 +10,7 @@ import {
   createDetails,
   createHeader,
   createTable,
+  createTile,
 } from "./widgets.js";
 
 const METRICS_INTERVAL_MS = 1_000;
@@ -19,13 +20,13 @@ const RECENT_SECOND_COUNT = 5;
 /** @typedef {Schemas["Network"]["nodes"][number]} NetworkNode */
 
 /** @param {PageContext} context */
-export async function renderNetwork({ signal }) {
+export async function renderNetwork({ session, signal }) {
   const [health, load, nodes] = [createElement("div"), createElement("div"), createElement("div")];
   await Promise.all([
     startPolling(signal, NETWORK_INTERVAL_MS, health, async () => {
       /** @type {Schemas["Network"]} */
       const network = await fetchJson("/v1/network", {}, signal);
-      health.replaceChildren(describeHealth(network));
+      health.replaceChildren(describeHealth(network, session.organization));
       nodes.replaceChildren(describeNodes(network));
     }),
     startPolling(signal, METRICS_INTERVAL_MS, load, async () => {
@@ -49,19 +50,8 @@ async function startPolling(signal, intervalMs, container, updateView) {
   }
 }
 
-/** @param {string} label @param {string} value @param {string} note */
-function createTile(label, value, note, tone = "") {
-  return createElement(
-    "div",
-    { class: `card tile ${tone}` },
-    createElement("span", {}, label),
-    createElement("strong", {}, value),
-    createElement("small", {}, note),
-  );
-}
-
-/** @param {Schemas["Network"]} network */
-function describeHealth({ nodes, ordering, orderer_quorum }) {
+/** @param {Schemas["Network"]} network @param {string} organization */
+function describeHealth({ nodes, ordering, orderer_quorum }, organization) {
   const peers = nodes.filter((node) => node.role === "peer");
   const orderers = nodes.filter((node) => node.role === "orderer");
   const readyPeers = peers.filter((node) => node.state === "ready");
@@ -74,11 +64,20 @@ function describeHealth({ nodes, ordering, orderer_quorum }) {
       (second) => first.height === second.height && first.commit_hash !== second.commit_hash,
     ),
   );
-  const height = Math.max(0, ...readyPeers.map((peer) => Number(peer.height)));
+  const heights = (
+    readyPeers.length > 0 ? readyPeers : orderers.filter((node) => node.state === "ready")
+  ).map((node) => Number(node.height));
   /** @type {[boolean, string, string, string][]} */
   const findings = [
     [hasDivergence, "Diverged", "Peers report different commit hashes. Run an audit.", "bad"],
     [readyOrdererCount < orderer_quorum, "Halted", "The orderers have no quorum.", "bad"],
+    [readyPeers.length === 0, "Halted", "No peer is ready.", "bad"],
+    [
+      offlineNames.includes(organization),
+      "Unavailable",
+      `No peer of ${organization} is ready, so you can neither read nor submit.`,
+      "bad",
+    ],
     [
       offlineNames.length > 0,
       "Degraded",
@@ -102,7 +101,13 @@ function describeHealth({ nodes, ordering, orderer_quorum }) {
     "div",
     { class: "tiles" },
     createTile("State", state, note, tone),
-    createTile("Height", formatNumber(height), "The last committed block"),
+    heights.length === 0
+      ? createTile("Height", "Unknown", "No node is ready")
+      : createTile(
+          "Height",
+          formatNumber(Math.max(...heights)),
+          readyPeers.length > 0 ? "The last committed block" : "The last ordered block",
+        ),
     createTile(
       "Orderers ready",
       `${readyOrdererCount} of ${orderers.length}`,

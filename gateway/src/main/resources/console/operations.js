@@ -1,12 +1,12 @@
-import { ApiError, submitTransaction } from "./api.js";
 import { createButton, createElement } from "./dom.js";
-import { createField, readFields } from "./fields.js";
-import { createActions, createAlert, createCard, createHeader } from "./widgets.js";
+import { TransactionForm } from "./form.js";
+import { createCard, createHeader } from "./widgets.js";
 
 /** @type {Record<string, string>} */
 const TITLES_BY_ROLE = {
   warehouse: "Warehouse",
   owner: "Trade and finance",
+  shipper: "Shipper",
   bank: "Bank",
   admin: "Administration",
 };
@@ -16,11 +16,14 @@ export class Operations {
   /**
    * @param {OpenApiDocument} openApi
    * @param {Schemas["Session"]} session
-   * @param {(summary: string, commit: Schemas["Commit"]) => void} handleCommit
+   * @param {import("./submissions.js").Submissions} submissions
+   * @param {{handleFormOpen: () => void, handleCommit: (...description: Content[]) => void}} listener
    */
-  constructor(openApi, session, handleCommit) {
+  constructor(openApi, session, submissions, { handleFormOpen, handleCommit }) {
     this.openApi = openApi;
     this.session = session;
+    this.submissions = submissions;
+    this.handleFormOpen = handleFormOpen;
     this.handleCommit = handleCommit;
   }
 
@@ -29,22 +32,21 @@ export class Operations {
    * @param {string | undefined} role
    */
   hasRole(role) {
-    const { roles, members, organization, identity, read_only } = this.session;
+    const { roles, identity, read_only } = this.session;
     if (read_only || role === undefined) {
       return !read_only;
     }
     if (role === "owner") {
-      const isTrading = members.some(
-        (member) => member.name === organization && member.roles.includes("trader"),
-      );
-      return isTrading ? roles.includes("trader") : roles.length > 0;
+      return identity === "admin" || roles.includes("trader");
     }
     return role === "admin" ? identity === "admin" : roles.includes(role);
   }
 
   listAllowed() {
     return Object.entries(this.openApi.paths).flatMap(([path, { post }]) =>
-      post && this.hasRole(post["x-role"]) ? [{ path, operation: post }] : [],
+      post && path.includes("/transactions/") && this.hasRole(post["x-role"])
+        ? [{ path, operation: post }]
+        : [],
     );
   }
 
@@ -64,57 +66,9 @@ export class Operations {
 
   /** @param {string} path @param {OpenApiOperation} operation @param {TextValues} values */
   openForm(path, operation, values) {
-    const { properties, required } = operation.requestBody.content["application/json"].schema;
-    const fields = Object.entries(properties)
-      .map(([name, schema]) => ({
-        name,
-        schema,
-        isRequired: required.includes(name),
-        value: values[name],
-      }))
-      .sort((first, second) => Number(second.isRequired) - Number(first.isRequired))
-      .map((field) => createField(field, this.session, false));
-    const messages = createElement("div");
-    const controls = createElement(
-      "fieldset",
-      {},
-      createElement("div", { class: "fields" }, ...fields),
-      messages,
-      createActions(
-        createButton("Cancel", () => dialog.close()),
-        createElement("button", { class: "primary" }, "Submit"),
-      ),
-    );
-    const form = createElement("form", {}, createElement("h2", {}, operation.summary), controls);
-    const dialog = createElement("dialog", { "aria-label": operation.summary }, form);
-    // One key for the life of the form, so that submitting again cannot apply it twice.
-    const idempotencyKey = `console-${crypto.randomUUID()}`;
-    form.addEventListener("submit", async (event) => {
-      event.preventDefault();
-      controls.disabled = true;
-      messages.replaceChildren(createElement("p", { class: "empty" }, "Waiting for the commit…"));
-      try {
-        const commit = await submitTransaction(path, readFields(form), idempotencyKey);
-        dialog.close();
-        this.handleCommit(operation.summary, commit);
-      } catch (error) {
-        messages.replaceChildren(createAlert(describeFailure(error)));
-        controls.disabled = false;
-      }
-    });
-    // The outcome must not be lost with the dialog.
-    dialog.addEventListener("cancel", (event) => controls.disabled && event.preventDefault());
-    dialog.addEventListener("close", () => dialog.remove());
-    document.body.append(dialog);
-    dialog.showModal();
+    this.handleFormOpen();
+    new TransactionForm(this, path, operation, values).showDialog();
   }
-}
-
-/** @param {unknown} error */
-function describeFailure(error) {
-  return error instanceof ApiError && error.code === "unresolved"
-    ? `The outcome is not known yet. Submit this form again: it is applied only once. (${error.message})`
-    : error;
 }
 
 /** @param {PageContext} context */

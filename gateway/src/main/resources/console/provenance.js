@@ -1,11 +1,12 @@
 import { buildPageUrl, createSvgElement } from "./dom.js";
-import { formatWeight, truncateText } from "./format.js";
+import { formatWeight } from "./format.js";
+import { isInForce } from "./titles.js";
 
-const NODE_WIDTH = 188;
+const MIN_NODE_WIDTH = 150;
+const NODE_PADDING = 10;
 const NODE_HEIGHT = 78;
-const COLUMN_STEP = NODE_WIDTH + 34;
+const COLUMN_GAP = 34;
 const ROW_STEP = NODE_HEIGHT + 16;
-const MAX_LINE_LENGTH = 26;
 /** A drawing that would have to shrink further scrolls instead. */
 const MIN_SCALE = 0.78;
 
@@ -18,23 +19,27 @@ const MIN_SCALE = 0.78;
  */
 export function drawProvenance(records) {
   const columns = assignColumns(records);
+  const nodeWidth = measureNodeWidth(records);
+  const columnStep = nodeWidth + COLUMN_GAP;
   const rowCount = Math.max(...columns.map((column) => column.length));
   /** @type {Map<string, Point>} */
   const positions = new Map();
   const nodes = columns.flatMap((column, depth) =>
     column.map((record, index) => {
       const position = {
-        x: 2 + (columns.length - 1 - depth) * COLUMN_STEP,
+        x: 2 + (columns.length - 1 - depth) * columnStep,
         y: 2 + (index + (rowCount - column.length) / 2) * ROW_STEP,
       };
       positions.set(record.id, position);
-      return drawRecord(record, position, depth === 0);
+      return drawRecord(record, position, nodeWidth, depth === 0);
     }),
   );
   const edges = records.flatMap((record) =>
-    record.sources.map((source) => drawEdge(positions.get(source), positions.get(record.id))),
+    record.sources.map((source) =>
+      drawEdge(positions.get(source), positions.get(record.id), nodeWidth),
+    ),
   );
-  const width = (columns.length - 1) * COLUMN_STEP + NODE_WIDTH + 4;
+  const width = (columns.length - 1) * columnStep + nodeWidth + 4;
   const height = (rowCount - 1) * ROW_STEP + NODE_HEIGHT + 4;
   const attributes = {
     class: "provenance",
@@ -67,30 +72,51 @@ function assignColumns(records) {
   );
 }
 
-/** @param {Point | undefined} source @param {Point | undefined} target */
-function drawEdge(source, target) {
+/** @param {Point | undefined} source @param {Point | undefined} target @param {number} nodeWidth */
+function drawEdge(source, target, nodeWidth) {
   if (!source || !target) {
     return undefined;
   }
-  const [startX, startY] = [source.x + NODE_WIDTH, source.y + NODE_HEIGHT / 2];
+  const [startX, startY] = [source.x + nodeWidth, source.y + NODE_HEIGHT / 2];
   const [endX, endY] = [target.x - 2, target.y + NODE_HEIGHT / 2];
   const middleX = (startX + endX - 6) / 2;
   const curve = `M${startX},${startY} C${middleX},${startY} ${middleX},${endY} ${endX - 6},${endY}`;
   return createSvgElement("path", { class: "edge", d: `${curve} h6 m-5,-4 l5,4 l-5,4` });
 }
 
-/** @param {ProvenanceRecord} record @param {Point} position @param {boolean} isSubject */
-function drawRecord(record, { x, y }, isSubject) {
+/** @param {ProvenanceRecord[]} records */
+function measureNodeWidth(records) {
+  const canvas = document.createElement("canvas").getContext("2d");
+  if (!canvas) {
+    return MIN_NODE_WIDTH;
+  }
+  canvas.font = `600 12px ${getComputedStyle(document.body).fontFamily}`;
+  const widths = records
+    .flatMap(listLines)
+    .map((line) => canvas.measureText(line).width + 2 * NODE_PADDING);
+  return Math.ceil(Math.max(MIN_NODE_WIDTH, ...widths));
+}
+
+/** @param {ProvenanceRecord} record */
+function listLines(record) {
   const { kind, warehouse, serial } = record;
-  const lines = [
+  return [
     ...{
       receipt: [`Receipt · ${record.status}`, `${warehouse}/${serial}`],
       lot: [`Lot · ${record.site}`, `Ticket ${record.ticket}`],
       shipment: [`Shipment · ${record.status}`, `${record.shipper}/${record.shipment}`],
     }[kind],
     `${formatWeight(record.quantity, record.unit)} ${record.commodity}`,
-    record.holder ? `Holder: ${record.holder}` : `First owner: ${record.owner}`,
+    record.holder
+      ? `${isInForce(record) ? "Holder" : "Last holder"}: ${record.holder}`
+      : `First owner: ${record.owner ?? "none"}`,
   ];
+}
+
+/** @param {ProvenanceRecord} record @param {Point} position @param {number} nodeWidth @param {boolean} isSubject */
+function drawRecord(record, { x, y }, nodeWidth, isSubject) {
+  const { kind, warehouse, serial } = record;
+  const lines = listLines(record);
   return createSvgElement(
     "a",
     {
@@ -98,12 +124,12 @@ function drawRecord(record, { x, y }, isSubject) {
       href: kind === "receipt" && buildPageUrl("receipt", { warehouse, serial }),
     },
     createSvgElement("title", {}, lines.join("\n")),
-    createSvgElement("rect", { x, y, width: NODE_WIDTH, height: NODE_HEIGHT, rx: 8 }),
+    createSvgElement("rect", { x, y, width: nodeWidth, height: NODE_HEIGHT, rx: 8 }),
     ...lines.map((line, index) =>
       createSvgElement(
         "text",
-        { x: x + 10, y: y + 18 + index * 16.5, class: `line-${index}` },
-        truncateText(line, MAX_LINE_LENGTH),
+        { x: x + NODE_PADDING, y: y + 18 + index * 16.5, class: `line-${index}` },
+        line,
       ),
     ),
   );

@@ -1,9 +1,9 @@
 import { fetchJson } from "./api.js";
 import { createElement } from "./dom.js";
-import { formatLabel, formatMoney, formatNumber, formatTime, formatWeight } from "./format.js";
+import { formatLabel, formatNumber, formatOffer, formatTime, formatWeight } from "./format.js";
 import { createLoader } from "./lists.js";
 import { drawProvenance } from "./provenance.js";
-import { listReceiptActions } from "./titles.js";
+import { GOODS_COLUMNS, isInForce, listReceiptActions, STATUS_COLUMN } from "./titles.js";
 import {
   createAlert,
   createBadge,
@@ -36,7 +36,13 @@ export async function renderReceipt(context) {
     filters,
     context.signal,
   );
-  const [provenance, history] = await Promise.all([
+  const [successors, provenance, history] = await Promise.all([
+    !isInForce(receipt) &&
+      createPagedTable(
+        [...GOODS_COLUMNS, STATUS_COLUMN],
+        createLoader({ path: "reports/successors", filters }, context.signal),
+        "Nothing replaced this receipt.",
+      ),
     createProvenance(filters, context.signal).catch(createAlert),
     createPagedTable(
       HISTORY_COLUMNS,
@@ -51,6 +57,7 @@ export async function renderReceipt(context) {
       ...listReceiptActions(context, receipt),
     ),
     createCard("", describeReceipt(receipt)),
+    ...(successors ? [createCard("Replaced by", successors)] : []),
     createCard("Provenance", provenance),
     createCard("History", history),
   ];
@@ -72,17 +79,15 @@ function describeReceipt(receipt) {
       ["Ticket", receipt.ticket],
     ]),
     createDetails([
-      ["Holder", receipt.holder],
+      [isInForce(receipt) ? "Holder" : "Last holder", receipt.holder],
+      ["Claimed holder", receipt.claimed_holder],
       ["Status", createBadge(receipt.status)],
       ["Bank", receipt.bank],
       ["Loan", receipt.loan],
       ["Credit", receipt.credit],
-      [
-        "Offer",
-        offer &&
-          `${formatMoney(offer.price, offer.currency)} to ${offer.buyer}, until ${formatTime(offer.expires)}`,
-      ],
+      ["Offer", offer && formatOffer(offer)],
       ["Memo", receipt.memo],
+      ["Last note", receipt.note],
     ]),
   );
 }

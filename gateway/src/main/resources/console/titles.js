@@ -1,12 +1,18 @@
 import { createElement } from "./dom.js";
-import { formatMoney, formatNumber, formatTime, formatWeight } from "./format.js";
+import { formatMoney, formatNumber, formatTime, formatWeight, hasPassed } from "./format.js";
 import { createFilteredList, selectMember } from "./lists.js";
-import { createActions, createBadge, createHeader, createReceiptLink } from "./widgets.js";
+import {
+  createActions,
+  createBadge,
+  createHeader,
+  createReceiptLink,
+  createStack,
+} from "./widgets.js";
 
 /** @typedef {import("./widgets.js").Column<Schemas["Title"]>} TitleColumn */
 
 /** @type {TitleColumn[]} */
-const GOODS_COLUMNS = [
+export const GOODS_COLUMNS = [
   [
     "Title",
     (title) =>
@@ -20,15 +26,46 @@ const GOODS_COLUMNS = [
   ["Holder", (title) => title.holder],
 ];
 
+/** @param {{status?: string}} title */
+export function isInForce({ status = "" }) {
+  return ["live", "pledged", "presented"].includes(status);
+}
+
+/** @param {Schemas["Title"]} title */
+function findOpenOffer(title) {
+  return "offer" in title && title.offer && !hasPassed(title.offer.expires)
+    ? title.offer
+    : undefined;
+}
+
+/** @param {Schemas["Title"]} title */
+export function getTitleStatus(title) {
+  return findOpenOffer(title) ? "offered" : title.status;
+}
+
 /** @type {TitleColumn} */
-const STATUS_COLUMN = [
+export const STATUS_COLUMN = [
   "Status",
   (title) =>
     createElement(
-      "span",
-      {},
-      createBadge("offer" in title ? "offered" : title.status),
-      ` ${["offer" in title ? title.offer?.buyer : title.bank, title.loan, title.credit].filter(Boolean).join(" · ")}`,
+      "div",
+      { class: "stack" },
+      createElement(
+        "span",
+        {},
+        createBadge(getTitleStatus(title)),
+        ` ${[findOpenOffer(title)?.buyer ?? title.bank, title.loan, title.credit].filter(Boolean).join(" · ")}`,
+      ),
+      "offer" in title &&
+        !findOpenOffer(title) &&
+        createElement("small", {}, "The offer has expired"),
+      "site_shortfall" in title &&
+        title.site_shortfall &&
+        createElement(
+          "small",
+          { class: "bad-text" },
+          `Site is short by ${formatWeight(title.site_shortfall, title.unit)}`,
+        ),
     ),
 ];
 
@@ -38,21 +75,32 @@ const STATUS_COLUMN = [
  * @param {Schemas["Receipt"]} receipt
  */
 export function listReceiptActions({ session, operations }, receipt) {
-  const { warehouse, serial, offer, quantity } = receipt;
+  const { warehouse, serial, offer, quantity, unit, commodity, grade, site } = receipt;
   const key = { warehouse, serial };
   const isHeld = receipt.holder === session.organization && receipt.status === "live";
   const isReleasable =
     receipt.status === "pledged" && receipt.bank === session.organization && !receipt.loan;
   return [
-    offer?.buyer === session.organization &&
+    offer &&
+      findOpenOffer(receipt)?.buyer === session.organization &&
       operations.createAction(
         "settle_trade",
-        { ...key, quantity, price: offer.price, currency: offer.currency },
+        {
+          ...key,
+          quantity,
+          unit,
+          commodity,
+          grade,
+          site,
+          bank: offer.bank,
+          price: offer.price,
+          currency: offer.currency,
+        },
         "Buy",
       ),
     isReleasable && operations.createAction("release_pledge", key, "Release"),
     isHeld &&
-      (offer
+      (findOpenOffer(receipt)
         ? operations.createAction("cancel_offer", key, "Cancel offer")
         : operations.createAction("offer_trade", key, "Offer")),
     isHeld && operations.createAction("pledge_receipt", key, "Pledge"),
@@ -62,52 +110,47 @@ export function listReceiptActions({ session, operations }, receipt) {
     isHeld && operations.createAction("redeem_receipt", key),
     isHeld &&
       operations.createAction("request_loan", { receipts: `${warehouse}/${serial}` }, "Borrow"),
+    receipt.status === "live" &&
+      warehouse === session.organization &&
+      operations.createAction("request_correction", key, "Correct"),
   ].filter(Boolean);
 }
 
-/** @param {PageContext} context @returns {TitleColumn} */
-function createActionColumn(context) {
+/** @param {PageContext} context @param {Schemas["Shipment"]} bill */
+function listShipmentActions(
+  { session, operations },
+  { shipper, shipment, holder, destination, status },
+) {
+  const key = { shipper, shipment };
+  const [isShipper, isHolder, isDestination] = [shipper, holder, destination].map(
+    (name) => name === session.organization,
+  );
   return [
-    "",
-    (title) =>
-      "shipment" in title
-        ? createActions(
-            title.status === "live" &&
-              title.destination === context.session.organization &&
-              context.operations.createAction(
-                "deliver_shipment",
-                { shipper: title.shipper, shipment: title.shipment },
-                "Deliver",
-              ),
-          )
-        : createActions(...listReceiptActions(context, title).slice(0, 2)),
+    status === "requested" &&
+      isShipper &&
+      operations.createAction("accept_shipment", key, "Accept"),
+    status === "requested" &&
+      (isShipper || isHolder) &&
+      operations.createAction("cancel_shipment", key, isHolder ? "Withdraw" : "Decline"),
+    status === "live" &&
+      isDestination &&
+      operations.createAction("deliver_shipment", key, "Deliver"),
+    status === "live" &&
+      isHolder &&
+      operations.createAction("accept_outturn", key, "Accept outturn"),
   ];
 }
 
-/** @param {PageContext} context */
-export async function renderHoldings(context) {
-  const { session, operations } = context;
-  const isClerk = session.roles.includes("warehouse") && !session.roles.includes("trader");
-  const filters = {
-    holder: isClerk ? undefined : session.organization,
-    warehouse: isClerk ? session.organization : undefined,
-    site: undefined,
-    commodity: undefined,
-    pledged: undefined,
-  };
+/** @param {PageContext} context @returns {TitleColumn} */
+export function createActionColumn(context) {
   return [
-    createHeader(
-      "Holdings",
-      "Receipts and bills of lading that are in force.",
-      operations.createAction("issue_receipt"),
-      operations.createAction("merge_receipts"),
-    ),
-    await createFilteredList(
-      context,
-      { path: "reports/holdings", filters },
-      [...GOODS_COLUMNS, STATUS_COLUMN, createActionColumn(context)],
-      "No titles match.",
-    ),
+    "",
+    (title) =>
+      createActions(
+        ...("shipment" in title
+          ? listShipmentActions(context, title)
+          : listReceiptActions(context, title).slice(0, 2)),
+      ),
   ];
 }
 
@@ -118,7 +161,11 @@ export async function renderOffers(context) {
     ...GOODS_COLUMNS.filter(([label]) => label !== "Quantity"),
     ["Price", ({ offer }) => offer && formatMoney(offer.price, offer.currency), "number"],
     ["Bank", ({ offer }) => offer?.bank],
-    ["Expires", ({ offer }) => formatTime(offer?.expires)],
+    [
+      "Expires",
+      ({ offer }) =>
+        offer && (hasPassed(offer.expires) ? createBadge("expired") : formatTime(offer.expires)),
+    ],
     createActionColumn(context),
   ];
   return [
@@ -134,14 +181,21 @@ export async function renderOffers(context) {
 
 /** @param {PageContext} context */
 export async function renderCollateral(context) {
-  const filters = { bank: selectMember(context.session, "bank"), holder: undefined };
+  const { organization } = context.session;
+  const source =
+    selectMember(context.session, "bank") === organization
+      ? { path: "reports/collateral", filters: { bank: organization, holder: undefined } }
+      : {
+          path: "reports/holdings",
+          filters: { holder: organization, bank: undefined, pledged: "true" },
+        };
   return [
     createHeader("Collateral", "Titles that are pledged or presented to a bank."),
     await createFilteredList(
       context,
-      { path: "reports/collateral", filters },
+      source,
       [...GOODS_COLUMNS, STATUS_COLUMN, createActionColumn(context)],
-      "The bank controls no titles.",
+      "No titles match.",
     ),
   ];
 }
@@ -150,29 +204,39 @@ export async function renderCollateral(context) {
 export async function renderShipments(context) {
   /** @type {import("./widgets.js").Column<Schemas["Shipment"]>[]} */
   const columns = [
-    ["Shipment", (bill) => bill.shipment],
-    ["From receipt", createReceiptLink],
-    ["Destination", (bill) => `${bill.destination}, ${bill.destination_site}`],
+    [
+      "Shipment",
+      (bill) =>
+        createStack(
+          `${bill.shipper}/${bill.shipment}`,
+          createElement("span", {}, "From ", createReceiptLink(bill)),
+        ),
+      "wrap",
+    ],
+    ["Destination", (bill) => `${bill.destination}, ${bill.destination_site}`, "wrap"],
     ["Commodity", (bill) => bill.commodity],
-    ["Quantity", (bill) => formatWeight(bill.quantity, bill.unit), "number"],
-    ["Loss", (bill) => bill.loss && formatWeight(bill.loss, bill.unit), "number"],
+    [
+      "Quantity",
+      ({ quantity, unit, loss, accepted_outturn: accepted }) =>
+        createStack(
+          formatWeight(quantity, unit),
+          accepted && `Accepted outturn ${formatWeight(accepted.quantity, accepted.unit)}`,
+          loss && `Loss ${formatWeight(loss, unit)}`,
+        ),
+      "number",
+    ],
     ["Holder", (bill) => bill.holder],
     STATUS_COLUMN,
     createActionColumn(context),
   ];
-  const filters = { shipper: selectMember(context.session, "shipper") };
+  const filters = { party: context.session.organization, shipper: undefined, status: undefined };
   return [
-    createHeader("Shipments", "A shipper's bills of lading."),
+    createHeader("Shipments", "Bills of lading that a member holds, carries or receives."),
     await createFilteredList(
       context,
-      {
-        path: "queries/list_shipments",
-        filters,
-        rowsName: "shipments",
-        cursorNames: ["from", "next_from"],
-      },
+      { path: "reports/shipments", filters },
       columns,
-      "There are no shipments.",
+      "No shipments match.",
     ),
   ];
 }

@@ -1,6 +1,13 @@
+import { createElement } from "./dom.js";
 import { formatLabel, formatWeight } from "./format.js";
 import { createFilteredList, createLoader, getFilters, selectMember } from "./lists.js";
-import { createActions, createCard, createHeader, createPagedTable } from "./widgets.js";
+import {
+  createActions,
+  createCard,
+  createHeader,
+  createPagedTable,
+  createStack,
+} from "./widgets.js";
 
 const WEIGHT_NAMES = /** @type {const} */ ([
   "opening",
@@ -9,10 +16,20 @@ const WEIGHT_NAMES = /** @type {const} */ ([
   "redeemed",
   "shipped",
   "adjusted",
-  "closing",
+  "corrected",
 ]);
 
 /** @typedef {import("./widgets.js").Column<Schemas["DailyPosition"]>} PositionColumn */
+
+/** @param {Schemas["DailyPosition"]} position */
+function describeClosing({ closing, receipted, shortfall = "0" }) {
+  return createStack(
+    formatWeight(closing),
+    receipted && `Receipted ${formatWeight(receipted)}`,
+    Number(shortfall) > 0 &&
+      createElement("strong", { class: "bad-text" }, `Short by ${formatWeight(shortfall)}`),
+  );
+}
 
 /** @param {PageContext} context */
 export async function renderStock(context) {
@@ -27,17 +44,16 @@ export async function renderStock(context) {
   const isOwn = warehouse === session.organization;
   /** @type {PositionColumn[]} */
   const positionColumns = [
-    ["Site", (row) => row.site],
-    ["Commodity", (row) => row.commodity],
-    ["Unit", (row) => row.unit],
+    ["Site", (row) => createStack(row.site, `${row.commodity}, in ${row.unit}`)],
     ...WEIGHT_NAMES.map(
       (name) =>
         /** @type {PositionColumn} */ ([
           formatLabel(name),
-          (row) => formatWeight(row[name]),
+          (row) => row[name] && formatWeight(row[name]),
           "number",
         ]),
     ),
+    ["Closing", describeClosing, "number"],
     [
       "",
       ({ site, commodity }) =>

@@ -3,9 +3,19 @@ import { truncateText } from "./format.js";
 
 /** @type {Record<string, string[]>} */
 const STATUSES_BY_TONE = {
-  good: ["ready", "live", "VALID", "open", "repaid", "honored", "delivered"],
-  notice: ["recovering", "pledged", "presented", "requested", "offered"],
-  bad: ["down", "enforced"],
+  good: [
+    "ready",
+    "live",
+    "VALID",
+    "open",
+    "repaid",
+    "honored",
+    "delivered",
+    "committed",
+    "approved",
+  ],
+  notice: ["recovering", "pledged", "presented", "requested", "offered", "unsettled"],
+  bad: ["down", "enforced", "overdue", "expired", "unguarded"],
 };
 
 /** @param {string} status @param {string} defaultTone */
@@ -45,6 +55,32 @@ export function createAlert(error) {
     "p",
     { class: "alert", role: "alert" },
     error instanceof Error ? error.message : String(error),
+  );
+}
+
+/** @param {Content} content @param {Content[]} notes each shown below it, in small type */
+export function createStack(content, ...notes) {
+  return createElement(
+    "div",
+    { class: "stack" },
+    content,
+    ...notes.map((note) => note && createElement("small", {}, note)),
+  );
+}
+
+/** @param {Content[]} children */
+export function createNotice(...children) {
+  return createElement("div", { class: "warning" }, ...children);
+}
+
+/** @param {string} label @param {string} value @param {string} note */
+export function createTile(label, value, note, tone = "") {
+  return createElement(
+    "div",
+    { class: `card tile ${tone}` },
+    createElement("span", {}, label),
+    createElement("strong", {}, value),
+    createElement("small", {}, note),
   );
 }
 
@@ -130,7 +166,11 @@ export async function createPagedTable(columns, loadPage, emptyText) {
   /** @param {Row[]} loadedRows @param {string | undefined} cursor */
   async function showPage(loadedRows, cursor) {
     try {
-      const page = await loadPage(cursor);
+      let page = await loadPage(cursor);
+      // A report with a narrow filter can return empty pages before its matches.
+      while (page.rows.length === 0 && page.next) {
+        page = await loadPage(page.next);
+      }
       const rows = [...loadedRows, ...page.rows];
       const isEmpty = rows.length === 0 && !page.next;
       container.replaceChildren(

@@ -29,9 +29,9 @@ public final class Gateway implements AutoCloseable {
       // Callbacks only encode a response and queue it, so they need no thread of their own.
       LedgerClient client = LedgerClient.open(organization.getPath(), Runnable::run);
       closers.push(client::close);
-      LedgerReader reader = LedgerReader.open(organization.getPath());
+      LedgerReader reader = LedgerReader.open(organization.getPath(), client);
       closers.push(reader::close);
-      HealthMonitor health = new HealthMonitor(reader::fetchHeight);
+      HealthMonitor health = new HealthMonitor(reader::fetchHeight, () -> client.connect().join());
       closers.push(health::close);
       GatewayMetrics metrics = new GatewayMetrics(InstantSource.system());
       closers.push(metrics::close);

@@ -100,19 +100,19 @@ final class EventsCommand implements Callable<Integer> {
     try (LedgerReader reader = clientOptions.openReader(identityOption);
         EventStream stream = reader.openEvents(resolveStart(reader), filter)) {
       storeCursor(stream.getCursor());
-      printEvents(stream);
+      printEvents(stream, TransactionDocuments.createDecoding(reader::getConfiguration));
     }
     return ExitCodes.SUCCESS;
   }
 
-  private void printEvents(EventStream stream) throws IOException {
+  private void printEvents(EventStream stream, TransactionDocuments documents) throws IOException {
     EventCursor storedCursor = stream.getCursor();
     EventCursor cursor = storedCursor;
     boolean hasReportedFailure = false;
     for (long eventCount = 0; eventCount < maxEventCount && !isPastEnd(cursor); ) {
       Optional<LedgerEvent> event = stream.pollEvent(POLL_TIMEOUT);
       if (event.isPresent()) {
-        printEvent(event.get());
+        printEvent(event.get(), documents);
         eventCount++;
       }
       cursor = stream.getCursor();
@@ -129,7 +129,7 @@ final class EventsCommand implements Callable<Integer> {
     storeCursor(cursor);
   }
 
-  private void printEvent(LedgerEvent event) {
+  private void printEvent(LedgerEvent event, TransactionDocuments documents) {
     PrintWriter output = specification.commandLine().getOut();
     Instant time = Instant.ofEpochMilli(event.timeMs());
     if (isJson) {
@@ -140,7 +140,7 @@ final class EventsCommand implements Callable<Integer> {
               .put("height", event.cursor().height())
               .put("index", event.cursor().index())
               .put("time", time.toString());
-      document.setAll(TransactionDocuments.describeContent(event.content()));
+      document.setAll(documents.describeContent(event.content()));
       output.println(document);
     } else {
       output.println(

@@ -65,7 +65,8 @@ final class ProofVerifyCommand implements Callable<Integer> {
         switch (proof.claim()) {
           case VerifiedProof.ValidTransaction(int index, TransactionContent content) -> {
             document.set(
-                "transaction", TransactionDocuments.describeContent(content).put("index", index));
+                "transaction",
+                TransactionDocuments.ENCODED.describeContent(content).put("index", index));
             yield String.format(
                 Locale.ROOT,
                 "Transaction %s is valid at %s, index %d:%n%s",

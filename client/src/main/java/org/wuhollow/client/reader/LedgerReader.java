@@ -118,6 +118,11 @@ public final class LedgerReader implements AutoCloseable {
     return new LedgerReader(client, new PeerCaller(caller, identity), genesis, () -> {});
   }
 
+  /** Returns the latest configuration verified so far, which covers every block that was read. */
+  public NetworkConfiguration getConfiguration() {
+    return client.getConfiguration();
+  }
+
   public Hash getGenesisHash() {
     return client.getConfiguration().getNetworkId();
   }

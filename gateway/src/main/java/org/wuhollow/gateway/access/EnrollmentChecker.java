@@ -7,9 +7,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Query;
 import org.wuhollow.client.QueryResult;
 import org.wuhollow.gateway.http.Json;
@@ -53,6 +56,21 @@ public final class EnrollmentChecker {
   /** Throws if a peer has refused the identity. Returns empty if no peer has answered so far. */
   public Optional<List<String>> findRoles(ClientIdentity identity) {
     return enrollments.compute(identity, this::refreshEnrollment).join().findRoles();
+  }
+
+  /** Runs a read as {@code identity}. If a peer refuses the identity, so do all later checks. */
+  public <T> T trackRefusal(ClientIdentity identity, Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (LedgerException e) {
+      if (e.getCode() == ErrorCode.UNAUTHORIZED) {
+        enrollments.put(
+            identity,
+            CompletableFuture.completedFuture(
+                new Enrollment(null, e.getMessage(), System.nanoTime())));
+      }
+      throw e;
+    }
   }
 
   public void checkNotRefused(ClientIdentity identity) {

@@ -73,7 +73,8 @@ public final class ApiRoutes {
     addLedgerRead("/v1/transactions/{id}", ledger::getTransaction);
     addLedgerRead("/v1/transactions/{id}/status", ledger::getStatus);
     addLedgerRead("/v1/references", ledger::getReference);
-    NetworkRoutes network = new NetworkRoutes(client, reader, enrollments, metrics.getWindow());
+    NetworkRoutes network =
+        new NetworkRoutes(client, reader, enrollments, metrics.getWindow(), health);
     addBlockingRead("/v1/session", network::getSession);
     addBlockingRead("/v1/network", network::getNetwork);
     addBlockingRead("/v1/metrics", network::getMetrics);
@@ -121,7 +122,7 @@ public final class ApiRoutes {
               caller.identity(),
               options.minHeight(),
               options.getTimeout(LedgerReader.DEFAULT_TIMEOUT));
-          return route.apply(request, caller);
+          return enrollments.trackRefusal(caller.identity(), () -> route.apply(request, caller));
         });
   }
 

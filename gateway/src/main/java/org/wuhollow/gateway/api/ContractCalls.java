@@ -37,10 +37,12 @@ final class ContractCalls {
   }
 
   private final LedgerClient client;
+  private final TransactionDocuments documents;
   private final GatewayMetrics metrics;
 
   ContractCalls(LedgerClient client, GatewayMetrics metrics) {
     this.client = client;
+    this.documents = TransactionDocuments.createDecoding(client::getConfiguration);
     this.metrics = metrics;
   }
 
@@ -49,6 +51,10 @@ final class ContractCalls {
         "POST",
         "/v1/contracts/{contract}/transactions/{name}",
         (request, caller) -> admitArguments(request, caller, this::submitTransaction));
+    router.addRoute(
+        "POST",
+        "/v1/contracts/{contract}/previews/{name}",
+        (request, caller) -> admitArguments(request, caller, this::previewTransaction));
     router.addRoute("GET", "/v1/contracts/{contract}/queries/{name}", this::admitQuery);
     router.addRoute(
         "POST",
@@ -116,6 +122,13 @@ final class ContractCalls {
                   Json.createObject().put("height", Long.toString(result.height())),
                   result.value()));
         },
+        consumer);
+  }
+
+  private void previewTransaction(Call call, Consumer<Response> consumer) {
+    respondWhenDone(
+        client.simulate(call.toOperation()),
+        simulation -> Response.ofJson(documents.describePreview(call.contract(), simulation)),
         consumer);
   }
 

@@ -32,12 +32,14 @@ final class EventRoute {
   private static final int MAX_UNSENT_BYTES = 64 * 1024;
 
   private final LedgerReader reader;
+  private final TransactionDocuments documents;
   private final Consumer<Caller> accessChecker;
   private final ConcurrencyLimit streamLimit =
       new ConcurrencyLimit("event streams", 64, Duration.ZERO);
 
   EventRoute(LedgerReader reader, Consumer<Caller> accessChecker) {
     this.reader = reader;
+    this.documents = TransactionDocuments.createDecoding(reader::getConfiguration);
     this.accessChecker = accessChecker;
   }
 
@@ -60,7 +62,7 @@ final class EventRoute {
             .map(EventRoute::parseCursor)
             .orElseGet(() -> EventCursor.atEndOfBlock(reader.fetchHeight()));
     streamLimit.acquirePermit();
-    try (EventStream stream = reader.openEvents(cursor, filter)) {
+    try (EventStream stream = reader.withIdentity(caller.identity()).openEvents(cursor, filter)) {
       responder.startStream("text/event-stream");
       try {
         if (!request.isHead()) {
@@ -92,7 +94,10 @@ final class EventRoute {
         if (event != null) {
           unsentBytes +=
               writeMessage(
-                  responder, "transaction", event.cursor(), LedgerDocuments.describeEvent(event));
+                  responder,
+                  "transaction",
+                  event.cursor(),
+                  LedgerDocuments.describeEvent(event, documents));
         }
         if (unsentBytes > MAX_UNSENT_BYTES) {
           responder.awaitWrites();

@@ -24,7 +24,8 @@ final class LedgerDocuments {
         .put("invalid_count", block.invalidCount());
   }
 
-  static ObjectNode describeTransaction(TransactionView transaction) {
+  static ObjectNode describeTransaction(
+      TransactionView transaction, TransactionDocuments documents) {
     ObjectNode json =
         Json.createObject()
             .put("height", Long.toString(transaction.height()))
@@ -33,16 +34,16 @@ final class LedgerDocuments {
             .put("explanation", transaction.explanation());
     transaction
         .content()
-        .ifPresent(content -> json.set("content", TransactionDocuments.describeContent(content)));
+        .ifPresent(content -> json.set("content", documents.describeContent(content)));
     return json;
   }
 
-  static ObjectNode describeEvent(LedgerEvent event) {
+  static ObjectNode describeEvent(LedgerEvent event, TransactionDocuments documents) {
     return Json.createObject()
         .put("cursor", event.cursor().toString())
         .put("height", Long.toString(event.cursor().height()))
         .put("index", event.cursor().index())
         .put("time", Instant.ofEpochMilli(event.timeMs()).toString())
-        .setAll(TransactionDocuments.describeContent(event.content()));
+        .setAll(documents.describeContent(event.content()));
   }
 }

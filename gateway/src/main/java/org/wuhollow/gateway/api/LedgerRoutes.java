@@ -6,9 +6,6 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.LedgerClient;
@@ -31,11 +28,10 @@ import org.wuhollow.protocol.ValidityFlag;
 /** Blocks, transactions and their statuses. */
 final class LedgerRoutes {
   private static final int MAX_TRANSACTION_ROWS = 1_000;
-  private static final Duration LAG_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration LAG_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Pattern TRANSACTION_ID = Pattern.compile("[0-9a-fA-F]{64}");
 
   private final LedgerClient client;
+  private final TransactionDocuments documents;
   private final LedgerReader reader;
 
   /** A decoded block can take tens of megabytes. */
@@ -47,6 +43,7 @@ final class LedgerRoutes {
 
   LedgerRoutes(LedgerClient client, LedgerReader reader) {
     this.client = client;
+    this.documents = TransactionDocuments.createDecoding(client::getConfiguration);
     this.reader = reader;
   }
 
@@ -58,11 +55,7 @@ final class LedgerRoutes {
         parameters.findInteger("from_height", 1, CallOptions.MAX_HEIGHT).orElse(Long.MAX_VALUE);
     List<BlockSummary> summaries =
         blockLimit.callWithPermit(
-            () ->
-                readAcknowledged(
-                    Math.min(maxHeight, client.getHeight()),
-                    () -> reader.listBlocks(maxHeight, limit),
-                    found -> found.isEmpty() ? 0 : found.getFirst().height()));
+            () -> reader.withIdentity(caller.identity()).listBlocks(maxHeight, limit));
     long nextHeight = summaries.isEmpty() ? 0 : summaries.getLast().height() - 1;
     ObjectNode json = Json.createObject();
     ArrayNode blocks = json.putArray("blocks");
@@ -80,6 +73,7 @@ final class LedgerRoutes {
     }
     BlockView block =
         fetchBlock(
+            caller,
             Parameters.parseInteger(
                 "height", request.getPathParameter("height"), 1, CallOptions.MAX_HEIGHT));
     ObjectNode json = LedgerDocuments.describeBlock(block.summary());
@@ -90,7 +84,7 @@ final class LedgerRoutes {
         if (transactions.size() == limit) {
           return json.put("next_index", transaction.index());
         }
-        transactions.add(LedgerDocuments.describeTransaction(transaction));
+        transactions.add(LedgerDocuments.describeTransaction(transaction, documents));
       }
     }
     return json;
@@ -105,7 +99,7 @@ final class LedgerRoutes {
           ProblemCode.NOT_FOUND, "no committed block holds transaction " + id.toHex());
     }
     return LedgerDocuments.describeTransaction(
-        fetchBlock(status.getHeight()).transactions().get(status.getIndex()));
+        fetchBlock(caller, status.getHeight()).transactions().get(status.getIndex()), documents);
   }
 
   ObjectNode getStatus(Request request, Caller caller) {
@@ -139,16 +133,15 @@ final class LedgerRoutes {
                     .addExtension("height", height));
   }
 
-  private BlockView fetchBlock(long height) {
+  private BlockView fetchBlock(Caller caller, long height) {
     return blockLimit.callWithPermit(
         () -> {
           BlockView block = lastBlock;
           if (block == null || block.summary().height() != height) {
             block =
-                readAcknowledged(
-                        height <= client.getHeight() ? height : 0,
-                        () -> reader.findBlock(height),
-                        found -> found.isPresent() ? height : 0)
+                reader
+                    .withIdentity(caller.identity())
+                    .findBlock(height)
                     .orElseThrow(
                         () ->
                             new Problem(
@@ -158,26 +151,6 @@ final class LedgerRoutes {
           }
           return block;
         });
-  }
-
-  /**
-   * Repeats {@code read} until its result has {@code minHeight}. The peer that it asks can be
-   * behind the one that reported a commit.
-   */
-  static <T> T readAcknowledged(long minHeight, Supplier<T> read, ToLongFunction<T> heightGetter) {
-    long startNanos = System.nanoTime();
-    do {
-      T result = read.get();
-      if (heightGetter.applyAsLong(result) >= minHeight) {
-        return result;
-      }
-      LockSupport.parkNanos(LAG_POLL_INTERVAL.toNanos());
-    } while (System.nanoTime() - startNanos < LAG_TIMEOUT.toNanos());
-    throw new Problem(
-        ProblemCode.UNAVAILABLE,
-        "block "
-            + minHeight
-            + " is committed, but the peer that answers does not have it yet; try again");
   }
 
   private static Hash parseTransactionId(Request request) {

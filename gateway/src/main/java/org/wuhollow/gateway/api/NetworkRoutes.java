@@ -15,6 +15,7 @@ import org.wuhollow.gateway.http.ConcurrencyLimit;
 import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.Parameters;
 import org.wuhollow.gateway.http.Request;
+import org.wuhollow.gateway.metrics.HealthMonitor;
 import org.wuhollow.gateway.metrics.MetricsWindow;
 import org.wuhollow.gateway.metrics.NetworkSampler;
 import org.wuhollow.protocol.Organization;
@@ -25,6 +26,7 @@ final class NetworkRoutes {
   private final LedgerReader reader;
   private final EnrollmentChecker enrollments;
   private final MetricsWindow metrics;
+  private final HealthMonitor health;
   private final NetworkSampler sampler;
 
   /** A probe calls every node of every member. */
@@ -35,12 +37,14 @@ final class NetworkRoutes {
       LedgerClient client,
       LedgerReader reader,
       EnrollmentChecker enrollments,
-      MetricsWindow metrics) {
+      MetricsWindow metrics,
+      HealthMonitor health) {
+    this.health = health;
     this.client = client;
     this.reader = reader;
     this.enrollments = enrollments;
     this.metrics = metrics;
-    sampler = new NetworkSampler(reader, metrics);
+    sampler = new NetworkSampler(metrics);
   }
 
   ObjectNode getSession(Request request, Caller caller) {
@@ -51,6 +55,8 @@ final class NetworkRoutes {
         Json.createObject()
             .put("organization", configuration.getOrganizationName(client.getOrganizationId()))
             .put("genesis_hash", configuration.getNetworkId().toHex())
+            .put("height", Long.toString(client.getHeight()))
+            .put("connected", health.hasCurrentPeer())
             .put("identity", caller.identity().name())
             .put("read_only", caller.isReadOnly())
             .put("expires", caller.expiry().toString());
@@ -96,7 +102,7 @@ final class NetworkRoutes {
   ObjectNode getMetrics(Request request, Caller caller) {
     Parameters.parse(request);
     enrollments.checkNotRefused(caller.identity());
-    sampler.extendSampling();
+    sampler.extendSampling(reader.withIdentity(caller.identity()));
     return Json.createObject().putPOJO("samples", metrics.listSamples());
   }
 }

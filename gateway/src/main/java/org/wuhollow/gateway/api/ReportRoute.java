@@ -47,7 +47,9 @@ final class ReportRoute {
             .map(query::withHeight)
             .orElseGet(
                 () -> query.cursor().isEmpty() ? query.withMinHeight(client.getHeight()) : query);
-    ReportPage page = reportLimit.callWithPermit(() -> reader.runReport(positioned));
+    ReportPage page =
+        reportLimit.callWithPermit(
+            () -> reader.withIdentity(caller.identity()).runReport(positioned));
     ObjectNode json =
         Json.createObject()
             .put("height", Long.toString(page.height()))

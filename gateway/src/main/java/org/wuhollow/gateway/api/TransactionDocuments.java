@@ -2,14 +2,47 @@ package org.wuhollow.gateway.api;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.wuhollow.client.Simulation;
 import org.wuhollow.client.reader.TransactionContent;
+import org.wuhollow.contract.OrganizationNames;
+import org.wuhollow.contract.RecordFormatter;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.gateway.http.Json;
 
 /** The JSON form of a transaction, in the HTTP API and on the command line. */
 public final class TransactionDocuments {
-  private TransactionDocuments() {}
+  /** Leaves records in base64, for where their exact bytes matter. */
+  public static final TransactionDocuments ENCODED =
+      new TransactionDocuments(_ -> RecordFormatter.NONE, Integer::toString);
 
-  public static ObjectNode describeContent(TransactionContent content) {
+  private final Function<String, RecordFormatter> formatterLookup;
+  private final OrganizationNames names;
+
+  private TransactionDocuments(
+      Function<String, RecordFormatter> formatterLookup, OrganizationNames names) {
+    this.formatterLookup = formatterLookup;
+    this.names = names;
+  }
+
+  /** Decodes the records of the network's contracts that have a formatter on the class path. */
+  public static TransactionDocuments createDecoding(Supplier<NetworkConfiguration> configuration) {
+    Map<String, RecordFormatter> formatters = new ConcurrentHashMap<>();
+    return new TransactionDocuments(
+        contract ->
+            configuration.get().findContract(contract) == null
+                ? RecordFormatter.NONE
+                : formatters.computeIfAbsent(contract, RecordFormatter::load),
+        id -> configuration.get().getOrganizationName(id));
+  }
+
+  public ObjectNode describeContent(TransactionContent content) {
     ObjectNode json =
         Json.createObject()
             .put("transaction_id", content.id().toHex())
@@ -21,24 +54,45 @@ public final class TransactionDocuments {
     if (!content.reference().isEmpty()) {
       json.put("reference", content.reference());
     }
-    ArrayNode changes = json.putArray("changes");
-    for (TransactionContent.KeyChange change : content.changes()) {
-      ObjectNode item =
-          changes
-              .addObject()
-              .put("key", change.key())
-              .put("kind", Json.formatConstant(change.kind()));
-      switch (change.kind()) {
-        case WRITE -> item.put("value_base64", change.value().toByteArray());
-        case ADD -> item.put("amount", Long.toString(change.amount()));
-        case DELETE -> {}
-      }
-    }
+    putChanges(json, content.contract(), content.changes());
     ArrayNode events = json.putArray("events");
     content
         .events()
         .forEach(
             event -> Json.putResult(events.addObject().put("name", event.name()), event.payload()));
     return Json.putResult(json, content.returnValue());
+  }
+
+  ObjectNode describePreview(String contract, Simulation simulation) {
+    ObjectNode json = Json.createObject().put("height", Long.toString(simulation.height()));
+    putChanges(json, contract, TransactionContent.listChanges(simulation.result()));
+    return Json.putResult(json, simulation.result().returnValue());
+  }
+
+  private void putChanges(
+      ObjectNode json, String contract, List<TransactionContent.KeyChange> changes) {
+    RecordFormatter formatter = formatterLookup.apply(contract);
+    ArrayNode items = json.putArray("changes");
+    for (TransactionContent.KeyChange change : changes) {
+      ObjectNode item =
+          items
+              .addObject()
+              .put("key", change.key())
+              .put("kind", Json.formatConstant(change.kind()));
+      Consumer<String> valueSetter = value -> item.putRawValue("value", new RawValue(value));
+      switch (change.kind()) {
+        case WRITE -> {
+          byte[] value = change.value().toByteArray();
+          formatter
+              .formatValue(change.key(), value, names)
+              .ifPresentOrElse(valueSetter, () -> item.put("value_base64", value));
+        }
+        case ADD -> {
+          item.put("amount", Long.toString(change.amount()));
+          formatter.formatDelta(change.key(), change.amount(), names).ifPresent(valueSetter);
+        }
+        case DELETE -> {}
+      }
+    }
   }
 }

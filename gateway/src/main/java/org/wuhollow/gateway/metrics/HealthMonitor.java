@@ -15,14 +15,19 @@ public final class HealthMonitor implements AutoCloseable {
   private static final Duration MAX_ANSWER_AGE = Duration.ofSeconds(5);
 
   private final Runnable probe;
+  private final Runnable connector;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().daemon().name("health-", 0).factory());
   private volatile long answerNanos = System.nanoTime() - MAX_ANSWER_AGE.toNanos();
   private volatile boolean isWarm;
 
-  /** {@code probe} returns once a peer of the organization has answered that it is current. */
-  public HealthMonitor(Runnable probe) {
+  /**
+   * {@code probe} returns once a peer of the organization has answered that it is current. {@code
+   * connector} opens the SDK's connections, at the start and after an outage.
+   */
+  public HealthMonitor(Runnable probe, Runnable connector) {
+    this.connector = connector;
     this.probe = probe;
   }
 
@@ -64,6 +69,9 @@ public final class HealthMonitor implements AutoCloseable {
   private void probePeers() {
     try {
       probe.run();
+      if (!hasCurrentPeer()) {
+        connector.run();
+      }
       answerNanos = System.nanoTime();
     } catch (RuntimeException e) {
       LOGGER.debug("The readiness probe failed", e);

@@ -16,25 +16,23 @@ public final class NetworkSampler {
   private static final Logger LOGGER = LoggerFactory.getLogger(NetworkSampler.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(400);
 
-  private final LedgerReader reader;
   private final MetricsWindow window;
   private final AtomicBoolean isRunning = new AtomicBoolean();
   private volatile long deadlineNanos;
 
-  public NetworkSampler(LedgerReader reader, MetricsWindow window) {
-    this.reader = reader;
+  public NetworkSampler(MetricsWindow window) {
     this.window = window;
   }
 
-  /** Samples for the length of the window, or until the reader is closed. */
-  public void extendSampling() {
+  /** Samples for the length of the window, or until {@code reader} is closed or refused. */
+  public void extendSampling(LedgerReader reader) {
     deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(MetricsWindow.SECOND_COUNT);
     if (isRunning.compareAndSet(false, true)) {
-      Thread.ofPlatform().name("network-sampler").daemon().start(this::countTransactions);
+      Thread.ofPlatform().name("network-sampler").daemon().start(() -> countTransactions(reader));
     }
   }
 
-  private void countTransactions() {
+  private void countTransactions(LedgerReader reader) {
     try (EventStream stream =
         reader.openEvents(EventCursor.atEndOfBlock(reader.fetchHeight()), EventFilter.ALL)) {
       while (System.nanoTime() - deadlineNanos < 0) {

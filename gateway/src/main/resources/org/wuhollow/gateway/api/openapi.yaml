@@ -99,6 +99,22 @@ paths:
                   flag: {type: string}
                   height: {$ref: "#/components/schemas/Height"}
                   index: {type: integer}
+  /v1/contracts/{contract}/previews/{function}:
+    post:
+      operationId: preview_transaction
+      summary: What a transaction would change now. Nothing is submitted.
+      parameters:
+        - {name: contract, in: path, required: true, schema: {type: string}}
+        - {name: function, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/TimeoutSeconds"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, additionalProperties: {type: string}}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}
   /v1/batch:
     post:
       operationId: submit_batch
@@ -288,8 +304,11 @@ components:
         next_cursor: {type: string, description: Absent on the last page. Earlier pages can be short.}
     Session:
       type: object
-      required: [organization, identity, read_only, expires, roles, roles_known, members, genesis_hash]
+      required: [organization, identity, read_only, expires, roles, roles_known, members, genesis_hash,
+        height, connected]
       properties:
+        height: {$ref: "#/components/schemas/Height"}
+        connected: {type: boolean, description: A peer of the organization is reachable and current.}
         genesis_hash: {$ref: "#/components/schemas/Hash"}
         roles_known: {type: boolean, description: False until a peer has answered for the identity.}
         organization: {type: string}
@@ -366,6 +385,25 @@ components:
         flag: {type: string, description: "VALID, or why the transaction changed nothing."}
         explanation: {type: string}
         content: {$ref: "#/components/schemas/TransactionContent"}
+    Change:
+      type: object
+      required: [key, kind]
+      properties:
+        key: {type: string}
+        kind: {type: string, enum: [write, delete, add]}
+        value:
+          type: object
+          additionalProperties: true
+          description: The decoded record. For add, it names the record and has the delta in the units of arguments.
+        value_base64: {type: string, description: "The record, if its contract does not decode it."}
+        amount: {type: string, description: "For add, the stored integer's change, such as cents."}
+    Preview:
+      allOf:
+        - $ref: "#/components/schemas/QueryAnswer"
+        - type: object
+          required: [changes]
+          properties:
+            changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
     TransactionContent:
       allOf:
         - $ref: "#/components/schemas/ReturnValue"
@@ -379,16 +417,7 @@ components:
             function: {type: string}
             arguments: {type: object, additionalProperties: {type: string}}
             reference: {type: string}
-            changes:
-              type: array
-              items:
-                type: object
-                required: [key, kind]
-                properties:
-                  key: {type: string}
-                  kind: {type: string, enum: [write, delete, add]}
-                  value_base64: {type: string}
-                  amount: {type: string}
+            changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
             events:
               type: array
               items:

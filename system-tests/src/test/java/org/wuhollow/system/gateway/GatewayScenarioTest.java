@@ -216,6 +216,7 @@ class GatewayScenarioTest {
     commits.sort(
         Comparator.comparingLong((JsonNode commit) -> commit.path("height").asLong())
             .thenComparingInt(commit -> commit.path("index").asInt()));
+    assertThat(events.getFirst().at("/changes/0/value/delta").asText()).isEqualTo("1.00");
     assertThat(events)
         .extracting(event -> event.path("transaction_id"))
         .containsExactlyElementsOf(
@@ -248,6 +249,18 @@ class GatewayScenarioTest {
                 .asBoolean())
         .isTrue();
     assertThat(getBalance("bank1", "warehouse1", "timeout")).isEqualTo("7.00");
+  }
+
+  @Test
+  void acknowledgedBlockCanBeReadAtOnce() {
+    openAccount(bank, "warehouse1", "blocks", "");
+    for (int index = 0; index < 100; index++) {
+      String height =
+          bank.commitCall("deposit_cash owner=warehouse1 account=blocks amount=1")
+              .path("height")
+              .asText();
+      (index % 2 == 0 ? bank : trader).readPath("/v1/blocks/" + height);
+    }
   }
 
   /** Reads {@code count} events with curl, and then kills it. */

@@ -88,7 +88,11 @@ final class TestGateway implements AutoCloseable {
 
   /** {@code path} is relative to the grain contract. */
   JsonNode readGrain(String path) {
-    return sendRequest(createRequest(GRAIN_PATH + path)).join().assertSuccess();
+    return readPath(GRAIN_PATH + path);
+  }
+
+  JsonNode readPath(String path) {
+    return sendRequest(createRequest(path)).join().assertSuccess();
   }
 
   @Override

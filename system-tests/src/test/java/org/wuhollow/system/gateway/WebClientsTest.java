@@ -1,11 +1,9 @@
 package org.wuhollow.system.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -13,7 +11,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -22,14 +19,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.cli.Main;
-import org.wuhollow.gateway.http.Json;
 import org.wuhollow.system.JavaProcesses;
 import org.wuhollow.system.TestCluster;
 
 /** The gateway as curl, a generated TypeScript client and a browser use it. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class WebClientsTest {
-  private static final Path PACKAGE_DIRECTORY = Path.of("../gateway").toAbsolutePath();
   private static final String OPEN_ACCOUNT = "/v1/contracts/grain/transactions/open_account";
 
   private final Map<String, TestGateway> gateways = new LinkedHashMap<>();
@@ -37,7 +32,6 @@ class WebClientsTest {
   private TestCluster cluster;
   private String bankUrl;
   private String bankToken;
-  private boolean isCompiled;
 
   @BeforeAll
   void startNetwork(@TempDir Path temporaryDirectory) throws IOException {
@@ -103,9 +97,25 @@ class WebClientsTest {
     stream =
         Curl.startCurl("--no-buffer", "--oauth2-bearer", readOnlyToken, bankUrl + "/v1/events");
     assertThat(stream.inputReader().readLine()).isEqualTo("event: checkpoint");
-    cluster.runCommand("identity revoke teller --as bank1").assertSuccess();
+    // As from another copy of the organization's directory: the tokens here stay.
+    cluster.runCommand("invoke --as bank1 identity revoke name=teller").assertSuccess();
     assertThat(stream.inputReader().lines()).contains("event: problem");
-    sendToBank(readOnlyToken, "/v1/blocks").assertProblem(403, "forbidden", "revoked");
+    for (String path :
+        List.of(
+            "blocks",
+            "blocks/1",
+            "session",
+            "network",
+            "metrics",
+            "events",
+            "references?key=k",
+            "contracts/grain/reports/holdings",
+            "contracts/identity/queries/list_identities")) {
+      sendToBank(readOnlyToken, "/v1/" + path).assertProblem(403, "forbidden", "revoked");
+    }
+    cluster.runCommand("identity revoke teller --as bank1").assertSuccess();
+    cluster.runCommand("identity enroll teller --roles trader --as bank1").assertSuccess();
+    sendToBank(readOnlyToken, "/v1/blocks").assertProblem(401, "unauthenticated", "revoked");
     cluster.runCommand("token create nobody --as bank1").assertFailure("identity enroll");
   }
 
@@ -151,7 +161,7 @@ class WebClientsTest {
         .runCommand("gateway --as bank1 --port " + URI.create(bankUrl).getPort())
         .assertFailure("--port");
     for (String name : List.of("own", "other")) {
-      runProgram(
+      NodeTests.runProgram(
           directory,
           Map.of(),
           ("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=gateway"
@@ -194,6 +204,24 @@ class WebClientsTest {
       JsonNode openApi =
           Curl.sendRequest("--cacert", certificate, url + "/openapi.json").assertSuccess();
       assertThat(openApi.path("openapi").asText()).isEqualTo("3.1.0");
+      for (String version : List.of("1.1", "2")) {
+        Process curl =
+            Curl.startCurl(
+                "--http" + version,
+                "--cacert",
+                certificate,
+                "--write-out",
+                "\n%{http_version} %{http_code}",
+                "--retry",
+                "200",
+                "--retry-delay",
+                "1",
+                url + "/readyz");
+        assertThat(curl.inputReader(UTF_8).lines().toList().getLast()).isEqualTo(version + " 200");
+      }
+      assertThat(
+              Curl.startCurl("--cacert", certificate, url + "/metrics").inputReader(UTF_8).lines())
+          .contains("wuhollow_gateway_ready 1.0");
       gateway.destroy();
       assertThat(gateway.waitFor(TestCluster.TIMEOUT)).isTrue();
     } finally {
@@ -203,78 +231,7 @@ class WebClientsTest {
 
   @Test
   void generatedTypeScriptClientWorks() throws IOException, InterruptedException {
-    runNodeTests("test:client", "");
-  }
-
-  @Test
-  void consoleWorksInChromium() throws IOException, InterruptedException {
-    Optional<String> chromium =
-        Optional.ofNullable(System.getenv("WUHOLLOW_CHROMIUM"))
-            .or(
-                () ->
-                    Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-                        .map(entry -> Path.of(entry, "chromium"))
-                        .filter(Files::isExecutable)
-                        .map(Path::toString)
-                        .findFirst());
-    assumeTrue(chromium.isPresent(), "chromium is not installed");
-    runNodeTests("test:console", chromium.orElseThrow());
-  }
-
-  private void runNodeTests(String script, String chromium)
-      throws IOException, InterruptedException {
-    assumeTrue(
-        Files.isDirectory(PACKAGE_DIRECTORY.resolve("node_modules")),
-        "run gateway/check-web first");
-    ObjectNode settings = Json.createObject();
-    gateways.forEach(
-        (name, gateway) ->
-            settings.putObject(name).put("url", gateway.getUrl()).put("token", gateway.getToken()));
-    settings
-        .putObject("auditor")
-        .put("url", bankUrl)
-        .put(
-            "token",
-            cluster
-                .runCommand("token create admin --read-only --as bank1")
-                .assertSuccess()
-                .output()
-                .strip());
-    if (!isCompiled) {
-      Files.writeString(
-          PACKAGE_DIRECTORY.resolve("target/openapi.json"),
-          Curl.sendRequest(bankUrl + "/openapi.json").assertSuccess().toString());
-      runProgram(PACKAGE_DIRECTORY, Map.of(), "npm", "run", "compile");
-      isCompiled = true;
-    }
-    runProgram(
-        PACKAGE_DIRECTORY,
-        Map.of("WUHOLLOW_GATEWAYS", settings.toString(), "WUHOLLOW_CHROMIUM", chromium),
-        "npm",
-        "run",
-        script);
-  }
-
-  private void runProgram(Path workingDirectory, Map<String, String> environment, String... command)
-      throws IOException, InterruptedException {
-    Path log = directory.resolve("program.log");
-    ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .directory(workingDirectory.toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile());
-    builder.environment().putAll(environment);
-    Process process = builder.start();
-    try {
-      boolean hasSucceeded =
-          process.waitFor(TestCluster.TIMEOUT.multipliedBy(2)) && process.exitValue() == 0;
-      assertThat(hasSucceeded)
-          .as("%s printed:%n%s", List.of(command), Files.readString(log))
-          .isTrue();
-    } finally {
-      process.descendants().forEach(ProcessHandle::destroyForcibly);
-      process.destroyForcibly();
-    }
+    NodeTests.runScript("test:client", cluster, gateways, Map.of());
   }
 
   private TestGateway.Answer postToBank(String token, String body, String... options)

@@ -1,0 +1,84 @@
+import { ApiError, fetchJson } from "./api.js";
+import { buildPageUrl, createElement, createLink } from "./dom.js";
+import { formatNumber } from "./format.js";
+import { GOODS_COLUMNS, STATUS_COLUMN } from "./titles.js";
+import { createCard, createHeader, createTable } from "./widgets.js";
+
+/**
+ * A number can be a serial, a ticket, a height and a reference at once, so all matches are listed.
+ * @param {PageContext} context
+ */
+export async function renderSearch({ parameters: { text = "" }, session, signal }) {
+  const [, warehouse, serial] = /^([^/]+)\/(\d+)$/.exec(text) ?? [];
+  if (session.members.some((member) => member.name === warehouse)) {
+    return redirectTo("receipt", { warehouse, serial });
+  }
+  const height = /^[1-9][\d,]*$/.test(text) && text.replaceAll(",", "");
+  /** @type {[Match<{rows: Schemas["Receipt"][]}>, Match<Schemas["Block"]>, Match<Schemas["Transaction"]>, Match<Schemas["Commit"]>]} */
+  const [receipts, block, transaction, reference] = await Promise.all([
+    findMatch("/v1/contracts/grain/reports/search", { text }, signal),
+    height ? findMatch(`/v1/blocks/${height}`, { limit: "1" }, signal) : {},
+    /^[0-9a-f]{64}$/i.test(text) ? findMatch(`/v1/transactions/${text}`, {}, signal) : {},
+    findMatch("/v1/references", { key: text }, signal),
+  ]);
+  const rows = receipts.value?.rows ?? [];
+  const transactionId = transaction.value ? text : reference.value?.transaction_id;
+  const others = [
+    block.value &&
+      createLink(`Block ${formatNumber(block.value.height)}`, "block", {
+        height: block.value.height,
+      }),
+    transactionId &&
+      createLink(`Transaction ${transactionId}`, "transaction", { id: transactionId }),
+    reference.rejection &&
+      `The operation with this reference was not applied: ${reference.rejection}`,
+  ].filter(Boolean);
+  if (rows.length + others.length === 1 && !reference.rejection && !block.value) {
+    return rows[0]
+      ? redirectTo("receipt", { warehouse: rows[0].warehouse, serial: rows[0].serial })
+      : redirectTo("transaction", { id: transactionId });
+  }
+  return [
+    createHeader("Search", `Matches of “${text}”.`),
+    createCard(
+      "Receipts",
+      rows.length > 0
+        ? createTable(
+            [...GOODS_COLUMNS, ["Ticket", (receipt) => receipt.ticket], STATUS_COLUMN],
+            rows,
+          )
+        : createElement("p", { class: "empty" }, "No receipt has this serial or ticket."),
+    ),
+    ...(others.length > 0
+      ? [createCard("Ledger", ...others.map((item) => createElement("p", {}, item)))]
+      : []),
+  ];
+}
+
+/** @template Value @typedef {{value?: Value, rejection?: string}} Match */
+
+/**
+ * Text of the wrong form for one kind is no match of that kind. An outage stays an error.
+ * @template Value
+ * @param {string} path @param {TextValues} query @param {AbortSignal} signal
+ * @returns {Promise<Match<Value>>}
+ */
+async function findMatch(path, query, signal) {
+  try {
+    return { value: await fetchJson(path, query, signal) };
+  } catch (error) {
+    if (
+      error instanceof ApiError &&
+      ["not_found", "invalid_request", "rejected", "cancelled"].includes(error.code)
+    ) {
+      return error.isSettled ? { rejection: error.message } : {};
+    }
+    throw error;
+  }
+}
+
+/** @param {string} page @param {TextValues} parameters */
+function redirectTo(page, parameters) {
+  location.replace(buildPageUrl(page, parameters));
+  return [];
+}

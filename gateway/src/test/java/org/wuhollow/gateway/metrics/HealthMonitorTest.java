@@ -1,0 +1,27 @@
+package org.wuhollow.gateway.metrics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class HealthMonitorTest {
+  @Test
+  void readyNeedsACurrentPeerAndTheWarmUp() throws InterruptedException {
+    var answer = new CompletableFuture<Void>();
+    var warmUp = new CompletableFuture<Void>();
+    try (var monitor = new HealthMonitor(answer::join, () -> {})) {
+      monitor.start(warmUp::join);
+      assertThat(monitor.findUnreadyReason().orElseThrow()).contains("no peer");
+      answer.complete(null);
+      while (!monitor.hasCurrentPeer()) {
+        Thread.sleep(10);
+      }
+      assertThat(monitor.findUnreadyReason().orElseThrow()).contains("warming up");
+      warmUp.complete(null);
+      while (monitor.findUnreadyReason().isPresent()) {
+        Thread.sleep(10);
+      }
+    }
+  }
+}

@@ -1,0 +1,130 @@
+import assert from "node:assert/strict";
+import { after, afterEach } from "node:test";
+import { chromium, type Page } from "playwright-core";
+import { gateways, synchronizeGateways, type UserName } from "./gateways.js";
+
+export const VIEWPORT = { width: 1360, height: 820 };
+const TIMEOUT_MS = Number(process.env.WUHOLLOW_BROWSER_TIMEOUT_MS ?? 90_000);
+const browser = await chromium.launch({
+  executablePath: process.env.WUHOLLOW_CHROMIUM,
+  args: ["--disable-gpu", "--disable-quic"],
+});
+const browserErrors: string[] = [];
+after(() => browser.close());
+afterEach(() => assert.deepEqual(browserErrors.splice(0), []));
+
+export async function signIn(name: UserName, token = gateways[name].token) {
+  const page = await browser.newPage({ viewport: VIEWPORT, timezoneId: "UTC" });
+  page.setDefaultTimeout(TIMEOUT_MS);
+  page.on("pageerror", (error) => browserErrors.push(error.message));
+  page.on("console", (message) => {
+    // Chromium also logs every response with an error status. Policy violations remain.
+    if (message.type() === "error" && !message.text().startsWith("Failed to load resource")) {
+      browserErrors.push(message.text());
+    }
+  });
+  const response = await page.goto(gateways[name].url);
+  assert.match(response?.headers()["content-security-policy"] ?? "", /^default-src 'none'/);
+  await page.getByLabel("Token").fill(token);
+  await clickButton(page, "Sign in");
+  return page;
+}
+
+export function findRow(page: Page, text: string) {
+  return page.getByRole("main").getByRole("row").filter({ hasText: text });
+}
+
+export function clickButton(page: Page, name: string, rowText?: string) {
+  return (rowText ? findRow(page, rowText) : page)
+    .getByRole("button", { name, exact: true })
+    .click();
+}
+
+export async function openPage(page: Page, label: string) {
+  await synchronizeGateways();
+  await page.getByRole("navigation").getByRole("link", { name: label }).click();
+  await page.getByRole("heading", { level: 1, name: label }).waitFor();
+}
+
+export async function fillFields(page: Page, selector: string, values: Record<string, string>) {
+  for (const [name, value] of Object.entries(values)) {
+    const control = page.locator(`${selector} [name=${name}]`);
+    const isSelect = await control.evaluate((element) => element.tagName === "SELECT");
+    await (isSelect ? control.selectOption(value) : control.fill(value));
+  }
+}
+
+/** Returns the preview, or the reason why there is none. */
+export async function reviewForm(page: Page, values: Record<string, string> = {}) {
+  await fillFields(page, "dialog", values);
+  await clickButton(page, "Review");
+  await page.locator("dialog .messages > :not(.empty)").first().waitFor();
+  return page.locator("dialog .messages").innerText();
+}
+
+export async function confirmForm(page: Page) {
+  assert.deepEqual(await page.locator("dialog .alert").allTextContents(), []);
+  await clickButton(page, "Submit");
+  await page.locator("body:not(:has(dialog)) .confirmation, dialog .alert").waitFor();
+  assert.deepEqual(await page.locator("dialog .alert").allTextContents(), []);
+  await page.locator("h1").waitFor();
+}
+
+/** Returns the preview. */
+export async function submitForm(page: Page, values: Record<string, string> = {}) {
+  const preview = await reviewForm(page, values);
+  await confirmForm(page);
+  return preview;
+}
+
+/** Clicks a button of a page or of one of its rows, and submits its form. Returns the preview. */
+export async function runAction(
+  page: Page,
+  [label, button, rowText]: [string, string, string?],
+  values: Record<string, string> = {},
+) {
+  await openPage(page, label);
+  await clickButton(page, button, rowText);
+  return submitForm(page, values);
+}
+
+export function runOperation(page: Page, summary: string, values: Record<string, string>) {
+  return runAction(page, ["Operations", summary], values);
+}
+
+export async function applyFilters(page: Page, values: Record<string, string>) {
+  await fillFields(page, ".filters", values);
+  await clickButton(page, "Apply");
+}
+
+export function waitForText(page: Page, text: string, rowText?: string) {
+  return (rowText ? findRow(page, rowText) : page.getByRole("main"))
+    .getByText(text)
+    .filter({ visible: true })
+    .first()
+    .waitFor();
+}
+
+export async function searchFor(page: Page, text: string) {
+  await synchronizeGateways();
+  await page.getByLabel("Search").fill(text);
+  await page.keyboard.press("Enter");
+}
+
+/** Also asserts that no table hides columns behind a scroll bar. */
+export async function saveScreenshot(page: Page, name: string) {
+  await page.screenshot({ path: `target/screenshots/${name}.png` });
+  const overflows = await page
+    .locator(".scroll:has(table)")
+    .evaluateAll((tables) => tables.some((table) => table.scrollWidth > table.clientWidth));
+  assert.ok(!overflows, `a table of ${name} is wider than the page`);
+}
+
+export function signalNodes(namePattern: RegExp, signal: NodeJS.Signals) {
+  const pids: Record<string, number> = JSON.parse(process.env.WUHOLLOW_NODE_PIDS ?? "");
+  for (const [name, pid] of Object.entries(pids)) {
+    if (namePattern.test(name)) {
+      process.kill(pid, signal);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package org.wuhollow.system.gateway;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.cli.command.BundledDefinitions;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.gateway.http.Json;
+import org.wuhollow.node.generator.NetworkGenerator;
+import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.node.generator.OrganizationSpecification;
+import org.wuhollow.system.TestCluster;
+
+/** The console in Chromium, on a network whose organizations have one role and two peers each. */
+class ConsoleTest {
+  private static final List<String> ORGANIZATIONS =
+      List.of("trader1", "trader2", "warehouse1", "shipper1", "bank1", "bank2");
+
+  @Test
+  void consoleWorksInChromium(@TempDir Path directory) throws IOException, InterruptedException {
+    Optional<String> chromium = findChromium();
+    assumeTrue(chromium.isPresent(), "chromium is not installed");
+    NodeTests.assumeInstalled();
+    NetworkSpecification specification =
+        new NetworkSpecification()
+            .setOrganizations(
+                ORGANIZATIONS.stream()
+                    .map(
+                        name ->
+                            new OrganizationSpecification(
+                                name, List.of(name.replaceAll("\\d", "")), "site1"))
+                    .toList())
+            .setPeersPerOrganization(2)
+            .setOrderingPlugin(NetworkConfiguration.RAFT)
+            .setOrdererCount(1)
+            .setContracts(BundledDefinitions.createDefinitions())
+            .setNodeSetting("memory_budget_mib", "768");
+    NetworkGenerator.generate(directory, specification);
+    Map<String, TestGateway> gateways = new HashMap<>();
+    try (TestCluster cluster = new TestCluster(directory)) {
+      cluster.startCluster().assertSuccess();
+      for (String name : ORGANIZATIONS) {
+        gateways.put(name, new TestGateway(cluster, name, new AtomicLong()));
+      }
+      gateways.put("unused", new TestGateway(cluster, "trader2", new AtomicLong()));
+      ObjectNode pids = Json.createObject();
+      for (String name : specification.getNodeNames()) {
+        pids.put(name, cluster.getProcesses().findPid(name).orElseThrow());
+      }
+      NodeTests.runScript(
+          "test:console",
+          cluster,
+          gateways,
+          Map.of(
+              "WUHOLLOW_CHROMIUM", chromium.orElseThrow(), "WUHOLLOW_NODE_PIDS", pids.toString()));
+      // The last test kills every peer.
+      cluster.startCluster().assertSuccess();
+      cluster.assertConsistent();
+    } finally {
+      gateways.values().forEach(TestGateway::close);
+    }
+  }
+
+  private static Optional<String> findChromium() {
+    return Optional.ofNullable(System.getenv("WUHOLLOW_CHROMIUM"))
+        .or(
+            () ->
+                Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+                    .map(entry -> Path.of(entry, "chromium"))
+                    .filter(Files::isExecutable)
+                    .map(Path::toString)
+                    .findFirst());
+  }
+}
