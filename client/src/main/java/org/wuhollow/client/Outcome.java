@@ -31,7 +31,7 @@ public sealed interface Outcome {
   /**
    * Applied by the transaction of another call, which holds the reference.
    *
-   * @param returnValue empty if that transaction was committed under rules version 1
+   * @param returnValue empty if the peer lacks that transaction's block
    */
   record AlreadyCommitted(
       Hash transactionId, long height, int index, ByteString returnValue, int orderedAttemptCount)

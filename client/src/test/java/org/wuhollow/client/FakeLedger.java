@@ -48,6 +48,7 @@ final class FakeLedger {
 
   NetworkConfiguration configuration = TestConfigurations.GENESIS;
   long height;
+  long blockIntervalMs = BLOCK_INTERVAL_MS;
   long identityVersion = Versions.INITIAL;
   long referenceHorizon;
   int blockCapacity = 2_000;
@@ -93,7 +94,7 @@ final class FakeLedger {
   private void scheduleBlock() {
     if (!isBlockScheduled && !isStalled && !backlog.isEmpty()) {
       isBlockScheduled = true;
-      loop.schedule(BLOCK_INTERVAL_MS, this::commitBlock);
+      loop.schedule(blockIntervalMs, this::commitBlock);
     }
   }
 

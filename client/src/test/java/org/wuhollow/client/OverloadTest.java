@@ -37,7 +37,7 @@ class OverloadTest extends SimulatedClientTest {
 
   @ParameterizedTest
   @ValueSource(ints = {11, 21})
-  void movesRequestsFromSaturatedPeerToPromptOne(int peerId) {
+  void movesRequestsFromSaturatedPeerToIdleOne(int peerId) {
     network.getPeer(peerId).serviceTimePerProposalMs = 1;
     assertAllCommitted(
         network.runLoad(client, 15_000, 1_500, index -> createIncrement("k" + index, "guard", "2")),
@@ -70,6 +70,15 @@ class OverloadTest extends SimulatedClientTest {
     network.getOrderers().forEach(orderer -> orderer.orderingDelayMs = 300);
     assertAllCommitted(
         network.runLoad(client, 30_000, 20_000, index -> createIncrement("k" + index)), 1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 2_000})
+  void refusesNothingWhileWaitingForLargeBlocks(int blockTimeoutMs) {
+    network.changeConfiguration(next -> next.getLimitsBuilder().setBlockTimeoutMs(blockTimeoutMs));
+    ledger.blockIntervalMs = blockTimeoutMs;
+    ledger.blockCapacity = 10_000;
+    assertAllCommitted(network.runLoad(client, 45_000, 1_500, index -> createIncrement("k" + index)), blockTimeoutMs + 100L);
   }
 
   @Test

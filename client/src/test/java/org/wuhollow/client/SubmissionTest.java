@@ -1,4 +1,6 @@
 package org.wuhollow.client;
+import java.util.ArrayList;
+import java.lang.ref.WeakReference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.client.FakeNetwork.createIncrement;
@@ -39,6 +41,27 @@ class SubmissionTest extends SimulatedClientTest {
     runExpecting(Outcome.Committed.class, createIncrement("a"));
     loop.advanceTime(10);
     assertThat(loop.getTaskCount()).isZero();
+  }
+
+  @Test
+  void retainsNoOperationThatHasEnded() {
+    network.getPeers(2).forEach(peer -> peer.isPaused = true);
+    network.getPeer(11).scriptedFailures.addAll(Collections.nCopies(20, Failure.Code.KEY_BUSY));
+    List<WeakReference<AttemptListener>> listeners = new ArrayList<>();
+    network.runLoad(
+        client,
+        1_000,
+        1_000,
+        index -> {
+          AttemptListener listener = new AttemptListener() {};
+          listeners.add(new WeakReference<>(listener));
+          ledger.setStalled(index > 500);
+          return createIncrement("k" + index, "guard", "" + (1 + index % 6)).withGeneratedReference().withListener(listener);
+        });
+    loop.advanceTime(300_000);
+    assertThat(loop.getTaskCount()).isZero();
+    System.gc();
+    assertThat(listeners).allMatch(reference -> reference.refersTo(null));
   }
 
   @Test

@@ -29,6 +29,8 @@ public final class GradientLimit {
   private long targetMs = TARGET_DELAY_MS;
   private int minLimit = MIN_LIMIT_OF_ALL_CLIENTS;
   private double limit;
+  private double lowerBound;
+  private double upperBound;
   // From when the delay exceeds the target until it is below half of it.
   private boolean isCongested;
   // While the delay is below half of the target.
@@ -91,8 +93,9 @@ public final class GradientLimit {
     delaySumMs = weight * delaySumMs + (double) count * Math.max(1, delayMs);
     inFlightSum = weight * inFlightSum + (double) count * startInFlightCount;
     if (elapsedMs > 0) {
-      updateLimit(elapsedMs, delayMs < FALLING_DELAY_RATIO * delaySumMs / sampleCount);
+      updateBounds(elapsedMs, delayMs < FALLING_DELAY_RATIO * delaySumMs / sampleCount);
     }
+    updateLimit();
   }
 
   int getLimit() {
@@ -100,20 +103,24 @@ public final class GradientLimit {
     return (int) Math.max(limit + Math.sqrt(limit), allowsBursts ? BURST_ALLOWANCE : minLimit);
   }
 
-  private void updateLimit(long elapsedMs, boolean isDelayFalling) {
-    double gradient = Math.min(MAX_GRADIENT, targetMs * sampleCount / delaySumMs);
-    double nextLimit = inFlightSum / delaySumMs * targetMs * Math.max(1, gradient);
+  /** Bounds the change of the limit by the completions of the current millisecond. */
+  private void updateBounds(long elapsedMs, boolean isDelayFalling) {
     // Before congestion, a long gap is a stall or idleness, and says nothing about capacity.
     double busyMs = Math.min((double) elapsedMs, isCongested ? targetMs : SAMPLE_TIME_CONSTANT_MS);
     double maxFactor = Math.pow(2, busyMs / LIMIT_HALF_LIFE_MS);
+    lowerBound = isDelayFalling ? limit : limit / maxFactor;
     // A sudden rise under congestion would admit a burst, which would recur in each round trip.
-    limit =
-        Math.clamp(
-            nextLimit,
-            isDelayFalling ? limit : limit / maxFactor,
-            isCongested ? limit * maxFactor : Integer.MAX_VALUE);
-    // When the burst allowance ends, the limit falls from what is in flight.
-    limit = Math.max(limit, allowsBursts ? inFlightCount : 1);
+    upperBound = isCongested ? limit * maxFactor : Double.MAX_VALUE;
+  }
+
+  private void updateLimit() {
+    double gradient = Math.min(MAX_GRADIENT, targetMs * sampleCount / delaySumMs);
+    double nextLimit = inFlightSum / delaySumMs * targetMs * Math.max(1, gradient);
+    if (allowsBursts) {
+      // When the burst allowance ends, the limit falls from what is in flight.
+      lowerBound = Math.max(lowerBound, inFlightCount);
+    }
+    limit = Math.max(Math.min(nextLimit, upperBound), Math.max(1, lowerBound));
     allowsBursts = gradient >= 2;
     isCongested = gradient < 1 || (isCongested && !allowsBursts);
   }

@@ -104,7 +104,7 @@ public final class OperationCoordinator {
     for (MutableOperation operation : List.copyOf(openOperations)) {
       if (operation.state.canCommit()) {
         reportUnresolved(operation, message);
-      } else {
+      } else if (!operation.isDone()) {
         reportOutcome(
             operation, new Outcome.Refused(ErrorCode.CLOSED, message, operation.orderedCount));
       }
