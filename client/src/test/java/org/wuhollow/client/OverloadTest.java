@@ -78,7 +78,9 @@ class OverloadTest extends SimulatedClientTest {
     network.changeConfiguration(next -> next.getLimitsBuilder().setBlockTimeoutMs(blockTimeoutMs));
     ledger.blockIntervalMs = blockTimeoutMs;
     ledger.blockCapacity = 10_000;
-    assertAllCommitted(network.runLoad(client, 45_000, 1_500, index -> createIncrement("k" + index)), blockTimeoutMs + 100L);
+    assertAllCommitted(
+        network.runLoad(client, 45_000, 1_500, index -> createIncrement("k" + index)),
+        blockTimeoutMs + 100L);
   }
 
   @Test

@@ -1,11 +1,11 @@
 package org.wuhollow.client;
-import java.util.ArrayList;
-import java.lang.ref.WeakReference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.client.FakeNetwork.createIncrement;
 import static org.wuhollow.client.FakeNetwork.createQuery;
 
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +56,9 @@ class SubmissionTest extends SimulatedClientTest {
           AttemptListener listener = new AttemptListener() {};
           listeners.add(new WeakReference<>(listener));
           ledger.setStalled(index > 500);
-          return createIncrement("k" + index, "guard", "" + (1 + index % 6)).withGeneratedReference().withListener(listener);
+          return createIncrement("k" + index, "guard", "" + (1 + index % 6))
+              .withGeneratedReference()
+              .withListener(listener);
         });
     loop.advanceTime(300_000);
     assertThat(loop.getTaskCount()).isZero();
