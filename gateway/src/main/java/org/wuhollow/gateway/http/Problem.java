@@ -33,7 +33,7 @@ public final class Problem extends RuntimeException {
     this.code = code;
     switch (code) {
       case UNAUTHENTICATED -> headers.put("www-authenticate", "Bearer realm=\"wuhollow\"");
-      case OVERLOADED, UNAVAILABLE -> headers.put("retry-after", "1");
+      case CONFLICT, OVERLOADED, UNAVAILABLE -> headers.put("retry-after", "1");
       default -> {}
     }
   }

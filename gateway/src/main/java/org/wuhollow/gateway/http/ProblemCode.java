@@ -9,7 +9,10 @@ public enum ProblemCode {
   FORBIDDEN(403),
   NOT_FOUND(404),
   METHOD_NOT_ALLOWED(405),
-  CONFLICT(409),
+  /**
+   * Not 409, which tells a client that the operation was not applied: an earlier attempt can be.
+   */
+  CONFLICT(503),
   TOO_LARGE(413),
   UNSUPPORTED_MEDIA_TYPE(415),
   REJECTED(422),

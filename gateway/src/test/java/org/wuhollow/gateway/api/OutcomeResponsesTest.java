@@ -14,7 +14,7 @@ import org.wuhollow.gateway.http.Response;
 class OutcomeResponsesTest {
   @ParameterizedTest
   @CsvSource({
-    "CONFLICT, 409",
+    "CONFLICT, 503",
     "CONTRACT_FAILED, 502",
     "OVERLOADED, 503",
     "UNAVAILABLE, 503",
