@@ -28,7 +28,12 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description = "Sends a workload as open-loop load, and reports the result.",
-    subcommands = {BenchMergeCommand.class, BenchPlotCommand.class, BenchValidateCommand.class})
+    subcommands = {
+      BenchMergeCommand.class,
+      BenchPlotCommand.class,
+      BenchPreloadCommand.class,
+      BenchValidateCommand.class
+    })
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class BenchCommand implements Callable<Integer> {
   private enum Route {

@@ -9,6 +9,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.bench.preload.Preloader;
+import org.wuhollow.bench.workload.Workload;
+import org.wuhollow.bench.workload.WorkloadParser;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.generator.NetworkSpecification;
@@ -112,6 +114,15 @@ public final class NetworkOptions {
       specification.setInitialStateWriter(Preloader.create(workloadFile, keyCount, progress));
     }
     return specification;
+  }
+
+  void preloadReferences(ClusterDirectory directory) throws IOException, InterruptedException {
+    if (workloadFile != null) {
+      Workload workload = WorkloadParser.parseFile(workloadFile);
+      for (String name : directory.listNodeNames()) {
+        BenchPreloadCommand.preloadPeer(directory.getNode(name), workload);
+      }
+    }
   }
 
   /** Refuses options that contradict the network that the directory already holds. */

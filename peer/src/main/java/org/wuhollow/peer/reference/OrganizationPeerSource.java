@@ -36,9 +36,13 @@ final class OrganizationPeerSource implements GapSource {
     for (NodeDefinition peer : peers.get().reversed()) {
       ManagedChannel channel = channelFactory.apply(peer.getId());
       try {
-        ReferencePages first = readPages(channel, gap.first(), 0);
-        if (getSpan(first).contains(gap.first())) {
-          runs.addRun(getSpan(first), file -> copyRun(channel, gap.first(), first, file));
+        // An index without a first run also lacks the source's run for height 0, if there is one.
+        boolean hasEarlierRun =
+            runs.listRuns().stream().anyMatch(run -> run.getSpan().first() < gap.first());
+        long height = hasEarlierRun ? gap.first() : 0;
+        ReferencePages first = readPages(channel, height, 0);
+        if (first.getFirstHeight() <= gap.first() && first.getLastHeight() >= height) {
+          runs.addRun(getSpan(first), file -> copyRun(channel, height, first, file));
           return true;
         }
       } catch (StatusRuntimeException | DamagedRunException e) {

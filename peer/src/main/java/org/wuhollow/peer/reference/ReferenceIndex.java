@@ -86,14 +86,17 @@ final class ReferenceIndex implements Closeable {
     return RunDirectory.findGap(runs.listRuns(), flushedHeight);
   }
 
-  /** Reads the run that covers {@code height}. A height in memory is flushed for the next call. */
+  /**
+   * Reads the first run that reaches {@code height}. A height in memory is flushed for the next
+   * call.
+   */
   <T> Optional<T> readRun(long height, Function<ReferenceRun, T> reader) {
     recent.sealThrough(height);
     try {
       return runs.readRuns(
           current ->
-              current.reversed().stream()
-                  .filter(run -> run.getSpan().contains(height))
+              current.stream()
+                  .filter(run -> run.getSpan().last() >= height)
                   .findFirst()
                   .map(reader));
     } catch (DamagedRunException e) {
