@@ -70,9 +70,10 @@ final class OrdererFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"raft, 3", "bft, 4"})
-  void oldOrEmptyDiskNeverYieldsAnotherBlock(String plugin, int ordererCount) throws Exception {
-    startCluster(plugin, ordererCount);
+  @CsvSource({"raft, 3, 1", "raft, 3, 2", "bft, 4, 1"})
+  void oldOrEmptyDiskNeverYieldsAnotherBlock(
+      String plugin, int ordererCount, int peersPerOrganization) throws Exception {
+    startCluster(plugin, ordererCount, peersPerOrganization);
     String restored = orderers.getFirst();
     String uninformed = orderers.getLast();
     List<String> witnesses = orderers.subList(1, ordererCount - 1);

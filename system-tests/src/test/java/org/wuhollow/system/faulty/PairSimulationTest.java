@@ -25,6 +25,13 @@ final class PairSimulationTest {
     assertThat(result.p99Ms()).isLessThanOrEqualTo(FAULT_FREE_P99_MS + 2 * LONGEST_ROUND_TRIP_MS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, delay_proposals/censor_lane", "2, delay_proposals/delay_proposals"})
+  void leaderThatDelaysProposalsIsReplaced(int seed, String pair) {
+    PairSimulation.Result result = new PairSimulation(seed, 0).measurePair(pair, 5, 3);
+    assertThat(result.p99Ms()).isLessThanOrEqualTo(FAULT_FREE_P99_MS + LONGEST_ROUND_TRIP_MS);
+  }
+
   @Test
   void falseRejoinsDoNotMakeAStallingLeaderCostAnotherTimeout() {
     PairSimulation.Result result =

@@ -1,0 +1,53 @@
+package org.wuhollow.peer.marker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.core.block.VoteMarkers;
+import org.wuhollow.protocol.replication.OptionalMarker;
+import org.wuhollow.testsupport.InMemoryFileSystem;
+
+class MarkerFileTest {
+  private static final Path DIRECTORY = Path.of("/markers");
+  private static final OptionalMarker NONE = OptionalMarker.getDefaultInstance();
+
+  private final InMemoryFileSystem disk = new InMemoryFileSystem();
+
+  @Test
+  void markerIsDurableAndNeverFalls() throws IOException {
+    assertThat(exchangeAndCrash(NONE)).isEqualTo(NONE);
+    exchangeAndCrash(createMarker(0, 3, 3, 7));
+    exchangeAndCrash(createMarker(0, 3, 3, 6));
+    exchangeAndCrash(createMarker(0, 5, 2, 9));
+    assertThat(exchangeAndCrash(NONE)).isEqualTo(createMarker(0, 5, 3, 7));
+    assertThat(exchangeAndCrash(createMarker(0, 4, 4, 1))).isEqualTo(createMarker(0, 5, 4, 1));
+    exchangeAndCrash(createMarker(1, 1, 0, 0));
+    assertThat(exchangeAndCrash(createMarker(0, 9, 9, 9))).isEqualTo(createMarker(1, 1, 0, 0));
+  }
+
+  @Test
+  void damagedFileHoldsNoMarker() throws IOException {
+    exchangeAndCrash(createMarker(0, 3, 3, 7));
+    try (var handle = disk.openForWriting(DIRECTORY.resolve("orderer-1"))) {
+      handle.write(31, ByteBuffer.allocate(1));
+    }
+    assertThat(exchangeAndCrash(NONE)).isEqualTo(NONE);
+  }
+
+  private OptionalMarker exchangeAndCrash(OptionalMarker request) throws IOException {
+    try (var file = new MarkerFile(disk, DIRECTORY, 1)) {
+      return file.exchangeMarker(request);
+    } finally {
+      disk.crash();
+    }
+  }
+
+  private static OptionalMarker createMarker(long epoch, long view, long lockView, long sequence) {
+    return OptionalMarker.newBuilder()
+        .setMarker(VoteMarkers.create(epoch, view, lockView, sequence))
+        .build();
+  }
+}
