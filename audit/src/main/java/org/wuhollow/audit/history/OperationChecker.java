@@ -129,7 +129,12 @@ final class OperationChecker {
         origin.hasMemo() && function.equals("issue_receipt")
             ? "balance, lot, memo, receipt"
             : CHANGED_TYPES.get(function);
-    if (expectedTypes != null && !expectedTypes.equals(transaction.changedTypes())) {
+    // The first change of a receipt of contract version 1 also moves its memo to a key of its own.
+    String changedTypes =
+        function.equals("issue_receipt")
+            ? transaction.changedTypes()
+            : transaction.changedTypes().replace("memo, ", "");
+    if (expectedTypes != null && !expectedTypes.equals(changedTypes)) {
       addFailure(
           origin,
           transaction,
