@@ -303,13 +303,13 @@ public final class Recovery {
         .isPresent();
   }
 
-  /** The store's size bounds what a load writes, and stands for the size of a missing file. */
+  /** The store's size stands for the size of a missing file. */
   private double estimateInitialStateSeconds(LedgerDescription source) {
     long fileBytes = environment.initialStateFile().toFile().length();
     return fileBytes == 0
             && !environment.genesisConfiguration().getGenesis().getInitialStateHash().isEmpty()
         ? CatchUpEstimates.estimateSnapshotSeconds(source.getStateBytes())
-        : CatchUpEstimates.estimateInstallSeconds(Math.min(fileBytes, source.getStateBytes()));
+        : CatchUpEstimates.estimateInstallSeconds(fileBytes);
   }
 
   private Ledger openOrBuildLedger() throws IOException, InterruptedException {

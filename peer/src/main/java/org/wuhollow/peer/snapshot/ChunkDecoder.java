@@ -1,5 +1,6 @@
 package org.wuhollow.peer.snapshot;
 
+import org.wuhollow.peer.state.ValueCodec;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.wuhollow.core.codec.ArrayView;
@@ -17,7 +18,12 @@ import org.wuhollow.storage.StateRecord;
 public final class ChunkDecoder {
   private final int formatVersion;
   private final boolean allowsDeletions;
-  private final EncodedRow row = new EncodedRow();
+  private final ValueCodec codec = new ValueCodec();
+private byte[] value = new byte[0];
+private final EncodedRow row = new EncodedRow() {
+@Override
+public byte[] loadValue() { return value; }
+};
 
   public ChunkDecoder(SnapshotManifest manifest) {
     formatVersion = manifest.getFormatVersion();
@@ -32,7 +38,8 @@ public final class ChunkDecoder {
     }
     row.metadataBuffer = ArrayView.of(chunk).toExactArray();
     var reader = new ByteReader(row.metadataBuffer);
-    while (reader.getRemaining() > 0) {
+    codec.reset();
+while (reader.getRemaining() > 0) {
       readRow(reader);
       sink.addEncodedRow(row);
     }
@@ -54,9 +61,10 @@ public final class ChunkDecoder {
     int suffixLength = reader.readCount();
     row.metadataLength = reader.readCount();
     row.valueLength =
-        reader.readInt("value length + 1", allowsDeletions ? 0 : 1, reader.getRemaining()) - 1;
+        reader.readInt("value length + 1", allowsDeletions ? 0 : 1, StateChunk.MAX_BYTES) - 1;
     int suffixOffset = reader.getPosition();
-    reader.readRaw(suffixLength + row.metadataLength + Math.max(0, row.valueLength));
+    reader.readRaw(suffixLength + row.metadataLength);
+readValue(reader, Math.max(0, row.valueLength));
     if (ByteArrays.compare(
             row.key,
             sharedLength,
@@ -71,4 +79,11 @@ public final class ChunkDecoder {
     row.metadataOffset = suffixOffset + suffixLength;
     row.checkMetadata();
   }
+
+private void readValue(ByteReader reader, int length) {
+if (length + ValueCodec.PADDING_BYTES > value.length) { value = new byte[length + ValueCodec.PADDING_BYTES]; }
+byte[] chunk = row.metadataBuffer;
+int offset = reader.getPosition();
+reader.readRaw(codec.decodeValue(chunk, offset, chunk.length, value, length) - offset);
+}
 }

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.snapshot;
 
+import org.wuhollow.peer.state.ValueCodec;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
@@ -11,14 +12,15 @@ import org.wuhollow.peer.state.RowScanner;
 import org.wuhollow.storage.StateChunk;
 
 /**
- * Encodes a store's rows into the prefix-compressed chunks of a snapshot, in one reused buffer and
+ * Encodes a store's rows into the compressed chunks of a snapshot, in one reused buffer and
  * without an allocation per row. Not thread-safe.
  */
 public final class ChunkEncoder {
-  private static final int MAX_ROW_HEADER_BYTES = 4 * ByteArrays.MAX_VARINT_BYTES;
+  private static final int MAX_ROW_OVERHEAD_BYTES = ValueCodec.PADDING_BYTES + 4 * ByteArrays.MAX_VARINT_BYTES;
 
   private final EncodedRow previous = new EncodedRow();
-  private byte[] buffer = new byte[0];
+  private final ValueCodec codec = new ValueCodec();
+private byte[] buffer = new byte[0];
   private int sizeBytes;
   private int rowCount;
   private @Nullable ByteString nextStartKey;
@@ -32,6 +34,7 @@ public final class ChunkEncoder {
     sizeBytes = 0;
     rowCount = 0;
     previous.keyLength = 0;
+codec.reset();
     nextStartKey = null;
     state.visitRows(
         firstHeight == 0 ? RowScanner.WHOLE_STATE : firstHeight - 1, startKey, this::addRow);
@@ -61,7 +64,7 @@ public final class ChunkEncoder {
       return false;
     }
     int maxBytes =
-        sizeBytes + MAX_ROW_HEADER_BYTES + row.keyLength + row.metadataLength + row.valueLength;
+        sizeBytes + MAX_ROW_OVERHEAD_BYTES + row.keyLength + row.metadataLength + row.valueLength;
     if (maxBytes > buffer.length) {
       buffer = Arrays.copyOf(buffer, maxBytes / 2 * 3);
     }
@@ -77,7 +80,7 @@ public final class ChunkEncoder {
     appendBytes(row.key, sharedLength, suffixLength);
     appendBytes(row.metadataBuffer, row.metadataOffset, row.metadataLength);
     if (row.valueLength > 0) {
-      appendBytes(row.loadValue(), row.valueOffset, row.valueLength);
+      sizeBytes = codec.encodeValue(row.loadValue(), row.valueOffset, row.valueLength, buffer, sizeBytes);
     }
     rowCount++;
     return true;

@@ -1,5 +1,7 @@
 package org.wuhollow.peer.state.runs;
 
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.peer.state.ValueCodec;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.peer.state.ByteArrays;
@@ -8,32 +10,33 @@ import org.wuhollow.peer.state.StateDamagedException;
 /** Reads the rows of one block at a time, and their values on demand. */
 class BlockCursor extends Cursor {
   private @Nullable MappedFile valueFile;
-  private int blockLength;
-  private int position;
+  private int groupCount;
+private int rowsEnd;
+private int position;
 
-  /**
-   * The file offset of the group with the last value passed, and its bytes up to that value's end.
-   */
-  private int groupOffset;
+/** The group of the last value passed, and the total length of its values so far. */
+private int groupIndex;
 
-  private int groupBytes;
-  private byte[] groupBuffer = FIRST_KEY;
-  private int loadedGroupOffset;
+
+private int groupBytes;
+
+/** The offset of that group's first row. */
+private int groupRowOffset;
+
+/** Created for the first value, since many cursors read none. */
+private @Nullable GroupDecoder decoder;
 
   /** Moves before the first row of a block. */
   final void openBlock(Table table, int block) {
     BlockIndex index = table.getIndex().blocks();
     readBlock(table.getKeyFile(), index.getBlockOffset(block), index.getBlockOffset(block + 1));
     valueFile = table.getValueFile();
-    groupOffset = ByteArrays.readInt(metadataBuffer, TableFormat.CHECKSUM_BYTES);
-    requireIntact(groupOffset >= 0);
-    groupBytes = 0;
-    loadedGroupOffset = -1;
+    if (decoder != null) { decoder.loadedGroupIndex = -1; }
   }
 
   @Override
   boolean advance() {
-    if (position == blockLength) {
+    if (position == rowsEnd) {
       return false;
     }
     long header = readRow();
@@ -70,50 +73,45 @@ class BlockCursor extends Cursor {
     if (valueLength <= TableFormat.MAX_INLINE_VALUE_BYTES) {
       return super.loadValue();
     }
-    if (loadedGroupOffset != groupOffset) {
-      readGroup(Objects.requireNonNull(valueFile), groupOffset);
-    }
-    requireIntact(TableFormat.GROUP_HEADER_BYTES + groupBytes <= groupBuffer.length);
-    valueOffset = TableFormat.GROUP_HEADER_BYTES + groupBytes - valueLength;
-    return groupBuffer;
-  }
+    if (decoder == null) { decoder = new GroupDecoder(); }
+valueOffset = 0;
+return decoder.decodeCurrentValue();
+}
 
-  void readGroup(MappedFile file, int offset) {
-    file.checkBounds(offset, TableFormat.GROUP_HEADER_BYTES + groupBytes);
-    // A damaged length byte selects other bytes, whose checksum then differs.
-    int length =
-        TableFormat.GROUP_HEADER_BYTES
-            + Math.max(groupBytes, file.peekByte(offset + TableFormat.CHECKSUM_BYTES));
-    if (length > groupBuffer.length) {
-      groupBuffer = new byte[Math.max(length, 2 * groupBuffer.length)];
-    }
-    file.readSection(offset, length, groupBuffer);
-    loadedGroupOffset = offset;
-  }
+/** Called before a group is read. */
+void prepareRead(MappedFile file, int offset, int length) {}
 
-  private void readBlock(MappedFile keyFile, int startOffset, int endOffset) {
-    blockLength = endOffset - startOffset;
+private void readBlock(MappedFile keyFile, int startOffset, int endOffset) {
+    int blockLength = endOffset - startOffset;
     // A row's header is read as a whole word.
     if (blockLength + Long.BYTES > metadataBuffer.length) {
       metadataBuffer = new byte[Math.max(blockLength + Long.BYTES, 2 * metadataBuffer.length)];
     }
     keyFile.readSection(startOffset, blockLength, metadataBuffer);
     position = TableFormat.BLOCK_HEADER_BYTES;
+groupCount = metadataBuffer[TableFormat.CHECKSUM_BYTES] & 0xff;
+rowsEnd = blockLength - Integer.BYTES * (groupCount + 1);
+requireIntact(position < rowsEnd);
+groupIndex = 0;
+groupBytes = 0;
+groupRowOffset = position;
   }
 
   /** Passes the row at {@code position}, and returns its header. */
   private long readRow() {
-    long header = ByteArrays.readLong(metadataBuffer, position);
+    int rowOffset = position;
+long header = ByteArrays.readLong(metadataBuffer, position);
     metadataOffset =
         position + TableFormat.getHeaderLength(header) + TableFormat.getSuffixLength(header);
     metadataLength = TableFormat.getMetadataLength(header);
     valueLength = TableFormat.getValueLength(header);
     position += TableFormat.getRowLength(header);
-    requireIntact(position <= blockLength);
+    requireIntact(position <= rowsEnd);
     if (valueLength > TableFormat.MAX_INLINE_VALUE_BYTES) {
-      if (groupBytes > 0 && groupBytes + valueLength > TableFormat.MAX_GROUP_BYTES) {
-        groupOffset += TableFormat.GROUP_HEADER_BYTES + groupBytes;
-        groupBytes = 0;
+      if (TableFormat.startsNewGroup(groupBytes, valueLength)) {
+groupIndex++;
+groupRowOffset = rowOffset;
+groupBytes = 0;
       }
       groupBytes += valueLength;
     }
@@ -124,7 +122,7 @@ class BlockCursor extends Cursor {
   private int findRowOffset(byte[] target, int offset, int length) {
     byte[] block = metadataBuffer;
     int matchedLength = 0;
-    for (int rowOffset = TableFormat.BLOCK_HEADER_BYTES; rowOffset < blockLength; ) {
+    for (int rowOffset = TableFormat.BLOCK_HEADER_BYTES; rowOffset < rowsEnd; ) {
       long header = ByteArrays.readLong(block, rowOffset);
       int nextOffset = rowOffset + TableFormat.getRowLength(header);
       int sharedLength = TableFormat.getSharedLength(header);
@@ -133,7 +131,7 @@ class BlockCursor extends Cursor {
         if (sharedLength < matchedLength) {
           return -1;
         }
-        requireIntact(nextOffset <= blockLength);
+        requireIntact(nextOffset <= rowsEnd);
         int suffixLength = TableFormat.getSuffixLength(header);
         matchedLength +=
             ByteArrays.countSharedBytes(
@@ -156,4 +154,49 @@ class BlockCursor extends Cursor {
       throw new StateDamagedException("a state table holds a malformed block", null);
     }
   }
+
+/** Decodes a group's values in order, up to that of the current row. */
+private final class GroupDecoder {
+private final ValueCodec codec = new ValueCodec();
+private int loadedGroupIndex = -1;
+private byte[] group = FIRST_KEY;
+private int groupLength;
+private int groupPosition;
+private int nextRowOffset;
+private byte[] value = FIRST_KEY;
+
+byte[] decodeCurrentValue() {
+if (loadedGroupIndex != groupIndex) { readGroup(Objects.requireNonNull(valueFile)); }
+while (nextRowOffset < position) {
+long header = ByteArrays.readLong(metadataBuffer, nextRowOffset);
+nextRowOffset += TableFormat.getRowLength(header);
+int length = TableFormat.getValueLength(header);
+if (length > TableFormat.MAX_INLINE_VALUE_BYTES) { decodeValue(length); }
+}
+return value;
+}
+
+private void decodeValue(int length) {
+if (length + ValueCodec.PADDING_BYTES > value.length) { value = new byte[2 * (length + ValueCodec.PADDING_BYTES)]; }
+try {
+groupPosition = codec.decodeValue(group, groupPosition, groupLength, value, length);
+} catch (MalformedDataException e) {
+throw new StateDamagedException("a state table holds a malformed value", e);
+}
+}
+
+private void readGroup(MappedFile file) {
+requireIntact(groupIndex < groupCount);
+int offset = ByteArrays.readInt(metadataBuffer, rowsEnd + Integer.BYTES * groupIndex);
+groupLength = ByteArrays.readInt(metadataBuffer, rowsEnd + Integer.BYTES * (groupIndex + 1)) - offset;
+file.checkBounds(offset, groupLength);
+if (groupLength > group.length) { group = new byte[Math.max(groupLength, 2 * group.length)]; }
+prepareRead(file, offset, groupLength);
+file.readSection(offset, groupLength, group);
+codec.reset();
+groupPosition = TableFormat.CHECKSUM_BYTES;
+nextRowOffset = groupRowOffset;
+loadedGroupIndex = groupIndex;
+}
+}
 }

@@ -10,7 +10,7 @@ import org.wuhollow.peer.state.EncodedRow;
 
 /**
  * Bounds the number of runs. It merges runs of one tier into a run of the next, and all runs into
- * the base once they reach an eighth to a half of its size. One thread calls it.
+ * the base once they have half as many rows, or outgrow the spare memory. One thread calls it.
  *
  * <p>The base is replaced a few tables at a time, so a merge needs little extra disk and page
  * cache. The merged runs stay on top until the last step, which makes every step a valid state.
@@ -45,8 +45,7 @@ final class Compactor {
     List<Run> upperRuns = runs.subList(0, runs.size() - 1 - baseSources.size());
     if (baseSources.isEmpty()
         && !upperRuns.isEmpty()
-        && Run.sumOverTables(upperRuns, TableMetadata::getSizeBytes)
-            >= getMergeThresholdBytes(baseBytes)) {
+        && isBaseMergeDue(upperRuns, base, baseBytes)) {
       LOG.info("Merging {} runs into a base of {} bytes", upperRuns.size(), baseBytes);
       baseSources = upperRuns;
       nextBaseTableIndex = 0;
@@ -65,10 +64,11 @@ final class Compactor {
   }
 
   /** Spends spare page cache on rarer merges. The runs go on growing during a merge. */
-  private long getMergeThresholdBytes(long baseBytes) {
-    long spareBytes = catalog.getOptions().pageCacheBytes() - baseBytes;
-    return Math.clamp(spareBytes / 2, baseBytes / 8, baseBytes / 2);
-  }
+  private boolean isBaseMergeDue(List<Run> upperRuns, Run base, long baseBytes) {
+long spareBytes = catalog.getOptions().pageCacheBytes() - baseBytes;
+return Run.sumOverTables(upperRuns, TableMetadata::getSizeBytes) >= Math.clamp(spareBytes / 2, baseBytes / 8, baseBytes)
+|| Run.sumOverTables(upperRuns, TableMetadata::rowCount) >= Run.sumOverTables(List.of(base), TableMetadata::rowCount) / 2;
+}
 
   private static List<Run> findFullTier(List<Run> runs) {
     int start = 0;

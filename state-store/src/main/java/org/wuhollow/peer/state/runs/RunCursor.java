@@ -44,9 +44,8 @@ final class RunCursor extends BlockCursor {
   }
 
   @Override
-  void readGroup(MappedFile file, int offset) {
-    preloadedValueOffset = readAhead(file, offset, valueLength, preloadedValueOffset);
-    super.readGroup(file, offset);
+  void prepareRead(MappedFile file, int offset, int length) {
+preloadedValueOffset = readAhead(file, offset, length, preloadedValueOffset);
   }
 
   private boolean openNextBlock() {

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.state.runs;
 
+import org.wuhollow.peer.state.ValueCodec;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -57,7 +58,12 @@ final class SectionWriter implements Closeable {
     bufferSize += length;
   }
 
-  void setSectionByte(int index, int value) {
+  void appendValue(ValueCodec codec, byte[] value, int offset, int length) {
+reserve(length + ValueCodec.PADDING_BYTES);
+bufferSize = codec.encodeValue(value, offset, length, buffer, bufferSize);
+}
+
+void setSectionByte(int index, int value) {
     buffer[sectionStart + index] = (byte) value;
   }
 

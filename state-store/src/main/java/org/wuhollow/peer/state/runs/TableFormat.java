@@ -20,14 +20,13 @@ final class TableFormat {
   /** The checksum and the magic number. */
   static final int FILE_HEADER_BYTES = CHECKSUM_BYTES + Integer.BYTES;
 
-  /** The checksum, and the offset of the block's first value group. */
-  static final int BLOCK_HEADER_BYTES = CHECKSUM_BYTES + Integer.BYTES;
+  /**
+ * The checksum and the number of value groups. The rows follow, and then the value file's offsets of the groups' starts and of the last one's end.
+ */
+static final int BLOCK_HEADER_BYTES = CHECKSUM_BYTES + 1;
 
-  /** The checksum, and the length of the values unless it exceeds {@link #MAX_GROUP_BYTES}. */
-  static final int GROUP_HEADER_BYTES = CHECKSUM_BYTES + 1;
-
-  /** Consecutive values of a block share a checksum up to this total. A longer value is alone. */
-  static final int MAX_GROUP_BYTES = 255;
+/** A block's values are compressed and checksummed in groups of this total. A longer one is alone. */
+static final int MAX_GROUP_BYTES = 1536;
 
   /** Values up to this length, and so all integers, are in the key file. */
   static final int MAX_INLINE_VALUE_BYTES = Long.BYTES;
@@ -68,7 +67,10 @@ final class TableFormat {
         | valueCode;
   }
 
-  static int getHeaderLength(long header) {
+  /** {@code groupBytes} is the total length of the values in the current group. */
+static boolean startsNewGroup(int groupBytes, int valueLength) { return groupBytes > 0 && groupBytes + valueLength > MAX_GROUP_BYTES; }
+
+static int getHeaderLength(long header) {
     return header >= 0 ? SHORT_HEADER_BYTES : Long.BYTES;
   }
 

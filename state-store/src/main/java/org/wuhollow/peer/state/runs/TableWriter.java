@@ -1,5 +1,6 @@
 package org.wuhollow.peer.state.runs;
 
+import org.wuhollow.peer.state.ValueCodec;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
@@ -19,7 +20,11 @@ final class TableWriter implements Closeable {
   private final long[] blockHashes = new long[TableFormat.ROWS_PER_BLOCK];
   private final ByteWriter blockIndex = new ByteWriter();
   private final EncodedRow previous = new EncodedRow();
-  private byte[] firstKey = Cursor.FIRST_KEY;
+  private final ValueCodec codec = new ValueCodec();
+private final int[] groupOffsets = new int[TableFormat.ROWS_PER_BLOCK + 1];
+private int groupCount;
+private int groupBytes;
+private byte[] firstKey = Cursor.FIRST_KEY;
   private byte[] separator = Cursor.FIRST_KEY;
   private byte[] previousSeparator = Cursor.FIRST_KEY;
   private int rowCount;
@@ -107,7 +112,9 @@ final class TableWriter implements Closeable {
       previousSeparator = separator;
       separator = Arrays.copyOf(row.key, sharedLength + 1);
     }
-    keyFile.appendWord(valueFile.getSizeBytes(), TableFormat.BLOCK_HEADER_BYTES);
+    groupCount = 0;
+groupOffsets[0] = valueFile.getSizeBytes();
+keyFile.appendWord(0, TableFormat.BLOCK_HEADER_BYTES);
   }
 
   private void appendValue(byte[] buffer, int offset, int length) throws IOException {
@@ -115,29 +122,23 @@ final class TableWriter implements Closeable {
       keyFile.appendBytes(buffer, offset, length);
       return;
     }
-    if (getGroupBytes() + length > TableFormat.MAX_GROUP_BYTES) {
-      finishGroup();
-    }
-    if (valueFile.getSectionBytes() == 0) {
-      valueFile.appendWord(0, TableFormat.GROUP_HEADER_BYTES);
-    }
-    valueFile.appendBytes(buffer, offset, length);
-  }
+    if (TableFormat.startsNewGroup(groupBytes, length)) { finishGroup(); }
+if (groupBytes == 0) { valueFile.appendWord(0, TableFormat.CHECKSUM_BYTES); codec.reset(); }
+valueFile.appendValue(codec, buffer, offset, length);
+groupBytes += length;
+}
 
-  private int getGroupBytes() {
-    return valueFile.getSectionBytes() - TableFormat.GROUP_HEADER_BYTES;
-  }
+private void finishGroup() throws IOException {
+if (groupBytes > 0) {
+valueFile.finishSection();
+groupOffsets[++groupCount] = valueFile.getSizeBytes();
+groupBytes = 0;
+}
+}
 
-  private void finishGroup() throws IOException {
-    if (valueFile.getSectionBytes() > 0) {
-      valueFile.setSectionByte(
-          TableFormat.CHECKSUM_BYTES, Math.min(getGroupBytes(), TableFormat.MAX_GROUP_BYTES));
-      valueFile.finishSection();
-    }
-  }
-
-  private void finishBlock() throws IOException {
-    finishGroup();
+private void finishBlock() throws IOException { finishGroup();
+keyFile.setSectionByte(TableFormat.CHECKSUM_BYTES, groupCount);
+for (int i = 0; i <= groupCount; i++) { keyFile.appendWord((long) groupOffsets[i] << Integer.SIZE, Integer.BYTES); }
     BlockIndex.encodeBlock(blockIndex, previousSeparator, separator, keyFile.getSectionBytes());
     keyFile.finishSection();
     if (filter != null) {
