@@ -1,5 +1,6 @@
 package org.wuhollow.peer.state.runs;
 
+import java.util.stream.Stream;
 import org.wuhollow.peer.state.EncodedRow;
 import org.wuhollow.peer.state.ProbeBatch;
 
@@ -27,9 +28,7 @@ final class BatchLookup {
   private final int[] firstRunIndexes = new int[MAX_KEYS];
 
   private final int[] runIndexes = new int[MAX_KEYS];
-  private final long[] heads = new long[MAX_KEYS];
-  private final int[] blocks = new int[MAX_KEYS];
-  private final int[] blockCounts = new int[MAX_KEYS];
+  private final BlockIndex.Search[] searches = Stream.generate(BlockIndex.Search::new).limit(MAX_KEYS).toArray(BlockIndex.Search[]::new);
   private final int[] startOffsets = new int[MAX_KEYS];
   private final int[] endOffsets = new int[MAX_KEYS];
 
@@ -82,7 +81,8 @@ final class BatchLookup {
       // New arrays are young, so storing a reference needs no write barrier and retains no table.
       Table[] tables = new Table[pendingCount];
       BlockIndex[] indexes = new BlockIndex[pendingCount];
-      findBlocks(indexes, findPartitions(batch, runs, tables, indexes));
+      startSearches(batch, runs, tables, indexes);
+finishSearches(indexes);
       prefetchBlocks(tables);
       searchBlocks(batch, tables, cache);
     }
@@ -141,51 +141,38 @@ final class BatchLookup {
         batch.getKeyBuffer(), batch.getKeyOffset(index), batch.getKeyLength(index));
   }
 
-  /** Returns the block count of the largest partition. */
-  private int findPartitions(ProbeBatch batch, Run[] runs, Table[] tables, BlockIndex[] indexes) {
-    int maxBlockCount = 0;
-    for (int i = 0; i < pendingCount; i++) {
-      int offset = batch.getKeyOffset(batchIndexes[i]);
-      int length = batch.getKeyLength(batchIndexes[i]);
-      tables[i] = findTable(batch, runs[firstRunIndexes[i]], i);
-      BlockIndex index = tables[i].getIndex().blocks();
-      int partition = index.findPartition(batch.getKeyBuffer(), offset, length);
-      indexes[i] = index;
-      heads[i] = index.computeHead(partition, batch.getKeyBuffer(), offset, length);
-      blocks[i] = index.getFirstBlock(partition);
-      blockCounts[i] = index.getFirstBlock(partition + 1) - blocks[i];
-      maxBlockCount = Math.max(maxBlockCount, blockCounts[i]);
-    }
-    return maxBlockCount;
-  }
+  private void startSearches(ProbeBatch batch, Run[] runs, Table[] tables, BlockIndex[] indexes) {
+for (int i = 0; i < pendingCount; i++) {
+int index = batchIndexes[i];
+tables[i] = findTable(batch, runs[firstRunIndexes[i]], i);
+indexes[i] = tables[i].getIndex().blocks();
+indexes[i].startSearch(searches[i], batch.getKeyBuffer(), batch.getKeyOffset(index), batch.getKeyLength(index));
+}
+}
 
-  /** Runs the binary searches of all keys in lockstep. */
-  private void findBlocks(BlockIndex[] indexes, int maxBlockCount) {
-    for (int count = maxBlockCount; count > 1; count -= count >>> 1) {
-      for (int i = 0; i < indexes.length; i++) {
-        int distance = blockCounts[i] >>> 1;
-        blocks[i] = indexes[i].stepSearch(blocks[i], distance, heads[i]);
-        blockCounts[i] -= distance;
-      }
-    }
-    for (int i = 0; i < indexes.length; i++) {
-      startOffsets[i] = indexes[i].getBlockOffset(blocks[i]);
-      endOffsets[i] = indexes[i].getBlockOffset(blocks[i] + 1);
-    }
-  }
+private void finishSearches(BlockIndex[] indexes) {
+int loadedSum = 0;
+for (int i = 0; i < indexes.length; i++) { loadedSum += indexes[i].touchEntries(searches[i]); }
+Prefetch.keepLoads(loadedSum);
+for (int i = 0; i < indexes.length; i++) {
+indexes[i].finishSearch(searches[i]);
+startOffsets[i] = indexes[i].getStartOffset(searches[i].getBlock());
+endOffsets[i] = indexes[i].getEndOffset(searches[i].getBlock());
+}
+}
 
-  private void prefetchBlocks(Table[] tables) {
-    int loadedSum = 0;
-    for (int step = 0; step <= MAX_PREFETCHED_BLOCK_BYTES; step += CACHE_LINE_BYTES) {
-      for (int i = 0; i < tables.length; i++) {
-        loadedSum +=
-            tables[i].getKeyFile().peekByte(Math.min(startOffsets[i] + step, endOffsets[i] - 1));
-      }
-    }
-    Prefetch.keepLoads(loadedSum);
-  }
+private void prefetchBlocks(Table[] tables) {
+int loadedSum = 0;
+for (int i = 0; i < tables.length; i++) { loadedSum += tables[i].getKeyFile().peekByte(endOffsets[i] - 1); }
+for (int i = 0; i < tables.length; i++) {
+MappedFile file = tables[i].getKeyFile();
+int endOffset = Math.min(endOffsets[i], startOffsets[i] + MAX_PREFETCHED_BLOCK_BYTES);
+for (int offset = startOffsets[i]; offset < endOffset; offset += CACHE_LINE_BYTES) { loadedSum += file.peekByte(offset); }
+}
+Prefetch.keepLoads(loadedSum);
+}
 
-  private void searchBlocks(ProbeBatch batch, Table[] tables, RunCache cache) {
+private void searchBlocks(ProbeBatch batch, Table[] tables, RunCache cache) {
     int count = takePendingKeys();
     for (int i = 0; i < count; i++) {
       int index = batchIndexes[i];

@@ -29,7 +29,7 @@ private @Nullable GroupDecoder decoder;
   /** Moves before the first row of a block. */
   final void openBlock(Table table, int block) {
     BlockIndex index = table.getIndex().blocks();
-    readBlock(table.getKeyFile(), index.getBlockOffset(block), index.getBlockOffset(block + 1));
+    readBlock(table.getKeyFile(), index.getStartOffset(block), index.getEndOffset(block));
     valueFile = table.getValueFile();
     if (decoder != null) { decoder.loadedGroupIndex = -1; }
   }

@@ -6,7 +6,7 @@ import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.peer.state.ByteArrays;
 
 /**
- * Finds the only block of a table that can hold a key, with 12 bytes of heap per block.
+ * Finds the only block of a table that can hold a key, with 17 bytes of heap per block.
  *
  * <p>A block's separator is the shortest prefix of its first key that is above all earlier keys.
  * Consecutive separators that differ only in their last 8 bytes form a partition, and each is
@@ -14,10 +14,21 @@ import org.wuhollow.peer.state.ByteArrays;
  * integers.
  */
 final class BlockIndex {
-  /** Has one more element than there are blocks. */
-  private final int[] blockOffsets;
+  private static final int BLOCKS_PER_SAMPLE = 16;
 
-  private final long[] heads;
+/** The state of a search, whose steps a batch interleaves with those of other searches. */
+static final class Search {
+private long head;
+private int block;
+private int blockCount;
+
+int getBlock() { return block; }
+}
+
+/** Per block its head, and then its start offset above its end offset. */
+private final long[] entries;
+
+private final long[] sampledHeads;
   private final byte[][] firstSeparators;
   private final int[] prefixLengths;
 
@@ -25,8 +36,7 @@ final class BlockIndex {
   private final int[] firstBlocks;
 
   private BlockIndex(byte[][] separators, int[] blockOffsets) {
-    this.blockOffsets = blockOffsets;
-    heads = new long[separators.length];
+    entries = new long[2 * separators.length];
     int[] starts = new int[separators.length + 1];
     int[] lengths = new int[separators.length];
     int count = 0;
@@ -34,14 +44,17 @@ final class BlockIndex {
       int end = findPartitionEnd(separators, start);
       int prefixLength = countSharedBytes(separators[start], separators[end - 1]);
       for (int i = start; i < end; i++) {
-        heads[i] =
+        entries[2 * i + 1] = ((long) blockOffsets[i] << Integer.SIZE) | blockOffsets[i + 1];
+entries[2 * i] =
             ByteArrays.readPaddedLong(
                 separators[i], prefixLength, separators[i].length - prefixLength);
       }
       lengths[count] = prefixLength;
       starts[count + 1] = end;
     }
-    prefixLengths = Arrays.copyOf(lengths, count);
+    sampledHeads = new long[Math.ceilDiv(separators.length, BLOCKS_PER_SAMPLE)];
+Arrays.setAll(sampledHeads, sample -> entries[2 * BLOCKS_PER_SAMPLE * sample]);
+prefixLengths = Arrays.copyOf(lengths, count);
     firstBlocks = Arrays.copyOf(starts, count + 1);
     firstSeparators = new byte[count][];
     Arrays.setAll(firstSeparators, partition -> separators[starts[partition]].clone());
@@ -75,34 +88,49 @@ final class BlockIndex {
   }
 
   int getBlockCount() {
-    return heads.length;
-  }
+    return entries.length / 2;
+}
 
-  /** Also accepts the block count, for the end of the last block. */
-  int getBlockOffset(int block) {
-    return blockOffsets[block];
-  }
+int getStartOffset(int block) { return (int) (entries[2 * block + 1] >>> Integer.SIZE); }
 
-  int findBlock(byte[] key) {
-    int partition = findPartition(key, 0, key.length);
-    long head = computeHead(partition, key, 0, key.length);
-    int block = getFirstBlock(partition);
-    for (int count = getFirstBlock(partition + 1) - block; count > 1; count -= count >>> 1) {
-      block = stepSearch(block, count >>> 1, head);
-    }
-    return block;
-  }
+int getEndOffset(int block) { return (int) entries[2 * block + 1]; }
 
-  int findPartition(byte[] key, int offset, int length) {
-    return ByteArrays.findFloorIndex(firstSeparators, key, offset, length);
-  }
+int findBlock(byte[] key) {
+var search = new Search();
+startSearch(search, key, 0, key.length);
+finishSearch(search);
+return search.block;
+}
 
-  int getFirstBlock(int partition) {
-    return firstBlocks[partition];
-  }
+/** Narrows a search to neighboring blocks, without reading their entries. */
+void startSearch(Search search, byte[] key, int offset, int length) {
+int partition = ByteArrays.findFloorIndex(firstSeparators, key, offset, length);
+long head = computeHead(partition, key, offset, length);
+int endBlock = firstBlocks[partition + 1];
+int sample = firstBlocks[partition] / BLOCKS_PER_SAMPLE;
+for (int count = Math.ceilDiv(endBlock, BLOCKS_PER_SAMPLE) - sample; count > 1; count -= count >>> 1) {
+sample += selectStep(count >>> 1, head, sampledHeads[sample + (count >>> 1)]);
+}
+search.head = head;
+search.block = Math.max(firstBlocks[partition], BLOCKS_PER_SAMPLE * sample);
+search.blockCount = Math.min(endBlock, BLOCKS_PER_SAMPLE * (sample + 1)) - search.block;
+}
 
-  /** A key of the partition that lacks its prefix is above all of its separators. */
-  long computeHead(int partition, byte[] key, int offset, int length) {
+/** Loads the entries of a started search, only to bring their cache lines in. */
+int touchEntries(Search search) {
+int first = 2 * search.block;
+int span = 2 * search.blockCount - 1;
+return (int) (entries[first] + entries[first + span / 4] + entries[first + span / 2] + entries[first + span - span / 4] + entries[first + span]);
+}
+
+void finishSearch(Search search) {
+for (int count = search.blockCount; count > 1; count -= count >>> 1) {
+search.block += selectStep(count >>> 1, search.head, entries[2 * (search.block + (count >>> 1))]);
+}
+}
+
+/** A key of the partition that lacks its prefix is above all of its separators. */
+  private long computeHead(int partition, byte[] key, int offset, int length) {
     int prefixLength = prefixLengths[partition];
     int sharedLength =
         ByteArrays.countSharedBytes(
@@ -112,15 +140,11 @@ final class BlockIndex {
         : ByteArrays.readPaddedLong(key, offset + prefixLength, length - prefixLength);
   }
 
-  /**
-   * Returns {@code block + distance} unless that block's head is above {@code head}, and otherwise
-   * {@code block}. It has no branch, so the steps of several searches overlap their cache misses.
-   */
-  int stepSearch(int block, int distance, long head) {
-    long other = heads[block + distance];
-    long borrow = (~head & other) | (~(head ^ other) & (head - other));
-    return block + (distance & ~(int) (borrow >> (Long.SIZE - 1)));
-  }
+  /** Returns 0 if {@code head} is below {@code other}, and else {@code distance}, without a branch. */
+private static int selectStep(int distance, long head, long other) {
+long borrow = (~head & other) | (~(head ^ other) & (head - other));
+return distance & ~(int) (borrow >> (Long.SIZE - 1));
+}
 
   private static int findPartitionEnd(byte[][] separators, int start) {
     int maxLength = separators[start].length;

@@ -59,7 +59,7 @@ preloadedValueOffset = readAhead(file, offset, length, preloadedValueOffset);
       preloadedValueOffset = 0;
     }
     readBlockCount = Math.min(readBlockCount + 1, BLOCKS_BEFORE_READ_AHEAD);
-    int offset = table.getIndex().blocks().getBlockOffset(nextBlock);
+    int offset = table.getIndex().blocks().getStartOffset(nextBlock);
     preloadedKeyOffset = readAhead(table.getKeyFile(), offset, 0, preloadedKeyOffset);
     openBlock(table, nextBlock++);
     return true;
