@@ -34,6 +34,7 @@ final class PeerSurvey {
   private final int nodeId;
   private final Supplier<NetworkConfiguration> configuration;
   private final PeerConnections connections;
+private volatile boolean hasAdminApproval;
 
   PeerSurvey(
       int nodeId, Supplier<NetworkConfiguration> configuration, PeerConnections connections) {
@@ -57,12 +58,15 @@ final class PeerSurvey {
     return ownId != 0 && configuration.get().getPeers(ownId).size() == 1;
   }
 
-  /** An organization's only peer has nobody of its own to ask about blocks that it has lost. */
+  /** While set, blocks need no word of a peer of the own organization. */
+void setAdminApproval(boolean isApproved) { hasAdminApproval = isApproved; }
+
+/** An organization's only peer has nobody of its own to ask about blocks that it has lost. */
   TrustRule createBlockRule() {
     int ownId = getOwnOrganizationId();
     NetworkConfiguration current = configuration.get();
     return new TrustRule(
-        current.getOrganizations().size(), ownId, ownId != 0 && current.getPeers(ownId).size() > 1);
+        current.getOrganizations().size(), ownId, ownId != 0 && current.getPeers(ownId).size() > 1 && !hasAdminApproval);
   }
 
   TrustRule createSnapshotRule(NetworkConfiguration snapshotConfiguration) {

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.recovery;
 
+import org.wuhollow.storage.AtomicFile;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -133,7 +134,8 @@ public final class Recovery {
   /** Runs until a snapshot is staged, which the next {@link #openLedger} installs. */
   public void maintainLedger(Ledger ledger, LongSupplier knownHeight) throws InterruptedException {
 
-    Supplier<BlockDownload> downloads =
+    survey.setAdminApproval(environment.fileSystem().exists(getAdminApprovalFile()));
+Supplier<BlockDownload> downloads =
         () ->
             createBlockDownload(
                 ledger.getConfigurationUpdates(0, Integer.MAX_VALUE),
@@ -168,8 +170,9 @@ public final class Recovery {
   public long stageSnapshotAsAdmin(SigningKey adminKey) throws IOException, InterruptedException {
     try (connections) {
       learnConfiguration();
-      return snapshots.stageSnapshot(
-          getStagingDirectory(), survey.listCandidates(), 0, 0, adminKey);
+      long height = snapshots.stageSnapshot(getStagingDirectory(), survey.listCandidates(), 0, 0, adminKey);
+new AtomicFile(environment.fileSystem(), getAdminApprovalFile()).write(new byte[0]);
+return height;
     }
   }
 
@@ -185,7 +188,11 @@ public final class Recovery {
         || (isBackfillDue && (keeper.backfillSegment() || keeper.archiveSegment()))) {
       return;
     }
-    keeper.scrubBlocks();
+    if (isBackfillDue) {
+survey.setAdminApproval(false);
+environment.fileSystem().deleteIfExists(getAdminApprovalFile());
+}
+keeper.scrubBlocks();
     if (isBackfillDue
         && !environment.genesisConfiguration().getGenesis().getInitialStateHash().isEmpty()
         && !environment.fileSystem().exists(environment.initialStateFile())) {
@@ -498,7 +505,12 @@ public final class Recovery {
     Thread.sleep(RETRY_DELAY);
   }
 
-  private Path getStagingDirectory() {
+  /**
+ * Exists from a snapshot on the admin's word to the end of its backfill, which that word covers too. Without another peer of its organization, the peer needs those blocks for its reference index.
+ */
+private Path getAdminApprovalFile() { return environment.dataDirectory().resolve("backfill-approval"); }
+
+private Path getStagingDirectory() {
     return getStagingDirectory(environment.dataDirectory());
   }
 }
