@@ -124,14 +124,7 @@ final class PublishedState {
       }
     }
 
-    @Override
-    public @Nullable StateEntry[] getAll(List<StateKey> keys) {
-      try {
-        return getSnapshot().getAll(keys);
-      } catch (UncheckedIOException e) {
-        throw reportError(e);
-      }
-    }
+    
 
     @Override
     public void probe(ProbeBatch batch, int startIndex, int endIndex) {

@@ -50,10 +50,9 @@ while (reader.getRemaining() > 0) {
     List<StateRecord> records = StateChunk.decodeRecords(chunk);
     StateChunk.checkKeyOrder(row.copyKey(), records.getFirst().key());
     for (StateRecord record : records) {
-      row.setRow(
-          record.key(), new StateEntry(record.version(), record.storedGuards(), record.value()));
-      sink.addEncodedRow(row);
-    }
+      sink.addRow(record.key(), new StateEntry(record.version(), record.storedGuards(), record.value())); }
+byte[] lastKey = records.getLast().key().toByteArray();
+row.setKey(0, lastKey, 0, lastKey.length);
   }
 
   private void readRow(ByteReader reader) {

@@ -131,10 +131,7 @@ class LargeValueTest {
       throw new UnsupportedOperationException();
     }
 
-    @Override
-    public StateEntry[] getAll(List<StateKey> keys) {
-      throw new UnsupportedOperationException();
-    }
+    
 
     @Override
     public void close() {}

@@ -19,14 +19,7 @@ public interface StateSnapshot extends RowScanner, AutoCloseable {
   /** Returns null for an absent key. */
   @Nullable StateEntry get(StateKey key);
 
-  /** Returns one element per key, null where the key is absent. */
-  default @Nullable StateEntry[] getAll(List<StateKey> keys) {
-    @Nullable StateEntry[] entries = new StateEntry[keys.size()];
-    for (int i = 0; i < entries.length; i++) {
-      entries[i] = get(keys.get(i));
-    }
-    return entries;
-  }
+  
 
   /**
    * Returns the first {@code rowLimit} rows from {@code startKey}, which must not be empty, up to

@@ -13,7 +13,8 @@ final class BatchLookup {
   private static final int CACHE_LINE_BYTES = 64;
   private static final int MAX_PREFETCHED_BLOCK_BYTES = 512;
 
-  private final BlockCursor blockRow = new BlockCursor();
+  private final ProbeBatch seekKey = new ProbeBatch();
+private final BlockCursor blockRow = new BlockCursor();
 
   /**
    * The keys without a result. The first {@code pendingCount} elements of all arrays are parallel.
@@ -78,15 +79,27 @@ final class BatchLookup {
     // Only the false positives of filters, and absent keys, need more than one round.
     while (pendingCount > 0) {
       selectRuns(batch, runs);
-      // New arrays are young, so storing a reference needs no write barrier and retains no table.
-      Table[] tables = new Table[pendingCount];
-      BlockIndex[] indexes = new BlockIndex[pendingCount];
-      startSearches(batch, runs, tables, indexes);
+      searchBlocks(batch, findBlocks(batch, runs), cache); } }
+
+/** Overlaps the cache misses of the seeks that a scan from {@code key} makes in all runs. */
+void prefetchSeeks(byte[] key, Run[] runs) {
+seekKey.clear();
+int index = seekKey.addStateKey(key, 0, key.length);
+pendingCount = Math.min(runs.length, MAX_KEYS);
+for (int i = 0; i < pendingCount; i++) { batchIndexes[i] = index; firstRunIndexes[i] = i; }
+findBlocks(seekKey, runs);
+}
+
+/** Finds and prefetches each key's block in its first run, and returns the blocks' tables. */
+private Table[] findBlocks(ProbeBatch batch, Run[] runs) {
+// New arrays are young, so storing a reference is cheap, and they retain no table.
+Table[] tables = new Table[pendingCount];
+BlockIndex[] indexes = new BlockIndex[pendingCount];
+startSearches(batch, runs, tables, indexes);
 finishSearches(indexes);
-      prefetchBlocks(tables);
-      searchBlocks(batch, tables, cache);
-    }
-  }
+prefetchBlocks(tables);
+return tables;
+}
 
   /** Selects each key's newest run whose filter it passes. A key without one is absent. */
   private void selectRuns(ProbeBatch batch, Run[] runs) {
@@ -151,6 +164,10 @@ indexes[i].startSearch(searches[i], batch.getKeyBuffer(), batch.getKeyOffset(ind
 }
 
 private void finishSearches(BlockIndex[] indexes) {
+for (int maxSampleCount = Integer.MAX_VALUE; maxSampleCount > 1; ) {
+maxSampleCount = 1;
+for (int i = 0; i < indexes.length; i++) { maxSampleCount = Math.max(maxSampleCount, indexes[i].halveSamples(searches[i])); }
+}
 int loadedSum = 0;
 for (int i = 0; i < indexes.length; i++) { loadedSum += indexes[i].touchEntries(searches[i]); }
 Prefetch.keepLoads(loadedSum);

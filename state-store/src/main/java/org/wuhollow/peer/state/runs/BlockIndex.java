@@ -9,9 +9,8 @@ import org.wuhollow.peer.state.ByteArrays;
  * Finds the only block of a table that can hold a key, with 17 bytes of heap per block.
  *
  * <p>A block's separator is the shortest prefix of its first key that is above all earlier keys.
- * Consecutive separators that differ only in their last 8 bytes form a partition, and each is
- * stored as those bytes, its head. A search compares whole keys to find the partition, and then
- * integers.
+ * Consecutive separators that differ only in their last 8 bytes form a partition, and each is stored
+ * as those bytes, its head. A search compares whole keys to find the partition, and then integers: first a sample of every 16th head, and then 16 neighbors.
  */
 final class BlockIndex {
   private static final int BLOCKS_PER_SAMPLE = 16;
@@ -20,7 +19,9 @@ final class BlockIndex {
 static final class Search {
 private long head;
 private int block;
-private int blockCount;
+private int endBlock;
+private int sample;
+private int sampleCount;
 
 int getBlock() { return block; }
 }
@@ -98,33 +99,41 @@ int getEndOffset(int block) { return (int) entries[2 * block + 1]; }
 int findBlock(byte[] key) {
 var search = new Search();
 startSearch(search, key, 0, key.length);
+while (search.sampleCount > 1) { halveSamples(search); }
+Prefetch.keepLoads(touchEntries(search));
 finishSearch(search);
 return search.block;
 }
 
-/** Narrows a search to neighboring blocks, without reading their entries. */
+/** Narrows a search to a partition. The next three methods continue it, in their order. */
 void startSearch(Search search, byte[] key, int offset, int length) {
 int partition = ByteArrays.findFloorIndex(firstSeparators, key, offset, length);
-long head = computeHead(partition, key, offset, length);
-int endBlock = firstBlocks[partition + 1];
-int sample = firstBlocks[partition] / BLOCKS_PER_SAMPLE;
-for (int count = Math.ceilDiv(endBlock, BLOCKS_PER_SAMPLE) - sample; count > 1; count -= count >>> 1) {
-sample += selectStep(count >>> 1, head, sampledHeads[sample + (count >>> 1)]);
-}
-search.head = head;
-search.block = Math.max(firstBlocks[partition], BLOCKS_PER_SAMPLE * sample);
-search.blockCount = Math.min(endBlock, BLOCKS_PER_SAMPLE * (sample + 1)) - search.block;
+search.head = computeHead(partition, key, offset, length);
+search.block = firstBlocks[partition];
+search.endBlock = firstBlocks[partition + 1];
+search.sample = search.block / BLOCKS_PER_SAMPLE;
+search.sampleCount = Math.ceilDiv(search.endBlock, BLOCKS_PER_SAMPLE) - search.sample;
 }
 
-/** Loads the entries of a started search, only to bring their cache lines in. */
+/** Returns the number of samples that remain. At 1, a call changes nothing. */
+int halveSamples(Search search) {
+int distance = search.sampleCount >>> 1;
+search.sample += selectStep(distance, search.head, sampledHeads[search.sample + distance]);
+search.sampleCount -= distance;
+return search.sampleCount;
+}
+
+/** Narrows a search to its sample's blocks, and loads their entries' cache lines. */
 int touchEntries(Search search) {
+search.block = Math.max(search.block, BLOCKS_PER_SAMPLE * search.sample);
+search.endBlock = Math.min(search.endBlock, BLOCKS_PER_SAMPLE * (search.sample + 1));
 int first = 2 * search.block;
-int span = 2 * search.blockCount - 1;
+int span = 2 * (search.endBlock - search.block) - 1;
 return (int) (entries[first] + entries[first + span / 4] + entries[first + span / 2] + entries[first + span - span / 4] + entries[first + span]);
 }
 
 void finishSearch(Search search) {
-for (int count = search.blockCount; count > 1; count -= count >>> 1) {
+for (int count = search.endBlock - search.block; count > 1; count -= count >>> 1) {
 search.block += selectStep(count >>> 1, search.head, entries[2 * (search.block + (count >>> 1))]);
 }
 }

@@ -9,8 +9,8 @@ final class TableFormat {
   static final String KEY_FILE_SUFFIX = ".keys";
   static final String VALUE_FILE_SUFFIX = ".values";
 
-  static final int KEY_FILE_MAGIC = 0x57484b32; // "WHK2"
-  static final int VALUE_FILE_MAGIC = 0x57485632; // "WHV2"
+  static final int KEY_FILE_MAGIC = 0x5748534b; // "WHSK"
+  static final int VALUE_FILE_MAGIC = 0x57485356; // "WHSV"
 
   /** Fixed, so that the index in the heap stays a small fraction of any client's keys. */
   static final int ROWS_PER_BLOCK = 32;
