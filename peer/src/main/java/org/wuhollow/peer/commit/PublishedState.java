@@ -124,8 +124,6 @@ final class PublishedState {
       }
     }
 
-    
-
     @Override
     public void probe(ProbeBatch batch, int startIndex, int endIndex) {
       try {

@@ -34,7 +34,7 @@ final class PeerSurvey {
   private final int nodeId;
   private final Supplier<NetworkConfiguration> configuration;
   private final PeerConnections connections;
-private volatile boolean hasAdminApproval;
+  private volatile boolean hasAdminApproval;
 
   PeerSurvey(
       int nodeId, Supplier<NetworkConfiguration> configuration, PeerConnections connections) {
@@ -59,14 +59,18 @@ private volatile boolean hasAdminApproval;
   }
 
   /** While set, blocks need no word of a peer of the own organization. */
-void setAdminApproval(boolean isApproved) { hasAdminApproval = isApproved; }
+  void setAdminApproval(boolean isApproved) {
+    hasAdminApproval = isApproved;
+  }
 
-/** An organization's only peer has nobody of its own to ask about blocks that it has lost. */
+  /** An organization's only peer has nobody of its own to ask about blocks that it has lost. */
   TrustRule createBlockRule() {
     int ownId = getOwnOrganizationId();
     NetworkConfiguration current = configuration.get();
     return new TrustRule(
-        current.getOrganizations().size(), ownId, ownId != 0 && current.getPeers(ownId).size() > 1 && !hasAdminApproval);
+        current.getOrganizations().size(),
+        ownId,
+        ownId != 0 && current.getPeers(ownId).size() > 1 && !hasAdminApproval);
   }
 
   TrustRule createSnapshotRule(NetworkConfiguration snapshotConfiguration) {

@@ -1,6 +1,5 @@
 package org.wuhollow.peer.recovery;
 
-import org.wuhollow.storage.AtomicFile;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,6 +30,7 @@ import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.peer.sync.HistorySource;
 import org.wuhollow.protocol.LedgerDescription;
+import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.DamagedLogException;
 
@@ -135,7 +135,7 @@ public final class Recovery {
   public void maintainLedger(Ledger ledger, LongSupplier knownHeight) throws InterruptedException {
 
     survey.setAdminApproval(environment.fileSystem().exists(getAdminApprovalFile()));
-Supplier<BlockDownload> downloads =
+    Supplier<BlockDownload> downloads =
         () ->
             createBlockDownload(
                 ledger.getConfigurationUpdates(0, Integer.MAX_VALUE),
@@ -170,9 +170,10 @@ Supplier<BlockDownload> downloads =
   public long stageSnapshotAsAdmin(SigningKey adminKey) throws IOException, InterruptedException {
     try (connections) {
       learnConfiguration();
-      long height = snapshots.stageSnapshot(getStagingDirectory(), survey.listCandidates(), 0, 0, adminKey);
-new AtomicFile(environment.fileSystem(), getAdminApprovalFile()).write(new byte[0]);
-return height;
+      long height =
+          snapshots.stageSnapshot(getStagingDirectory(), survey.listCandidates(), 0, 0, adminKey);
+      new AtomicFile(environment.fileSystem(), getAdminApprovalFile()).write(new byte[0]);
+      return height;
     }
   }
 
@@ -189,10 +190,10 @@ return height;
       return;
     }
     if (isBackfillDue) {
-survey.setAdminApproval(false);
-environment.fileSystem().deleteIfExists(getAdminApprovalFile());
-}
-keeper.scrubBlocks();
+      survey.setAdminApproval(false);
+      environment.fileSystem().deleteIfExists(getAdminApprovalFile());
+    }
+    keeper.scrubBlocks();
     if (isBackfillDue
         && !environment.genesisConfiguration().getGenesis().getInitialStateHash().isEmpty()
         && !environment.fileSystem().exists(environment.initialStateFile())) {
@@ -506,11 +507,15 @@ keeper.scrubBlocks();
   }
 
   /**
- * Exists from a snapshot on the admin's word to the end of its backfill, which that word covers too. Without another peer of its organization, the peer needs those blocks for its reference index.
- */
-private Path getAdminApprovalFile() { return environment.dataDirectory().resolve("backfill-approval"); }
+   * Exists from a snapshot on the admin's word to the end of its backfill, which that word covers
+   * too. Without another peer of its organization, the peer needs those blocks for its reference
+   * index.
+   */
+  private Path getAdminApprovalFile() {
+    return environment.dataDirectory().resolve("backfill-approval");
+  }
 
-private Path getStagingDirectory() {
+  private Path getStagingDirectory() {
     return getStagingDirectory(environment.dataDirectory());
   }
 }

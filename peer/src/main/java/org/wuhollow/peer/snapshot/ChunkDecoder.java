@@ -1,6 +1,5 @@
 package org.wuhollow.peer.snapshot;
 
-import org.wuhollow.peer.state.ValueCodec;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.wuhollow.core.codec.ArrayView;
@@ -10,6 +9,7 @@ import org.wuhollow.peer.state.ByteArrays;
 import org.wuhollow.peer.state.EncodedRow;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateStoreFactory;
+import org.wuhollow.peer.state.ValueCodec;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.storage.StateChunk;
 import org.wuhollow.storage.StateRecord;
@@ -19,11 +19,14 @@ public final class ChunkDecoder {
   private final int formatVersion;
   private final boolean allowsDeletions;
   private final ValueCodec codec = new ValueCodec();
-private byte[] value = new byte[0];
-private final EncodedRow row = new EncodedRow() {
-@Override
-public byte[] loadValue() { return value; }
-};
+  private byte[] value = new byte[0];
+  private final EncodedRow row =
+      new EncodedRow() {
+        @Override
+        public byte[] loadValue() {
+          return value;
+        }
+      };
 
   public ChunkDecoder(SnapshotManifest manifest) {
     formatVersion = manifest.getFormatVersion();
@@ -39,7 +42,7 @@ public byte[] loadValue() { return value; }
     row.metadataBuffer = ArrayView.of(chunk).toExactArray();
     var reader = new ByteReader(row.metadataBuffer);
     codec.reset();
-while (reader.getRemaining() > 0) {
+    while (reader.getRemaining() > 0) {
       readRow(reader);
       sink.addEncodedRow(row);
     }
@@ -50,9 +53,11 @@ while (reader.getRemaining() > 0) {
     List<StateRecord> records = StateChunk.decodeRecords(chunk);
     StateChunk.checkKeyOrder(row.copyKey(), records.getFirst().key());
     for (StateRecord record : records) {
-      sink.addRow(record.key(), new StateEntry(record.version(), record.storedGuards(), record.value())); }
-byte[] lastKey = records.getLast().key().toByteArray();
-row.setKey(0, lastKey, 0, lastKey.length);
+      sink.addRow(
+          record.key(), new StateEntry(record.version(), record.storedGuards(), record.value()));
+    }
+    byte[] lastKey = records.getLast().key().toByteArray();
+    row.setKey(0, lastKey, 0, lastKey.length);
   }
 
   private void readRow(ByteReader reader) {
@@ -63,7 +68,7 @@ row.setKey(0, lastKey, 0, lastKey.length);
         reader.readInt("value length + 1", allowsDeletions ? 0 : 1, StateChunk.MAX_BYTES) - 1;
     int suffixOffset = reader.getPosition();
     reader.readRaw(suffixLength + row.metadataLength);
-readValue(reader, Math.max(0, row.valueLength));
+    readValue(reader, Math.max(0, row.valueLength));
     if (ByteArrays.compare(
             row.key,
             sharedLength,
@@ -79,10 +84,12 @@ readValue(reader, Math.max(0, row.valueLength));
     row.checkMetadata();
   }
 
-private void readValue(ByteReader reader, int length) {
-if (length + ValueCodec.PADDING_BYTES > value.length) { value = new byte[length + ValueCodec.PADDING_BYTES]; }
-byte[] chunk = row.metadataBuffer;
-int offset = reader.getPosition();
-reader.readRaw(codec.decodeValue(chunk, offset, chunk.length, value, length) - offset);
-}
+  private void readValue(ByteReader reader, int length) {
+    if (length + ValueCodec.PADDING_BYTES > value.length) {
+      value = new byte[length + ValueCodec.PADDING_BYTES];
+    }
+    byte[] chunk = row.metadataBuffer;
+    int offset = reader.getPosition();
+    reader.readRaw(codec.decodeValue(chunk, offset, chunk.length, value, length) - offset);
+  }
 }

@@ -1,6 +1,5 @@
 package org.wuhollow.peer.snapshot;
 
-import org.wuhollow.peer.state.ValueCodec;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
@@ -9,18 +8,20 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.state.ByteArrays;
 import org.wuhollow.peer.state.EncodedRow;
 import org.wuhollow.peer.state.RowScanner;
+import org.wuhollow.peer.state.ValueCodec;
 import org.wuhollow.storage.StateChunk;
 
 /**
- * Encodes a store's rows into the compressed chunks of a snapshot, in one reused buffer and
- * without an allocation per row. Not thread-safe.
+ * Encodes a store's rows into the compressed chunks of a snapshot, in one reused buffer and without
+ * an allocation per row. Not thread-safe.
  */
 public final class ChunkEncoder {
-  private static final int MAX_ROW_OVERHEAD_BYTES = ValueCodec.PADDING_BYTES + 4 * ByteArrays.MAX_VARINT_BYTES;
+  private static final int MAX_ROW_OVERHEAD_BYTES =
+      ValueCodec.PADDING_BYTES + 4 * ByteArrays.MAX_VARINT_BYTES;
 
   private final EncodedRow previous = new EncodedRow();
   private final ValueCodec codec = new ValueCodec();
-private byte[] buffer = new byte[0];
+  private byte[] buffer = new byte[0];
   private int sizeBytes;
   private int rowCount;
   private @Nullable ByteString nextStartKey;
@@ -34,7 +35,7 @@ private byte[] buffer = new byte[0];
     sizeBytes = 0;
     rowCount = 0;
     previous.keyLength = 0;
-codec.reset();
+    codec.reset();
     nextStartKey = null;
     state.visitRows(
         firstHeight == 0 ? RowScanner.WHOLE_STATE : firstHeight - 1, startKey, this::addRow);
@@ -80,7 +81,8 @@ codec.reset();
     appendBytes(row.key, sharedLength, suffixLength);
     appendBytes(row.metadataBuffer, row.metadataOffset, row.metadataLength);
     if (row.valueLength > 0) {
-      sizeBytes = codec.encodeValue(row.loadValue(), row.valueOffset, row.valueLength, buffer, sizeBytes);
+      sizeBytes =
+          codec.encodeValue(row.loadValue(), row.valueOffset, row.valueLength, buffer, sizeBytes);
     }
     rowCount++;
     return true;

@@ -36,8 +36,9 @@ import org.wuhollow.storage.StateChunk;
 class ChunkEncoderTest {
   private static final ByteString FIRST_KEY = ByteString.copyFrom(new byte[1]);
   private static final int HEIGHT = 24;
+
   /** So many that no merge into the base drops the deletions. */
-private static final int BASE_ROW_COUNT = 120;
+  private static final int BASE_ROW_COUNT = 120;
 
   private final ChunkEncoder encoder = new ChunkEncoder();
   @TempDir private Path directory;

@@ -131,8 +131,6 @@ class LargeValueTest {
       throw new UnsupportedOperationException();
     }
 
-    
-
     @Override
     public void close() {}
   }

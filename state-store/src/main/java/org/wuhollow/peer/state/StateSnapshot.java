@@ -19,8 +19,6 @@ public interface StateSnapshot extends RowScanner, AutoCloseable {
   /** Returns null for an absent key. */
   @Nullable StateEntry get(StateKey key);
 
-  
-
   /**
    * Returns the first {@code rowLimit} rows from {@code startKey}, which must not be empty, up to
    * but excluding {@code endKey}.

@@ -2,6 +2,7 @@ package org.wuhollow.peer.state;
 
 import java.util.Arrays;
 import org.wuhollow.core.codec.MalformedDataException;
+
 /**
  * Compresses a sequence of values by their differences, since neighboring records share most bytes
  * at the same positions. Each of a value's first 8 words becomes a mask byte and the nonzero bytes
@@ -34,13 +35,16 @@ public final class ValueCodec {
     for (int index = 0; index < codedLength; index += Long.BYTES) {
       int wordLength = Math.min(Long.BYTES, length - index);
       long word = ByteArrays.readPaddedLong(value, offset + index, wordLength);
-      long difference = (word ^ previousWords[index >>> 3]) & (-1L << (Long.SIZE - Byte.SIZE * wordLength));
+      long difference =
+          (word ^ previousWords[index >>> 3]) & (-1L << (Long.SIZE - Byte.SIZE * wordLength));
       previousWords[index >>> 3] ^= difference;
-      long nonzeroBytes = ((((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference) >>> 7) & LOW_BITS;
+      long nonzeroBytes =
+          ((((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference) >>> 7) & LOW_BITS;
       int byteCount = Long.bitCount(nonzeroBytes);
       target[position] = (byte) Long.compress(nonzeroBytes, LOW_BITS);
       long packedBytes = Long.compress(difference, nonzeroBytes * 0xff);
-      ByteArrays.writeLong(target, position + 1, packedBytes << (Long.SIZE - Byte.SIZE * byteCount));
+      ByteArrays.writeLong(
+          target, position + 1, packedBytes << (Long.SIZE - Byte.SIZE * byteCount));
       position += 1 + byteCount;
     }
     if (length > codedLength) {
@@ -62,7 +66,8 @@ public final class ValueCodec {
       int mask = source[position++] & 0xff;
       int byteCount = Integer.bitCount(mask);
       long packedBytes =
-          ByteArrays.readPaddedLong(source, position, source.length - position) >>> (Long.SIZE - Byte.SIZE * byteCount);
+          ByteArrays.readPaddedLong(source, position, source.length - position)
+              >>> (Long.SIZE - Byte.SIZE * byteCount);
       previousWords[index >>> 3] ^= Long.expand(packedBytes, Long.expand(mask, LOW_BITS) * 0xff);
       ByteArrays.writeLong(target, index, previousWords[index >>> 3]);
       position += byteCount;

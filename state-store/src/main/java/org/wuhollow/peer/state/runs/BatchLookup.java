@@ -14,7 +14,7 @@ final class BatchLookup {
   private static final int MAX_PREFETCHED_BLOCK_BYTES = 512;
 
   private final ProbeBatch seekKey = new ProbeBatch();
-private final BlockCursor blockRow = new BlockCursor();
+  private final BlockCursor blockRow = new BlockCursor();
 
   /**
    * The keys without a result. The first {@code pendingCount} elements of all arrays are parallel.
@@ -29,7 +29,8 @@ private final BlockCursor blockRow = new BlockCursor();
   private final int[] firstRunIndexes = new int[MAX_KEYS];
 
   private final int[] runIndexes = new int[MAX_KEYS];
-  private final BlockIndex.Search[] searches = Stream.generate(BlockIndex.Search::new).limit(MAX_KEYS).toArray(BlockIndex.Search[]::new);
+  private final BlockIndex.Search[] searches =
+      Stream.generate(BlockIndex.Search::new).limit(MAX_KEYS).toArray(BlockIndex.Search[]::new);
   private final int[] startOffsets = new int[MAX_KEYS];
   private final int[] endOffsets = new int[MAX_KEYS];
 
@@ -79,27 +80,32 @@ private final BlockCursor blockRow = new BlockCursor();
     // Only the false positives of filters, and absent keys, need more than one round.
     while (pendingCount > 0) {
       selectRuns(batch, runs);
-      searchBlocks(batch, findBlocks(batch, runs), cache); } }
+      searchBlocks(batch, findBlocks(batch, runs), cache);
+    }
+  }
 
-/** Overlaps the cache misses of the seeks that a scan from {@code key} makes in all runs. */
-void prefetchSeeks(byte[] key, Run[] runs) {
-seekKey.clear();
-int index = seekKey.addStateKey(key, 0, key.length);
-pendingCount = Math.min(runs.length, MAX_KEYS);
-for (int i = 0; i < pendingCount; i++) { batchIndexes[i] = index; firstRunIndexes[i] = i; }
-findBlocks(seekKey, runs);
-}
+  /** Overlaps the cache misses of the seeks that a scan from {@code key} makes in all runs. */
+  void prefetchSeeks(byte[] key, Run[] runs) {
+    seekKey.clear();
+    int index = seekKey.addStateKey(key, 0, key.length);
+    pendingCount = Math.min(runs.length, MAX_KEYS);
+    for (int i = 0; i < pendingCount; i++) {
+      batchIndexes[i] = index;
+      firstRunIndexes[i] = i;
+    }
+    findBlocks(seekKey, runs);
+  }
 
-/** Finds and prefetches each key's block in its first run, and returns the blocks' tables. */
-private Table[] findBlocks(ProbeBatch batch, Run[] runs) {
-// New arrays are young, so storing a reference is cheap, and they retain no table.
-Table[] tables = new Table[pendingCount];
-BlockIndex[] indexes = new BlockIndex[pendingCount];
-startSearches(batch, runs, tables, indexes);
-finishSearches(indexes);
-prefetchBlocks(tables);
-return tables;
-}
+  /** Finds and prefetches each key's block in its first run, and returns the blocks' tables. */
+  private Table[] findBlocks(ProbeBatch batch, Run[] runs) {
+    // New arrays are young, so storing a reference is cheap, and they retain no table.
+    Table[] tables = new Table[pendingCount];
+    BlockIndex[] indexes = new BlockIndex[pendingCount];
+    startSearches(batch, runs, tables, indexes);
+    finishSearches(indexes);
+    prefetchBlocks(tables);
+    return tables;
+  }
 
   /** Selects each key's newest run whose filter it passes. A key without one is absent. */
   private void selectRuns(ProbeBatch batch, Run[] runs) {
@@ -155,41 +161,50 @@ return tables;
   }
 
   private void startSearches(ProbeBatch batch, Run[] runs, Table[] tables, BlockIndex[] indexes) {
-for (int i = 0; i < pendingCount; i++) {
-int index = batchIndexes[i];
-tables[i] = findTable(batch, runs[firstRunIndexes[i]], i);
-indexes[i] = tables[i].getIndex().blocks();
-indexes[i].startSearch(searches[i], batch.getKeyBuffer(), batch.getKeyOffset(index), batch.getKeyLength(index));
-}
-}
+    for (int i = 0; i < pendingCount; i++) {
+      int index = batchIndexes[i];
+      tables[i] = findTable(batch, runs[firstRunIndexes[i]], i);
+      indexes[i] = tables[i].getIndex().blocks();
+      indexes[i].startSearch(
+          searches[i], batch.getKeyBuffer(), batch.getKeyOffset(index), batch.getKeyLength(index));
+    }
+  }
 
-private void finishSearches(BlockIndex[] indexes) {
-for (int maxSampleCount = Integer.MAX_VALUE; maxSampleCount > 1; ) {
-maxSampleCount = 1;
-for (int i = 0; i < indexes.length; i++) { maxSampleCount = Math.max(maxSampleCount, indexes[i].halveSamples(searches[i])); }
-}
-int loadedSum = 0;
-for (int i = 0; i < indexes.length; i++) { loadedSum += indexes[i].touchEntries(searches[i]); }
-Prefetch.keepLoads(loadedSum);
-for (int i = 0; i < indexes.length; i++) {
-indexes[i].finishSearch(searches[i]);
-startOffsets[i] = indexes[i].getStartOffset(searches[i].getBlock());
-endOffsets[i] = indexes[i].getEndOffset(searches[i].getBlock());
-}
-}
+  private void finishSearches(BlockIndex[] indexes) {
+    for (int maxSampleCount = Integer.MAX_VALUE; maxSampleCount > 1; ) {
+      maxSampleCount = 1;
+      for (int i = 0; i < indexes.length; i++) {
+        maxSampleCount = Math.max(maxSampleCount, indexes[i].halveSamples(searches[i]));
+      }
+    }
+    int loadedSum = 0;
+    for (int i = 0; i < indexes.length; i++) {
+      loadedSum += indexes[i].touchEntries(searches[i]);
+    }
+    Prefetch.keepLoads(loadedSum);
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[i].finishSearch(searches[i]);
+      startOffsets[i] = indexes[i].getStartOffset(searches[i].getBlock());
+      endOffsets[i] = indexes[i].getEndOffset(searches[i].getBlock());
+    }
+  }
 
-private void prefetchBlocks(Table[] tables) {
-int loadedSum = 0;
-for (int i = 0; i < tables.length; i++) { loadedSum += tables[i].getKeyFile().peekByte(endOffsets[i] - 1); }
-for (int i = 0; i < tables.length; i++) {
-MappedFile file = tables[i].getKeyFile();
-int endOffset = Math.min(endOffsets[i], startOffsets[i] + MAX_PREFETCHED_BLOCK_BYTES);
-for (int offset = startOffsets[i]; offset < endOffset; offset += CACHE_LINE_BYTES) { loadedSum += file.peekByte(offset); }
-}
-Prefetch.keepLoads(loadedSum);
-}
+  private void prefetchBlocks(Table[] tables) {
+    int loadedSum = 0;
+    for (int i = 0; i < tables.length; i++) {
+      loadedSum += tables[i].getKeyFile().peekByte(endOffsets[i] - 1);
+    }
+    for (int i = 0; i < tables.length; i++) {
+      MappedFile file = tables[i].getKeyFile();
+      int endOffset = Math.min(endOffsets[i], startOffsets[i] + MAX_PREFETCHED_BLOCK_BYTES);
+      for (int offset = startOffsets[i]; offset < endOffset; offset += CACHE_LINE_BYTES) {
+        loadedSum += file.peekByte(offset);
+      }
+    }
+    Prefetch.keepLoads(loadedSum);
+  }
 
-private void searchBlocks(ProbeBatch batch, Table[] tables, RunCache cache) {
+  private void searchBlocks(ProbeBatch batch, Table[] tables, RunCache cache) {
     int count = takePendingKeys();
     for (int i = 0; i < count; i++) {
       int index = batchIndexes[i];

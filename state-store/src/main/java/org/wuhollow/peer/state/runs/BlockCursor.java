@@ -1,37 +1,38 @@
 package org.wuhollow.peer.state.runs;
 
-import org.wuhollow.core.codec.MalformedDataException;
-import org.wuhollow.peer.state.ValueCodec;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.peer.state.ByteArrays;
 import org.wuhollow.peer.state.StateDamagedException;
+import org.wuhollow.peer.state.ValueCodec;
 
 /** Reads the rows of one block at a time, and their values on demand. */
 class BlockCursor extends Cursor {
   private @Nullable MappedFile valueFile;
   private int groupCount;
-private int rowsEnd;
-private int position;
+  private int rowsEnd;
+  private int position;
 
-/** The group of the last value passed, and the total length of its values so far. */
-private int groupIndex;
+  /** The group of the last value passed, and the total length of its values so far. */
+  private int groupIndex;
 
+  private int groupBytes;
 
-private int groupBytes;
+  /** The offset of that group's first row. */
+  private int groupRowOffset;
 
-/** The offset of that group's first row. */
-private int groupRowOffset;
-
-/** Created for the first value, since many cursors read none. */
-private @Nullable GroupDecoder decoder;
+  /** Created for the first value, since many cursors read none. */
+  private @Nullable GroupDecoder decoder;
 
   /** Moves before the first row of a block. */
   final void openBlock(Table table, int block) {
     BlockIndex index = table.getIndex().blocks();
     readBlock(table.getKeyFile(), index.getStartOffset(block), index.getEndOffset(block));
     valueFile = table.getValueFile();
-    if (decoder != null) { decoder.loadedGroupIndex = -1; }
+    if (decoder != null) {
+      decoder.loadedGroupIndex = -1;
+    }
   }
 
   @Override
@@ -73,15 +74,17 @@ private @Nullable GroupDecoder decoder;
     if (valueLength <= TableFormat.MAX_INLINE_VALUE_BYTES) {
       return super.loadValue();
     }
-    if (decoder == null) { decoder = new GroupDecoder(); }
-valueOffset = 0;
-return decoder.decodeCurrentValue();
-}
+    if (decoder == null) {
+      decoder = new GroupDecoder();
+    }
+    valueOffset = 0;
+    return decoder.decodeCurrentValue();
+  }
 
-/** Called before a group is read. */
-void prepareRead(MappedFile file, int offset, int length) {}
+  /** Called before a group is read. */
+  void prepareRead(MappedFile file, int offset, int length) {}
 
-private void readBlock(MappedFile keyFile, int startOffset, int endOffset) {
+  private void readBlock(MappedFile keyFile, int startOffset, int endOffset) {
     int blockLength = endOffset - startOffset;
     // A row's header is read as a whole word.
     if (blockLength + Long.BYTES > metadataBuffer.length) {
@@ -89,18 +92,18 @@ private void readBlock(MappedFile keyFile, int startOffset, int endOffset) {
     }
     keyFile.readSection(startOffset, blockLength, metadataBuffer);
     position = TableFormat.BLOCK_HEADER_BYTES;
-groupCount = metadataBuffer[TableFormat.CHECKSUM_BYTES] & 0xff;
-rowsEnd = blockLength - Integer.BYTES * (groupCount + 1);
-requireIntact(position < rowsEnd);
-groupIndex = 0;
-groupBytes = 0;
-groupRowOffset = position;
+    groupCount = metadataBuffer[TableFormat.CHECKSUM_BYTES] & 0xff;
+    rowsEnd = blockLength - Integer.BYTES * (groupCount + 1);
+    requireIntact(position < rowsEnd);
+    groupIndex = 0;
+    groupBytes = 0;
+    groupRowOffset = position;
   }
 
   /** Passes the row at {@code position}, and returns its header. */
   private long readRow() {
     int rowOffset = position;
-long header = ByteArrays.readLong(metadataBuffer, position);
+    long header = ByteArrays.readLong(metadataBuffer, position);
     metadataOffset =
         position + TableFormat.getHeaderLength(header) + TableFormat.getSuffixLength(header);
     metadataLength = TableFormat.getMetadataLength(header);
@@ -109,9 +112,9 @@ long header = ByteArrays.readLong(metadataBuffer, position);
     requireIntact(position <= rowsEnd);
     if (valueLength > TableFormat.MAX_INLINE_VALUE_BYTES) {
       if (TableFormat.startsNewGroup(groupBytes, valueLength)) {
-groupIndex++;
-groupRowOffset = rowOffset;
-groupBytes = 0;
+        groupIndex++;
+        groupRowOffset = rowOffset;
+        groupBytes = 0;
       }
       groupBytes += valueLength;
     }
@@ -155,48 +158,57 @@ groupBytes = 0;
     }
   }
 
-/** Decodes a group's values in order, up to that of the current row. */
-private final class GroupDecoder {
-private final ValueCodec codec = new ValueCodec();
-private int loadedGroupIndex = -1;
-private byte[] group = FIRST_KEY;
-private int groupLength;
-private int groupPosition;
-private int nextRowOffset;
-private byte[] value = FIRST_KEY;
+  /** Decodes a group's values in order, up to that of the current row. */
+  private final class GroupDecoder {
+    private final ValueCodec codec = new ValueCodec();
+    private int loadedGroupIndex = -1;
+    private byte[] group = FIRST_KEY;
+    private int groupLength;
+    private int groupPosition;
+    private int nextRowOffset;
+    private byte[] value = FIRST_KEY;
 
-byte[] decodeCurrentValue() {
-if (loadedGroupIndex != groupIndex) { readGroup(Objects.requireNonNull(valueFile)); }
-while (nextRowOffset < position) {
-long header = ByteArrays.readLong(metadataBuffer, nextRowOffset);
-nextRowOffset += TableFormat.getRowLength(header);
-int length = TableFormat.getValueLength(header);
-if (length > TableFormat.MAX_INLINE_VALUE_BYTES) { decodeValue(length); }
-}
-return value;
-}
+    byte[] decodeCurrentValue() {
+      if (loadedGroupIndex != groupIndex) {
+        readGroup(Objects.requireNonNull(valueFile));
+      }
+      while (nextRowOffset < position) {
+        long header = ByteArrays.readLong(metadataBuffer, nextRowOffset);
+        nextRowOffset += TableFormat.getRowLength(header);
+        int length = TableFormat.getValueLength(header);
+        if (length > TableFormat.MAX_INLINE_VALUE_BYTES) {
+          decodeValue(length);
+        }
+      }
+      return value;
+    }
 
-private void decodeValue(int length) {
-if (length + ValueCodec.PADDING_BYTES > value.length) { value = new byte[2 * (length + ValueCodec.PADDING_BYTES)]; }
-try {
-groupPosition = codec.decodeValue(group, groupPosition, groupLength, value, length);
-} catch (MalformedDataException e) {
-throw new StateDamagedException("a state table holds a malformed value", e);
-}
-}
+    private void decodeValue(int length) {
+      if (length + ValueCodec.PADDING_BYTES > value.length) {
+        value = new byte[2 * (length + ValueCodec.PADDING_BYTES)];
+      }
+      try {
+        groupPosition = codec.decodeValue(group, groupPosition, groupLength, value, length);
+      } catch (MalformedDataException e) {
+        throw new StateDamagedException("a state table holds a malformed value", e);
+      }
+    }
 
-private void readGroup(MappedFile file) {
-requireIntact(groupIndex < groupCount);
-int offset = ByteArrays.readInt(metadataBuffer, rowsEnd + Integer.BYTES * groupIndex);
-groupLength = ByteArrays.readInt(metadataBuffer, rowsEnd + Integer.BYTES * (groupIndex + 1)) - offset;
-file.checkBounds(offset, groupLength);
-if (groupLength > group.length) { group = new byte[Math.max(groupLength, 2 * group.length)]; }
-prepareRead(file, offset, groupLength);
-file.readSection(offset, groupLength, group);
-codec.reset();
-groupPosition = TableFormat.CHECKSUM_BYTES;
-nextRowOffset = groupRowOffset;
-loadedGroupIndex = groupIndex;
-}
-}
+    private void readGroup(MappedFile file) {
+      requireIntact(groupIndex < groupCount);
+      int offset = ByteArrays.readInt(metadataBuffer, rowsEnd + Integer.BYTES * groupIndex);
+      groupLength =
+          ByteArrays.readInt(metadataBuffer, rowsEnd + Integer.BYTES * (groupIndex + 1)) - offset;
+      file.checkBounds(offset, groupLength);
+      if (groupLength > group.length) {
+        group = new byte[Math.max(groupLength, 2 * group.length)];
+      }
+      prepareRead(file, offset, groupLength);
+      file.readSection(offset, groupLength, group);
+      codec.reset();
+      groupPosition = TableFormat.CHECKSUM_BYTES;
+      nextRowOffset = groupRowOffset;
+      loadedGroupIndex = groupIndex;
+    }
+  }
 }

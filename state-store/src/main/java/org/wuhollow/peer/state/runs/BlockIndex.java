@@ -9,27 +9,30 @@ import org.wuhollow.peer.state.ByteArrays;
  * Finds the only block of a table that can hold a key, with 17 bytes of heap per block.
  *
  * <p>A block's separator is the shortest prefix of its first key that is above all earlier keys.
- * Consecutive separators that differ only in their last 8 bytes form a partition, and each is stored
- * as those bytes, its head. A search compares whole keys to find the partition, and then integers: first a sample of every 16th head, and then 16 neighbors.
+ * Consecutive separators that differ only in their last 8 bytes form a partition, and each is
+ * stored as those bytes, its head. A search compares whole keys to find the partition, and then
+ * integers: first a sample of every 16th head, and then 16 neighbors.
  */
 final class BlockIndex {
   private static final int BLOCKS_PER_SAMPLE = 16;
 
-/** The state of a search, whose steps a batch interleaves with those of other searches. */
-static final class Search {
-private long head;
-private int block;
-private int endBlock;
-private int sample;
-private int sampleCount;
+  /** The state of a search, whose steps a batch interleaves with those of other searches. */
+  static final class Search {
+    private long head;
+    private int block;
+    private int endBlock;
+    private int sample;
+    private int sampleCount;
 
-int getBlock() { return block; }
-}
+    int getBlock() {
+      return block;
+    }
+  }
 
-/** Per block its head, and then its start offset above its end offset. */
-private final long[] entries;
+  /** Per block its head, and then its start offset above its end offset. */
+  private final long[] entries;
 
-private final long[] sampledHeads;
+  private final long[] sampledHeads;
   private final byte[][] firstSeparators;
   private final int[] prefixLengths;
 
@@ -46,7 +49,7 @@ private final long[] sampledHeads;
       int prefixLength = countSharedBytes(separators[start], separators[end - 1]);
       for (int i = start; i < end; i++) {
         entries[2 * i + 1] = ((long) blockOffsets[i] << Integer.SIZE) | blockOffsets[i + 1];
-entries[2 * i] =
+        entries[2 * i] =
             ByteArrays.readPaddedLong(
                 separators[i], prefixLength, separators[i].length - prefixLength);
       }
@@ -54,8 +57,8 @@ entries[2 * i] =
       starts[count + 1] = end;
     }
     sampledHeads = new long[Math.ceilDiv(separators.length, BLOCKS_PER_SAMPLE)];
-Arrays.setAll(sampledHeads, sample -> entries[2 * BLOCKS_PER_SAMPLE * sample]);
-prefixLengths = Arrays.copyOf(lengths, count);
+    Arrays.setAll(sampledHeads, sample -> entries[2 * BLOCKS_PER_SAMPLE * sample]);
+    prefixLengths = Arrays.copyOf(lengths, count);
     firstBlocks = Arrays.copyOf(starts, count + 1);
     firstSeparators = new byte[count][];
     Arrays.setAll(firstSeparators, partition -> separators[starts[partition]].clone());
@@ -90,55 +93,67 @@ prefixLengths = Arrays.copyOf(lengths, count);
 
   int getBlockCount() {
     return entries.length / 2;
-}
+  }
 
-int getStartOffset(int block) { return (int) (entries[2 * block + 1] >>> Integer.SIZE); }
+  int getStartOffset(int block) {
+    return (int) (entries[2 * block + 1] >>> Integer.SIZE);
+  }
 
-int getEndOffset(int block) { return (int) entries[2 * block + 1]; }
+  int getEndOffset(int block) {
+    return (int) entries[2 * block + 1];
+  }
 
-int findBlock(byte[] key) {
-var search = new Search();
-startSearch(search, key, 0, key.length);
-while (search.sampleCount > 1) { halveSamples(search); }
-Prefetch.keepLoads(touchEntries(search));
-finishSearch(search);
-return search.block;
-}
+  int findBlock(byte[] key) {
+    var search = new Search();
+    startSearch(search, key, 0, key.length);
+    while (search.sampleCount > 1) {
+      halveSamples(search);
+    }
+    Prefetch.keepLoads(touchEntries(search));
+    finishSearch(search);
+    return search.block;
+  }
 
-/** Narrows a search to a partition. The next three methods continue it, in their order. */
-void startSearch(Search search, byte[] key, int offset, int length) {
-int partition = ByteArrays.findFloorIndex(firstSeparators, key, offset, length);
-search.head = computeHead(partition, key, offset, length);
-search.block = firstBlocks[partition];
-search.endBlock = firstBlocks[partition + 1];
-search.sample = search.block / BLOCKS_PER_SAMPLE;
-search.sampleCount = Math.ceilDiv(search.endBlock, BLOCKS_PER_SAMPLE) - search.sample;
-}
+  /** Narrows a search to a partition. The next three methods continue it, in their order. */
+  void startSearch(Search search, byte[] key, int offset, int length) {
+    int partition = ByteArrays.findFloorIndex(firstSeparators, key, offset, length);
+    search.head = computeHead(partition, key, offset, length);
+    search.block = firstBlocks[partition];
+    search.endBlock = firstBlocks[partition + 1];
+    search.sample = search.block / BLOCKS_PER_SAMPLE;
+    search.sampleCount = Math.ceilDiv(search.endBlock, BLOCKS_PER_SAMPLE) - search.sample;
+  }
 
-/** Returns the number of samples that remain. At 1, a call changes nothing. */
-int halveSamples(Search search) {
-int distance = search.sampleCount >>> 1;
-search.sample += selectStep(distance, search.head, sampledHeads[search.sample + distance]);
-search.sampleCount -= distance;
-return search.sampleCount;
-}
+  /** Returns the number of samples that remain. At 1, a call changes nothing. */
+  int halveSamples(Search search) {
+    int distance = search.sampleCount >>> 1;
+    search.sample += selectStep(distance, search.head, sampledHeads[search.sample + distance]);
+    search.sampleCount -= distance;
+    return search.sampleCount;
+  }
 
-/** Narrows a search to its sample's blocks, and loads their entries' cache lines. */
-int touchEntries(Search search) {
-search.block = Math.max(search.block, BLOCKS_PER_SAMPLE * search.sample);
-search.endBlock = Math.min(search.endBlock, BLOCKS_PER_SAMPLE * (search.sample + 1));
-int first = 2 * search.block;
-int span = 2 * (search.endBlock - search.block) - 1;
-return (int) (entries[first] + entries[first + span / 4] + entries[first + span / 2] + entries[first + span - span / 4] + entries[first + span]);
-}
+  /** Narrows a search to its sample's blocks, and loads their entries' cache lines. */
+  int touchEntries(Search search) {
+    search.block = Math.max(search.block, BLOCKS_PER_SAMPLE * search.sample);
+    search.endBlock = Math.min(search.endBlock, BLOCKS_PER_SAMPLE * (search.sample + 1));
+    int first = 2 * search.block;
+    int span = 2 * (search.endBlock - search.block) - 1;
+    return (int)
+        (entries[first]
+            + entries[first + span / 4]
+            + entries[first + span / 2]
+            + entries[first + span - span / 4]
+            + entries[first + span]);
+  }
 
-void finishSearch(Search search) {
-for (int count = search.endBlock - search.block; count > 1; count -= count >>> 1) {
-search.block += selectStep(count >>> 1, search.head, entries[2 * (search.block + (count >>> 1))]);
-}
-}
+  void finishSearch(Search search) {
+    for (int count = search.endBlock - search.block; count > 1; count -= count >>> 1) {
+      search.block +=
+          selectStep(count >>> 1, search.head, entries[2 * (search.block + (count >>> 1))]);
+    }
+  }
 
-/** A key of the partition that lacks its prefix is above all of its separators. */
+  /** A key of the partition that lacks its prefix is above all of its separators. */
   private long computeHead(int partition, byte[] key, int offset, int length) {
     int prefixLength = prefixLengths[partition];
     int sharedLength =
@@ -149,11 +164,13 @@ search.block += selectStep(count >>> 1, search.head, entries[2 * (search.block +
         : ByteArrays.readPaddedLong(key, offset + prefixLength, length - prefixLength);
   }
 
-  /** Returns 0 if {@code head} is below {@code other}, and else {@code distance}, without a branch. */
-private static int selectStep(int distance, long head, long other) {
-long borrow = (~head & other) | (~(head ^ other) & (head - other));
-return distance & ~(int) (borrow >> (Long.SIZE - 1));
-}
+  /**
+   * Returns 0 if {@code head} is below {@code other}, and else {@code distance}, without a branch.
+   */
+  private static int selectStep(int distance, long head, long other) {
+    long borrow = (~head & other) | (~(head ^ other) & (head - other));
+    return distance & ~(int) (borrow >> (Long.SIZE - 1));
+  }
 
   private static int findPartitionEnd(byte[][] separators, int start) {
     int maxLength = separators[start].length;

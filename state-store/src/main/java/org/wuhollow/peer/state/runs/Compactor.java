@@ -65,10 +65,12 @@ final class Compactor {
 
   /** Spends spare page cache on rarer merges. The runs go on growing during a merge. */
   private boolean isBaseMergeDue(List<Run> upperRuns, Run base, long baseBytes) {
-long spareBytes = catalog.getOptions().pageCacheBytes() - baseBytes;
-return Run.sumOverTables(upperRuns, TableMetadata::getSizeBytes) >= Math.clamp(spareBytes / 2, baseBytes / 8, baseBytes)
-|| Run.sumOverTables(upperRuns, TableMetadata::rowCount) >= Run.sumOverTables(List.of(base), TableMetadata::rowCount) / 2;
-}
+    long spareBytes = catalog.getOptions().pageCacheBytes() - baseBytes;
+    return Run.sumOverTables(upperRuns, TableMetadata::getSizeBytes)
+            >= Math.clamp(spareBytes / 2, baseBytes / 8, baseBytes)
+        || Run.sumOverTables(upperRuns, TableMetadata::rowCount)
+            >= Run.sumOverTables(List.of(base), TableMetadata::rowCount) / 2;
+  }
 
   private static List<Run> findFullTier(List<Run> runs) {
     int start = 0;

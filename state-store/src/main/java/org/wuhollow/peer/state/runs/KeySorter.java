@@ -44,12 +44,16 @@ final class KeySorter {
     int maxLength = 0;
     for (int i = start; i < end; i++) {
       int length = MemTable.readKeyLength(arena, offsets[i]);
-      words[i] = ByteArrays.readPaddedLong(arena, offsets[i] + MemTable.KEY_HEADER_BYTES + depth, length - depth);
-maxLength = Math.max(maxLength, length);
-}
-// Keys that have all ended differ only in their number of final zeros.
-for (int i = start; i < end && maxLength <= depth; i++) { words[i] = MemTable.readKeyLength(arena, offsets[i]); }
-pushRange(start, end, depth);
+      words[i] =
+          ByteArrays.readPaddedLong(
+              arena, offsets[i] + MemTable.KEY_HEADER_BYTES + depth, length - depth);
+      maxLength = Math.max(maxLength, length);
+    }
+    // Keys that have all ended differ only in their number of final zeros.
+    for (int i = start; i < end && maxLength <= depth; i++) {
+      words[i] = MemTable.readKeyLength(arena, offsets[i]);
+    }
+    pushRange(start, end, depth);
   }
 
   private void pushRange(int start, int end, int depth) {

@@ -45,7 +45,7 @@ final class RunCursor extends BlockCursor {
 
   @Override
   void prepareRead(MappedFile file, int offset, int length) {
-preloadedValueOffset = readAhead(file, offset, length, preloadedValueOffset);
+    preloadedValueOffset = readAhead(file, offset, length, preloadedValueOffset);
   }
 
   private boolean openNextBlock() {

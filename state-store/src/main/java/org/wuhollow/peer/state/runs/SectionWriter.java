@@ -1,11 +1,11 @@
 package org.wuhollow.peer.state.runs;
 
-import org.wuhollow.peer.state.ValueCodec;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.wuhollow.peer.state.ByteArrays;
+import org.wuhollow.peer.state.ValueCodec;
 import org.wuhollow.storage.FileHandle;
 
 /** Appends checksummed sections to a table's key file or value file. */
@@ -59,11 +59,11 @@ final class SectionWriter implements Closeable {
   }
 
   void appendValue(ValueCodec codec, byte[] value, int offset, int length) {
-reserve(length + ValueCodec.PADDING_BYTES);
-bufferSize = codec.encodeValue(value, offset, length, buffer, bufferSize);
-}
+    reserve(length + ValueCodec.PADDING_BYTES);
+    bufferSize = codec.encodeValue(value, offset, length, buffer, bufferSize);
+  }
 
-void setSectionByte(int index, int value) {
+  void setSectionByte(int index, int value) {
     buffer[sectionStart + index] = (byte) value;
   }
 

@@ -140,8 +140,10 @@ final class SortedRunSnapshot implements StateSnapshot {
 
   /** The cursor may leave out rows whose version is below {@code minVersion}. */
   private MergingCursor createCursor(byte[] startKey, long minVersion) {
-    if (startKey.length > 0 && runs.length > 1) { LOOKUPS.get().prefetchSeeks(startKey, runs); }
-List<Cursor> cursors = new ArrayList<>();
+    if (startKey.length > 0 && runs.length > 1) {
+      LOOKUPS.get().prefetchSeeks(startKey, runs);
+    }
+    List<Cursor> cursors = new ArrayList<>();
     for (MemTableView memTable : memTables) {
       memTable.addCursors(startKey, cursors);
     }

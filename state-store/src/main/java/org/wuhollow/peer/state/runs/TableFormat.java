@@ -21,12 +21,15 @@ final class TableFormat {
   static final int FILE_HEADER_BYTES = CHECKSUM_BYTES + Integer.BYTES;
 
   /**
- * The checksum and the number of value groups. The rows follow, and then the value file's offsets of the groups' starts and of the last one's end.
- */
-static final int BLOCK_HEADER_BYTES = CHECKSUM_BYTES + 1;
+   * The checksum and the number of value groups. The rows follow, and then the value file's offsets
+   * of the groups' starts and of the last one's end.
+   */
+  static final int BLOCK_HEADER_BYTES = CHECKSUM_BYTES + 1;
 
-/** A block's values are compressed and checksummed in groups of this total. A longer one is alone. */
-static final int MAX_GROUP_BYTES = 1536;
+  /**
+   * A block's values are compressed and checksummed in groups of this total. A longer one is alone.
+   */
+  static final int MAX_GROUP_BYTES = 1536;
 
   /** Values up to this length, and so all integers, are in the key file. */
   static final int MAX_INLINE_VALUE_BYTES = Long.BYTES;
@@ -68,9 +71,11 @@ static final int MAX_GROUP_BYTES = 1536;
   }
 
   /** {@code groupBytes} is the total length of the values in the current group. */
-static boolean startsNewGroup(int groupBytes, int valueLength) { return groupBytes > 0 && groupBytes + valueLength > MAX_GROUP_BYTES; }
+  static boolean startsNewGroup(int groupBytes, int valueLength) {
+    return groupBytes > 0 && groupBytes + valueLength > MAX_GROUP_BYTES;
+  }
 
-static int getHeaderLength(long header) {
+  static int getHeaderLength(long header) {
     return header >= 0 ? SHORT_HEADER_BYTES : Long.BYTES;
   }
 

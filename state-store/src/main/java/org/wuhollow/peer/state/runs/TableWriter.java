@@ -1,6 +1,5 @@
 package org.wuhollow.peer.state.runs;
 
-import org.wuhollow.peer.state.ValueCodec;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.peer.state.ByteArrays;
 import org.wuhollow.peer.state.EncodedRow;
+import org.wuhollow.peer.state.ValueCodec;
 
 /** Writes one table from rows in strictly ascending key order. */
 final class TableWriter implements Closeable {
@@ -21,10 +21,10 @@ final class TableWriter implements Closeable {
   private final ByteWriter blockIndex = new ByteWriter();
   private final EncodedRow previous = new EncodedRow();
   private final ValueCodec codec = new ValueCodec();
-private final int[] groupOffsets = new int[TableFormat.ROWS_PER_BLOCK + 1];
-private int groupCount;
-private int groupBytes;
-private byte[] firstKey = Cursor.FIRST_KEY;
+  private final int[] groupOffsets = new int[TableFormat.ROWS_PER_BLOCK + 1];
+  private int groupCount;
+  private int groupBytes;
+  private byte[] firstKey = Cursor.FIRST_KEY;
   private byte[] separator = Cursor.FIRST_KEY;
   private byte[] previousSeparator = Cursor.FIRST_KEY;
   private int rowCount;
@@ -113,8 +113,8 @@ private byte[] firstKey = Cursor.FIRST_KEY;
       separator = Arrays.copyOf(row.key, sharedLength + 1);
     }
     groupCount = 0;
-groupOffsets[0] = valueFile.getSizeBytes();
-keyFile.appendWord(0, TableFormat.BLOCK_HEADER_BYTES);
+    groupOffsets[0] = valueFile.getSizeBytes();
+    keyFile.appendWord(0, TableFormat.BLOCK_HEADER_BYTES);
   }
 
   private void appendValue(byte[] buffer, int offset, int length) throws IOException {
@@ -122,23 +122,31 @@ keyFile.appendWord(0, TableFormat.BLOCK_HEADER_BYTES);
       keyFile.appendBytes(buffer, offset, length);
       return;
     }
-    if (TableFormat.startsNewGroup(groupBytes, length)) { finishGroup(); }
-if (groupBytes == 0) { valueFile.appendWord(0, TableFormat.CHECKSUM_BYTES); codec.reset(); }
-valueFile.appendValue(codec, buffer, offset, length);
-groupBytes += length;
-}
+    if (TableFormat.startsNewGroup(groupBytes, length)) {
+      finishGroup();
+    }
+    if (groupBytes == 0) {
+      valueFile.appendWord(0, TableFormat.CHECKSUM_BYTES);
+      codec.reset();
+    }
+    valueFile.appendValue(codec, buffer, offset, length);
+    groupBytes += length;
+  }
 
-private void finishGroup() throws IOException {
-if (groupBytes > 0) {
-valueFile.finishSection();
-groupOffsets[++groupCount] = valueFile.getSizeBytes();
-groupBytes = 0;
-}
-}
+  private void finishGroup() throws IOException {
+    if (groupBytes > 0) {
+      valueFile.finishSection();
+      groupOffsets[++groupCount] = valueFile.getSizeBytes();
+      groupBytes = 0;
+    }
+  }
 
-private void finishBlock() throws IOException { finishGroup();
-keyFile.setSectionByte(TableFormat.CHECKSUM_BYTES, groupCount);
-for (int i = 0; i <= groupCount; i++) { keyFile.appendWord((long) groupOffsets[i] << Integer.SIZE, Integer.BYTES); }
+  private void finishBlock() throws IOException {
+    finishGroup();
+    keyFile.setSectionByte(TableFormat.CHECKSUM_BYTES, groupCount);
+    for (int i = 0; i <= groupCount; i++) {
+      keyFile.appendWord((long) groupOffsets[i] << Integer.SIZE, Integer.BYTES);
+    }
     BlockIndex.encodeBlock(blockIndex, previousSeparator, separator, keyFile.getSectionBytes());
     keyFile.finishSection();
     if (filter != null) {
