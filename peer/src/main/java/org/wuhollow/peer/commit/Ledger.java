@@ -187,7 +187,12 @@ public final class Ledger implements LedgerView, AutoCloseable {
 
   /** Starts to commit the next block. Waits while the pipeline is full. For one thread only. */
   public void submitBlock(VerifiedBlock block) throws InterruptedException {
-    if (!budget.acquire(block.block())) {
+    submitBlock(block, 0);
+  }
+
+  /** Lets up to {@code backlogBytes} of encoded blocks queue before a full pipeline. */
+  public void submitBlock(VerifiedBlock block, long backlogBytes) throws InterruptedException {
+    if (!budget.acquire(block.block(), backlogBytes)) {
       throw describeStop();
     }
     pipeline.submitBlock(block);

@@ -33,12 +33,12 @@ final class PipelineBudget {
     return entryTimesNanos.isEmpty() ? 0 : System.nanoTime() - entryTimesNanos.element();
   }
 
-  /** Waits until the block fits. Returns false if the pipeline is aborted. */
-  synchronized boolean acquire(Block block) throws InterruptedException {
+  /** Waits until the block fits with {@code extraBytes}. Returns false after an abort. */
+  synchronized boolean acquire(Block block, long extraBytes) throws InterruptedException {
     long chargedBytes = getChargedBytes(block);
     while (!isAborted
         && entryTimesNanos.size() >= MIN_BLOCK_COUNT
-        && usedBytes + chargedBytes > maxBytes) {
+        && usedBytes + chargedBytes > maxBytes + extraBytes) {
       wait();
     }
     usedBytes += chargedBytes;

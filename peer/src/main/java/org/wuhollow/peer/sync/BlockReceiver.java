@@ -70,6 +70,7 @@ final class BlockReceiver {
   private final DeliveryClient client;
   private final SourceSelector selector;
   private final Consumer<VerifiedBlock> onVerified;
+  private final long maxBacklogBytes;
   private final MeterRegistry meters;
   private final AtomicLong knownHeight = new AtomicLong();
   private final WaitClock waitClock = new WaitClock();
@@ -90,7 +91,9 @@ final class BlockReceiver {
       DeliveryClient client,
       SourceSelector selector,
       Consumer<VerifiedBlock> onVerified,
+      long maxBacklogBytes,
       MeterRegistry meters) {
+    this.maxBacklogBytes = maxBacklogBytes;
     this.peerId = peerId;
     this.ledger = ledger;
     this.verifier = verifier;
@@ -190,7 +193,7 @@ final class BlockReceiver {
     while (shouldReplayHistory()) {
       // Sources may not have committed the last blocks yet.
       long lastHeight = knownHeight.get() - MAX_LIVE_GAP_BLOCKS;
-      history.replayBlocks(verifier, lastHeight, block -> acceptBlock(block) == null);
+      history.replayBlocks(verifier, lastHeight, block -> acceptBlock(block, 0) == null);
       if (verifier.getHeight() < lastHeight) {
         nextHistoryNanos = System.nanoTime() + HISTORY_RETRY_DELAY.toNanos();
       }
@@ -220,7 +223,7 @@ final class BlockReceiver {
         case HeadAdvanced _ -> {}
         case Received(Block block) -> {
           lagDetector.recordBlock(block.getSerializedSize());
-          Ended ended = acceptBlock(block);
+          Ended ended = acceptBlock(block, isNearHead() ? maxBacklogBytes : 0);
           if (ended != null) {
             return ended;
           }
@@ -233,7 +236,7 @@ final class BlockReceiver {
     }
   }
 
-  private @Nullable Ended acceptBlock(Block block) throws InterruptedException {
+  private @Nullable Ended acceptBlock(Block block, long backlogBytes) throws InterruptedException {
     VerifiedBlock verified;
     try {
       verified = verifier.verifyNextBlock(block);
@@ -243,7 +246,7 @@ final class BlockReceiver {
     failuresWithoutProgress = 0;
     lastBlockNanos = System.nanoTime();
     onVerified.accept(verified);
-    ledger.submitBlock(verified);
+    ledger.submitBlock(verified, backlogBytes);
     if (verified.isConfigurationBlock()) {
       updateSources(verified.nextConfiguration());
       if (selector.selectSource() != sourceId) {

@@ -11,37 +11,31 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.wuhollow.protocol.NodeDefinition;
 
 /**
  * Assigns every peer the node that it normally receives blocks from. All peers compute the same
  * tree from the configuration, and no node's child count grows with the network.
  *
- * <p>Within a site, the highest-numbered peer of each organization is its relay, since clients send
- * their work to the lowest-numbered. Relays form a heap under the site's orderers, and an
- * organization's other peers form a heap under its relay. Only a site without orderers is fed
- * across sites, through one link.
+ * <p>An organization's peers in a site form a chain from the highest-numbered to the lowest, which
+ * gets most of the clients' work and so sends nothing. Chains form a binary heap under the site's
+ * orderers, in which no peer has more than two children. Only a site without orderers is fed across
+ * sites, through one link.
  *
- * <p>Organizations at the same depth of different branches are paired, and their peers are each
- * other's standbys. A peer and its standby thus share no ancestor below the roots of their site,
- * and a stalled branch adds one stream to each peer of the other. Organizations that have no
- * partner in their site are paired across sites.
+ * <p>Chains at the same depth of different branches are paired, and their peers are each other's
+ * standbys. A peer and its standby thus share no ancestor below the roots of their site, and a
+ * stalled branch adds at most one stream to each peer of the other. Chains that have no partner in
+ * their site are paired across sites.
  */
 final class DeliveryTree {
-  /** Local children per orderer. Sending blocks competes with ordering for an orderer's CPU. */
-  static final int ORDERER_FAN_OUT = 2;
-
-  /** Children per peer within its site. A peer with one core cannot send many more streams. */
-  static final int PEER_FAN_OUT = 3;
-
-  /** The part of {@link #PEER_FAN_OUT} that a relay gives to other organizations. */
-  private static final int RELAY_FAN_OUT = 2;
+  /** More peers of one organization form several chains, which keeps the depth logarithmic. */
+  private static final int MAX_CHAIN_LENGTH = 4;
 
   private final List<NodeDefinition> orderers;
   private final List<NodeDefinition> peers;
   private final Map<Integer, NodeDefinition> parentByPeerId = new HashMap<>();
   private final Map<Integer, NodeDefinition> standbyByPeerId = new HashMap<>();
-  private final Map<Integer, Integer> childCountByNodeId = new HashMap<>();
 
   DeliveryTree(List<NodeDefinition> orderers, List<NodeDefinition> peers) {
     this.orderers = orderers.stream().sorted(comparingInt(NodeDefinition::getId)).toList();
@@ -53,31 +47,32 @@ final class DeliveryTree {
           .computeIfAbsent(peer.getOrganizationId(), _ -> new ArrayList<>())
           .add(peer);
     }
-    List<NodeDefinition> remoteSiteRoots = new ArrayList<>();
-    List<List<NodeDefinition>> unpairedOrganizations = new ArrayList<>();
+    List<List<NodeDefinition>> remoteSiteRoots = new ArrayList<>();
+    List<List<NodeDefinition>> unpairedChains = new ArrayList<>();
     peersBySiteAndOrganization.forEach(
         (site, peersByOrganization) -> {
-          List<List<NodeDefinition>> organizations =
-              peersByOrganization.values().stream().map(List::reversed).toList();
+          List<List<NodeDefinition>> chains = new ArrayList<>();
+          peersByOrganization.values().forEach(members -> chains.addAll(linkChains(members)));
           List<NodeDefinition> localOrderers =
               this.orderers.stream().filter(orderer -> orderer.getSite().equals(site)).toList();
           if (localOrderers.isEmpty()) {
-            NodeDefinition root = organizations.getFirst().getFirst();
-            remoteSiteRoots.add(root);
-            attachRelays(List.of(root), RELAY_FAN_OUT, skipFirst(organizations));
+            remoteSiteRoots.add(chains.getFirst());
+            attachChains(listParents(chains.subList(0, 1)), chains.subList(1, chains.size()));
           } else {
-            attachRelays(localOrderers, ORDERER_FAN_OUT, organizations);
+            attachChains(
+                Collections.nCopies(2, localOrderers).stream().flatMap(List::stream).toList(),
+                chains);
           }
-          organizations.forEach(this::attachMembers);
-          organizations.stream()
-              .filter(members -> findStandby(members.getFirst().getId()).isEmpty())
-              .forEach(unpairedOrganizations::add);
+          pairChains(chains);
+          chains.stream()
+              .filter(chain -> findStandby(chain.getFirst().getId()).isEmpty())
+              .forEach(unpairedChains::add);
         });
-    attachHeap(this.orderers, 1, remoteSiteRoots, RELAY_FAN_OUT);
-    pairOrganizations(unpairedOrganizations);
+    attachChains(this.orderers, remoteSiteRoots);
+    pairChains(unpairedChains);
   }
 
-  /** Returns nothing if no organization was left to pair the peer's with. */
+  /** Returns nothing if no chain was left to pair the peer's with. */
   Optional<NodeDefinition> findStandby(int peerId) {
     return Optional.ofNullable(standbyByPeerId.get(peerId));
   }
@@ -125,22 +120,13 @@ final class DeliveryTree {
     return sorted;
   }
 
-  /** Each organization is a list of its peers that begins with its relay. */
-  private void attachRelays(
-      List<NodeDefinition> roots, int rootFanOut, List<List<NodeDefinition>> organizations) {
-    List<NodeDefinition> relays = organizations.stream().map(List::getFirst).toList();
-    attachHeap(roots, rootFanOut, relays, RELAY_FAN_OUT);
-    pairOrganizations(organizations);
-  }
-
-  private void pairOrganizations(List<List<NodeDefinition>> organizations) {
-    for (int i = 0; organizations.size() > 1 && i < organizations.size(); i++) {
-      int partnerIndex = i % 2 == 0 && i + 1 < organizations.size() ? i + 1 : i - 1;
-      List<NodeDefinition> members = organizations.get(i);
+  private void pairChains(List<List<NodeDefinition>> chains) {
+    for (int i = 0; chains.size() > 1 && i < chains.size(); i++) {
+      int partnerIndex = i % 2 == 0 && i + 1 < chains.size() ? i + 1 : i - 1;
+      List<NodeDefinition> members = chains.get(i);
       for (int j = 0; j < members.size(); j++) {
-        for (int offset = 0; offset < organizations.size(); offset++) {
-          List<NodeDefinition> standbys =
-              organizations.get((partnerIndex + offset) % organizations.size());
+        for (int offset = 0; offset < chains.size(); offset++) {
+          List<NodeDefinition> standbys = chains.get((partnerIndex + offset) % chains.size());
           NodeDefinition standby = standbys.get(j % standbys.size());
           if (!areOnOnePath(members.get(j), standby)) {
             standbyByPeerId.put(members.get(j).getId(), standby);
@@ -158,28 +144,40 @@ final class DeliveryTree {
         || getAncestors(second.getId()).contains(first);
   }
 
-  private void attachMembers(List<NodeDefinition> members) {
-    NodeDefinition relay = members.getFirst();
-    int freeSlotCount = PEER_FAN_OUT - childCountByNodeId.getOrDefault(relay.getId(), 0);
-    attachHeap(List.of(relay), freeSlotCount, skipFirst(members), PEER_FAN_OUT);
+  /** Returns chains that end in the lowest-numbered of {@code members}. */
+  private List<List<NodeDefinition>> linkChains(List<NodeDefinition> members) {
+    int chainCount = Math.ceilDiv(members.size(), MAX_CHAIN_LENGTH);
+    List<List<NodeDefinition>> chains =
+        Stream.<List<NodeDefinition>>generate(ArrayList::new).limit(chainCount).toList();
+    for (int i = members.size() - 1; i >= 0; i--) {
+      List<NodeDefinition> chain = chains.get(i % chainCount);
+      if (!chain.isEmpty()) {
+        parentByPeerId.put(members.get(i).getId(), chain.getLast());
+      }
+      chain.add(members.get(i));
+    }
+    return chains;
   }
 
-  /** Fills one level at a time, and gives consecutive nodes to consecutive parents. */
-  private void attachHeap(
-      List<NodeDefinition> roots, int rootFanOut, List<NodeDefinition> nodes, int fanOut) {
-    List<NodeDefinition> level =
-        nodes.subList(0, Math.min(nodes.size(), roots.size() * rootFanOut));
-    for (int i = 0; i < level.size(); i++) {
-      NodeDefinition parent = roots.get(i % roots.size());
-      parentByPeerId.put(level.get(i).getId(), parent);
-      childCountByNodeId.merge(parent.getId(), 1, Integer::sum);
+  /** Gives each of {@code parents} one chain, and fills the levels below with the rest. */
+  private void attachChains(List<NodeDefinition> parents, List<List<NodeDefinition>> chains) {
+    int count = Math.min(parents.size(), chains.size());
+    for (int i = 0; i < count; i++) {
+      parentByPeerId.put(chains.get(i).getFirst().getId(), parents.get(i));
     }
-    if (!level.isEmpty()) {
-      attachHeap(level, fanOut, nodes.subList(level.size(), nodes.size()), fanOut);
+    if (count > 0) {
+      attachChains(listParents(chains.subList(0, count)), chains.subList(count, chains.size()));
     }
   }
 
-  private static <T> List<T> skipFirst(List<T> items) {
-    return items.subList(1, items.size());
+  /**
+   * Returns two parents from each chain. The first peer of a long chain is used last, because it
+   * serves the organization's event streams.
+   */
+  private static List<NodeDefinition> listParents(List<List<NodeDefinition>> chains) {
+    return Stream.concat(
+            chains.stream().map(chain -> chain.get(chain.size() > 2 ? 1 : 0)),
+            chains.stream().map(chain -> chain.get(chain.size() == 2 ? 1 : 0)))
+        .toList();
   }
 }

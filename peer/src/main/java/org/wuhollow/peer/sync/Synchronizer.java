@@ -59,7 +59,15 @@ public final class Synchronizer implements AutoCloseable {
     service = new PeerDeliveryService(ledger, maxRecentBytes);
     var selector = new SourceSelector(System::nanoTime);
     receiver =
-        new BlockReceiver(peerId, ledger, verifier, client, selector, this::announceBlock, meters);
+        new BlockReceiver(
+            peerId,
+            ledger,
+            verifier,
+            client,
+            selector,
+            this::announceBlock,
+            4 * maxRecentBytes,
+            meters);
     monitor =
         new HeadMonitor(
             peerId,

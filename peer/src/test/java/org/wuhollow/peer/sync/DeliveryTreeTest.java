@@ -25,12 +25,12 @@ class DeliveryTreeTest {
   @CsvSource({
     // organizations, peers each, orderers, sites, max hops, max hops across sites
     "1, 1, 1, 1, 1, 0",
-    "14, 4, 7, 1, 2, 0",
-    "14, 4, 7, 4, 3, 0",
-    "14, 4, 1, 4, 5, 2",
-    "250, 4, 7, 4, 7, 0",
-    "250, 4, 7, 8, 7, 1",
-    "1, 1000, 3, 1, 7, 0"
+    "14, 4, 7, 1, 4, 0",
+    "14, 4, 7, 4, 6, 0",
+    "14, 4, 1, 4, 10, 2",
+    "250, 4, 7, 4, 12, 0",
+    "250, 4, 7, 8, 12, 1",
+    "1, 1000, 3, 1, 14, 0"
   })
   void treeIsShallowAndItsFanOutIsFixed(
       int organizationCount,
@@ -68,7 +68,7 @@ class DeliveryTreeTest {
     childCountByNode.forEach(
         (node, childCount) ->
             assertThat(childCount)
-                .isLessThanOrEqualTo(orderers.contains(node) ? 3 : maxCrossSiteHops > 1 ? 5 : 3));
+                .isLessThanOrEqualTo(orderers.contains(node) ? 3 : maxCrossSiteHops > 1 ? 3 : 2));
     assertThat(tree.listSources(peers.getLast().getId())).hasSize(ordererCount + peers.size() - 1);
   }
 
@@ -119,6 +119,24 @@ class DeliveryTreeTest {
       assertThat(tree.getAncestors(peer.getId())).doesNotContain(standby);
       assertThat(tree.getAncestors(standby.getId())).doesNotContain(peer);
     }
+  }
+
+  @Test
+  void referencePeersSendOneStreamAndFirstEndorsersNone() {
+    List<NodeDefinition> orderers =
+        IntStream.range(0, 7).mapToObj(i -> createNode(i + 1, i + 1, i % 4)).toList();
+    List<NodeDefinition> peers =
+        IntStream.range(0, 56).mapToObj(i -> createNode(100 + i, i / 4 + 1, i / 4 % 4)).toList();
+    var tree = new DeliveryTree(orderers, peers);
+
+    List<NodeDefinition> parents =
+        peers.stream()
+            .map(peer -> tree.getAncestors(peer.getId()).getFirst())
+            .filter(peers::contains)
+            .toList();
+    assertThat(parents).noneMatch(parent -> parent.getId() % 4 == 0);
+    // The site with one orderer has three organizations, so one peer feeds a second chain.
+    assertThat(parents.stream().distinct()).hasSize(parents.size() - 1);
   }
 
   @Test
