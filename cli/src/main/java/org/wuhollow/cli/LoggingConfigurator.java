@@ -54,6 +54,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     root.detachAndStopAllAppenders();
     root.addAppender(appender);
     root.setLevel(Level.WARN);
+    // It logs a stack trace for each stream that a client resets, which could fill the disk.
+    context.getLogger("io.grpc.netty.NettyServerHandler").setLevel(Level.ERROR);
     context
         .getLogger("org.wuhollow")
         .setLevel(Level.toLevel(System.getenv("WUHOLLOW_LOG_LEVEL"), defaultLevel));

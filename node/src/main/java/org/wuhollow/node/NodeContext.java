@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -53,6 +54,7 @@ public final class NodeContext implements AutoCloseable {
   private final ResourceStack resources = new ResourceStack();
   private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
   private volatile NetworkConfiguration configuration;
+  private volatile boolean isWarmingUp;
   private volatile Supplier<NodeStatus> statusSupplier = () -> NodeStatus.STARTING;
 
   private NodeContext(
@@ -230,7 +232,23 @@ public final class NodeContext implements AutoCloseable {
   }
 
   public NodeStatus getStatus() {
-    return statusSupplier.get();
+    NodeStatus status = statusSupplier.get();
+    if (!isWarmingUp || !status.isReady()) {
+      return status;
+    }
+    Map<String, Object> details = new LinkedHashMap<>(status.details());
+    details.put("phase", "warming_up");
+    return new NodeStatus(false, status.height(), status.commitHash(), status.isLeader(), details);
+  }
+
+  /** Returns whether the node is ready, apart from its warm-up. */
+  public boolean isServing() {
+    return statusSupplier.get().isReady();
+  }
+
+  /** While this is true, the node serves, but its status is not ready. */
+  public void setWarmingUp(boolean isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
   }
 
   /** Sets the source of the status. It is called from monitoring threads. */

@@ -31,7 +31,9 @@ public final class NodeLauncher {
 
   NodeProcess launchNode(NodeDirectory directory, List<String> extraJvmOptions) throws IOException {
     String role = directory.loadSettings().role().toString();
-    List<String> arguments = List.of(MAIN_CLASS, role, "--dir", directory.path().toString());
+    // Nodes that share a machine would delay each other with their warm-ups.
+    List<String> arguments =
+        List.of(MAIN_CLASS, role, "--warm-up-s=0", "--dir", directory.path().toString());
     File logFile = NodeProcess.getLogFile(directory).toFile();
     ProcessBuilder builder =
         createProcessBuilder(directory, extraJvmOptions, arguments)

@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.cli.LoggingConfigurator;
+import org.wuhollow.cli.warmup.WarmUp;
 import org.wuhollow.core.crypto.Ed25519Provider;
 import org.wuhollow.node.FailureText;
 import org.wuhollow.node.FatalErrorHandler;
@@ -31,6 +33,14 @@ public abstract class NodeCommand implements Callable<Integer> {
 
   @Option(names = "--dir", required = true, paramLabel = "N", description = "Node directory.")
   private Path path;
+
+  @Option(
+      names = "--warm-up-s",
+      paramLabel = "S",
+      defaultValue = "30",
+      description =
+          "Seconds of synthetic load before an idle node is ready; 0 for none (default: ${DEFAULT-VALUE}).")
+  private int warmUpSeconds;
 
   NodeCommand(NodeRole role) {
     this.role = role;
@@ -70,6 +80,10 @@ public abstract class NodeCommand implements Callable<Integer> {
     try {
       context = NodeContext.open(directory, clock, fileSystem, FatalErrorHandler.HALT);
       Thread.setDefaultUncaughtExceptionHandler((_, cause) -> context.reportFatalError(cause));
+      if (warmUpSeconds > 0) {
+        WarmUp.start(
+            context, Duration.ofSeconds(warmUpSeconds), BundledDefinitions::createDefinitions);
+      }
       node = startNode(context);
       // Last, because an error in the data directory names a more useful path.
       checkSignatureLibraryWasWritten();

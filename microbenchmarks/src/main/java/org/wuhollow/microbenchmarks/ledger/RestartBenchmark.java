@@ -63,7 +63,8 @@ public final class RestartBenchmark {
       orderer.startServer(List.of(new IdleOrderer()));
       long startNanos = System.nanoTime();
       Process peer =
-          new ProcessBuilder(arguments[1], "peer", "--dir", peerDirectory.toString())
+          new ProcessBuilder(
+                  arguments[1], "peer", "--warm-up-s=0", "--dir", peerDirectory.toString())
               .redirectErrorStream(true)
               .redirectOutput(cluster.path().resolve("peer.log").toFile())
               .start();
