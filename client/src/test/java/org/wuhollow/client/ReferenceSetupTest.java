@@ -93,6 +93,17 @@ class ReferenceSetupTest {
   }
 
   @Test
+  void refusesWithinASecondWhatNeedsAnOrganizationThatLagsFarBehind() {
+    IntStream.rangeClosed(41, 44).forEach(id -> timed.getPeer(id).lagMs = 3_000);
+    timed.runLoad(300, 8);
+    List<Completion> completions = timed.runLoad(300, 5);
+    assertThat(completions).allMatch(completion -> completion.latencyMs() <= 1_000);
+    assertThat(completions)
+        .filteredOn(completion -> completion.outcome() instanceof Outcome.Refused)
+        .hasSizeBetween(250, 350);
+  }
+
+  @Test
   void congestedSiteDelaysOnlyOperationsThatNeedIt() {
     timed.runLoad(300, 15);
     // The client's first witness and first orderer are at that site.

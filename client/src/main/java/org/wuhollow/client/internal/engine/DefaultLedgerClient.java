@@ -51,7 +51,6 @@ public final class DefaultLedgerClient implements LedgerClient {
 
   // Waking the event loop for each call would cost the caller more than the call itself.
   private static final Duration INBOX_INTERVAL = Duration.ofMillis(2);
-  private static final int MAX_INBOX_BATCH_SIZE = 256;
 
   private final BatchingWindow<Runnable> inbox;
   private final StoppableEventLoop loop;
@@ -74,9 +73,10 @@ public final class DefaultLedgerClient implements LedgerClient {
       NetworkConfiguration configuration,
       String organizationName,
       RandomGenerator random) {
+    // Each flush empties the inbox, so that no queue forms ahead of admission control.
     this.inbox =
         sharedLoop.createWindow(
-            MAX_INBOX_BATCH_SIZE, tasks -> tasks.forEach(SharedEventLoop::runLogged));
+            MAX_OPEN_CALL_COUNT, tasks -> tasks.forEach(SharedEventLoop::runLogged));
     inbox.setInterval(INBOX_INTERVAL);
     this.loop = new StoppableEventLoop(sharedLoop);
     this.timeouts = new TimerWheel(loop);
@@ -211,12 +211,12 @@ public final class DefaultLedgerClient implements LedgerClient {
                     startTimeMs,
                     operation.timeout().toMillis(),
                     outcomeConsumer));
+    // On the caller's thread, since one event loop bounds the client's rate.
+    ContractCall resolved = tryResolve(resolver);
     enqueueCall(
         errorConsumer,
         () -> {
-          ContractCall resolved =
-              operation.minHeight() <= getHeight() ? tryResolve(resolver) : null;
-          if (resolved != null) {
+          if (resolved != null && operation.minHeight() <= getHeight()) {
             starter.accept(resolved);
             return;
           }

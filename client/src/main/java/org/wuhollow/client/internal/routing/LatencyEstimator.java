@@ -26,6 +26,10 @@ public final class LatencyEstimator {
     return Math.round(smoothedMs);
   }
 
+  public long getDeviationMs() {
+    return Math.round(deviationMs);
+  }
+
   /** Returns a latency that a healthy node rarely exceeds, or 0 before the first sample. */
   public long getUpperBoundMs() {
     return Math.round(Math.max(2 * smoothedMs, smoothedMs + 4 * deviationMs));

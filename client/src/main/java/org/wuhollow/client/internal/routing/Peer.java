@@ -28,6 +28,7 @@ public final class Peer extends Node {
   private long lastMessageTimeMs = -1;
   private int utilizationPercent;
   private boolean isProbeOpen;
+  private boolean isBehind;
 
   Peer(EventLoop loop, Connector connector, NodeDefinition definition, Listener listener) {
     super(loop, definition, PROBE_BACKOFF);
@@ -72,9 +73,15 @@ public final class Peer extends Node {
           } else if (response.getFailure().getCode() == Failure.Code.OVERLOADED) {
             score.recordSample(NodeSelector.FULL_QUEUE_MS, loop.getTimeMs());
           }
+          isBehind = response.getFailure().getCode() == Failure.Code.BEHIND;
           measurement.discard();
           handler.accept(response);
         });
+  }
+
+  /** Returns whether the peer refused its last request for lack of a height. */
+  boolean isBehind() {
+    return isBehind;
   }
 
   long getLastMessageTimeMs() {

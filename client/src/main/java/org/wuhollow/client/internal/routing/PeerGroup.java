@@ -147,6 +147,10 @@ public final class PeerGroup {
         : failure.toBuilder().setCode(Failure.Code.INVALID_REQUEST).build();
   }
 
+  public boolean areAllPeersBehind() {
+    return peers.stream().allMatch(Peer::isBehind);
+  }
+
   void recordResponse(Peer peer, SessionResponse response) {
     skewedPeers.remove(peer);
     // A later peer holds the claims only while the first one is away.

@@ -53,7 +53,8 @@ final class BundleSubmitter {
   /** Returns the time from a bundle's submission until a second peer watches it. */
   long getWatchHedgeDelayMs() {
     return commitLatency.hasSample()
-        ? commitLatency.getSmoothedMs() + topology.getOwnGroup().getToleranceMs()
+        ? commitLatency.getSmoothedMs()
+            + Math.max(topology.getOwnGroup().getToleranceMs(), 4 * commitLatency.getDeviationMs())
         : MAX_COMMIT_TIMEOUT_MS;
   }
 

@@ -267,7 +267,13 @@ final class EndorsementCollector {
     @Override
     public void onFailure(Failure failure) {
       closeRequest();
-      RetryCause cause = RetryCause.fromPeerFailure(failure, organizationId, group);
+      // An organization whose peers all lag is not keeping up, and waiting for it has no bound.
+      boolean isLagging = failure.getCode() == Failure.Code.BEHIND && group.areAllPeersBehind();
+      RetryCause cause =
+          RetryCause.fromPeerFailure(
+              isLagging ? failure.toBuilder().setCode(Failure.Code.OVERLOADED).build() : failure,
+              organizationId,
+              group);
       group.recordEndorsements(indexes.cardinality(), indexes.cardinality());
       replaceAsWitness(cause);
       indexes.stream().forEach(index -> dropAttempt(index, cause));
