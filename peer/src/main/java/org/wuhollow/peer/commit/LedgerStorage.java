@@ -4,21 +4,25 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.state.ChunkDecoder;
 import org.wuhollow.peer.state.StateDamagedException;
-import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateStore;
 import org.wuhollow.peer.state.StateStoreFactory;
 import org.wuhollow.peer.validate.DuplicateIndex;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.storage.DamagedFileException;
+import org.wuhollow.storage.StateChunk;
 import org.wuhollow.storage.StateFileReader;
 
 /**
@@ -194,16 +198,25 @@ record LedgerStorage(
           "the genesis names an initial state, but " + file + " is missing; copy it from any peer");
     }
     try (StateFileReader reader = StateFileReader.open(environment.fileSystem(), file)) {
-      Hash hash =
-          reader.readRecords(
-              row ->
-                  sink.addRow(
-                      row.key(), new StateEntry(row.version(), row.storedGuards(), row.value())));
+      List<Hash> chunkHashes = new ArrayList<>();
+      new ChunkDecoder(ChunkDecoder.Format.STATE_FILE)
+          .decodeChunks(
+              reader.getChunkCount(),
+              index -> {
+                ByteString chunk = reader.readChunk(index);
+                chunkHashes.add(StateChunk.computeHash(chunk));
+                return chunk;
+              },
+              sink);
+      Hash hash = StateChunk.computeFileHash(chunkHashes);
       if (!hash.toByteString().equals(expectedHash)) {
         throw new InitialStateException(
             "%s has the hash %s, but the genesis names %s; copy the file again from any peer"
                 .formatted(file, hash, Hash.fromBytes(expectedHash)));
       }
+    } catch (MalformedDataException e) {
+      throw new InitialStateException(
+          file + " is damaged: " + e.getMessage() + "; copy the file again from any peer");
     } catch (DamagedFileException e) {
       throw new InitialStateException(e.getMessage() + "; copy the file again from any peer");
     }

@@ -2,13 +2,9 @@ package org.wuhollow.peer.recovery;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -18,10 +14,9 @@ import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.commit.SnapshotInstaller;
-import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.snapshot.BlockSummaries;
-import org.wuhollow.peer.snapshot.ChunkDecoder;
 import org.wuhollow.peer.snapshot.PinnedSnapshot;
+import org.wuhollow.peer.state.ChunkDecoder;
 import org.wuhollow.peer.state.StateStoreFactory;
 import org.wuhollow.protocol.BlockSummary;
 import org.wuhollow.protocol.OrderedConfigurationUpdate;
@@ -213,33 +208,26 @@ final class StagedSnapshot implements AutoCloseable {
     return block;
   }
 
-  /** Reads and hashes each chunk on another thread while the store takes the previous one. */
   private void writeRows(StateStoreFactory.RowSink sink, RecoveryProgress progress)
       throws IOException {
     int count = manifest.getStateChunkHashesCount();
-    try (ExecutorService reader = Threads.createPool("snapshot-reader", 1)) {
-      var chunkDecoder = new ChunkDecoder(manifest);
-      Future<ByteString> next = reader.submit(() -> readChunk(0));
-      for (int index = 0; index < count; index++) {
-        ByteString chunk = next.get();
-        int nextIndex = index + 1;
-        next = reader.submit(() -> readChunk(nextIndex));
-        chunkDecoder.decodeChunk(chunk, sink);
-        progress.update(RecoveryProgress.Phase.INSTALLING_SNAPSHOT, (double) nextIndex / count, 0);
-      }
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof RuntimeException cause
-          ? cause
-          : new IllegalStateException("cannot read a chunk", e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while installing a snapshot");
-    }
+    new ChunkDecoder(getChunkFormat())
+        .decodeChunks(
+            count,
+            index -> {
+              progress.update(
+                  RecoveryProgress.Phase.INSTALLING_SNAPSHOT, (double) index / count, 0);
+              return chunks.readChunk(index, manifest.getStateChunkHashes(index));
+            },
+            sink);
   }
 
-  private ByteString readChunk(int index) {
-    return index == manifest.getStateChunkHashesCount()
-        ? ByteString.EMPTY
-        : chunks.readChunk(index, manifest.getStateChunkHashes(index));
+  private ChunkDecoder.Format getChunkFormat() {
+    if (manifest.getFormatVersion() == 1) {
+      return ChunkDecoder.Format.STATE_FILE;
+    }
+    return manifest.getFirstHeight() == 0
+        ? ChunkDecoder.Format.WHOLE_STATE
+        : ChunkDecoder.Format.CHANGES;
   }
 }

@@ -21,6 +21,7 @@ import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.peer.state.ChunkEncoder;
 import org.wuhollow.protocol.HashedChunk;
 import org.wuhollow.protocol.PrepareSnapshotResponse;
 import org.wuhollow.protocol.ReadChunkRequest;

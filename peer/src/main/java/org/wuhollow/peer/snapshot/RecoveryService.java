@@ -21,6 +21,7 @@ import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.concurrent.Throttle;
+import org.wuhollow.peer.state.ChunkEncoder;
 import org.wuhollow.protocol.BlockRange;
 import org.wuhollow.protocol.BlockSummary;
 import org.wuhollow.protocol.BlockSummaryList;

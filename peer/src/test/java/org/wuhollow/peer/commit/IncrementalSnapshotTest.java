@@ -18,9 +18,9 @@ import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.snapshot.BlockSummaries;
-import org.wuhollow.peer.snapshot.ChunkDecoder;
-import org.wuhollow.peer.snapshot.ChunkEncoder;
 import org.wuhollow.peer.snapshot.PinnedSnapshot;
+import org.wuhollow.peer.state.ChunkDecoder;
+import org.wuhollow.peer.state.ChunkEncoder;
 import org.wuhollow.peer.state.StateRow;
 import org.wuhollow.peer.state.StateStoreFactory;
 import org.wuhollow.protocol.SnapshotManifest;
@@ -98,7 +98,8 @@ class IncrementalSnapshotTest {
         target.createEnvironment(),
         manifest.build(),
         source.get()::readBlock,
-        sink -> new ChunkDecoder(manifest.build()).decodeChunk(encoder.copyBytes(), sink));
+        sink ->
+            new ChunkDecoder(ChunkDecoder.Format.CHANGES).decodeChunk(encoder.copyBytes(), sink));
   }
 
   private static List<StateRow> listRows(TestLedger ledger) {

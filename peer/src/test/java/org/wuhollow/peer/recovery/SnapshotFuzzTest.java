@@ -23,7 +23,7 @@ import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.snapshot.BlockSummaries;
-import org.wuhollow.peer.snapshot.ChunkEncoder;
+import org.wuhollow.peer.state.ChunkEncoder;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateRow;
 import org.wuhollow.protocol.SnapshotManifest;

@@ -21,6 +21,8 @@ import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.StateStores;
 import org.wuhollow.peer.commit.Savepoint;
 import org.wuhollow.peer.state.ChangeBatch;
+import org.wuhollow.peer.state.ChunkDecoder;
+import org.wuhollow.peer.state.ChunkEncoder;
 import org.wuhollow.peer.state.EncodedRow;
 import org.wuhollow.peer.state.RowScanner;
 import org.wuhollow.peer.state.StateChange;
@@ -29,7 +31,6 @@ import org.wuhollow.peer.state.StateKey;
 import org.wuhollow.peer.state.StateSnapshot;
 import org.wuhollow.peer.state.StateStore;
 import org.wuhollow.peer.state.StateStoreFactory;
-import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.StateChunk;
 
@@ -125,10 +126,7 @@ class ChunkEncoderTest {
         };
     var decoder =
         new ChunkDecoder(
-            SnapshotManifest.newBuilder()
-                .setFormatVersion(PinnedSnapshot.FORMAT_VERSION)
-                .setFirstHeight(firstHeight)
-                .build());
+            firstHeight == 0 ? ChunkDecoder.Format.WHOLE_STATE : ChunkDecoder.Format.CHANGES);
     chunks.forEach(chunk -> decoder.decodeChunk(chunk, sink));
     return changes;
   }

@@ -86,14 +86,4 @@ public final class ByteArrays {
         ? leftLength - rightLength
         : (left[leftOffset + index] & 0xff) - (right[rightOffset + index] & 0xff);
   }
-
-  /** Returns the index of the last of {@code sortedKeys} that is not above the key, or 0. */
-  public static int findFloorIndex(byte[][] sortedKeys, byte[] key, int offset, int length) {
-    int low = 0;
-    for (int count = sortedKeys.length; count > 1; count -= count >>> 1) {
-      byte[] middleKey = sortedKeys[low + (count >>> 1)];
-      low += (count >>> 1) & ~(compare(key, offset, length, middleKey, 0, middleKey.length) >> 31);
-    }
-    return low;
-  }
 }

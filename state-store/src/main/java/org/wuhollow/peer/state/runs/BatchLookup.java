@@ -14,6 +14,7 @@ final class BatchLookup {
   private static final int MAX_PREFETCHED_BLOCK_BYTES = 512;
 
   private final ProbeBatch seekKey = new ProbeBatch();
+  private final RunCache cache = new RunCache();
   private final BlockCursor blockRow = new BlockCursor();
 
   /**
@@ -69,8 +70,11 @@ final class BatchLookup {
     }
   }
 
-  /** Sets the results of all remaining keys. {@code runs} are not empty, and newest first. */
-  void searchRuns(ProbeBatch batch, Run[] runs, RunCache cache) {
+  /** Sets the results of all remaining keys. */
+  void searchRuns(ProbeBatch batch, RunSet runSet) {
+    Run[] runs = runSet.getNonEmptyRuns();
+    cache.selectRunSet(runSet.getId());
+    cache.prefetchEntries(hashes, pendingCount);
     int count = takePendingKeys();
     for (int i = 0; i < count; i++) {
       if (!cache.readResult(batch, batchIndexes[i], hashes[i])) {
@@ -80,7 +84,7 @@ final class BatchLookup {
     // Only the false positives of filters, and absent keys, need more than one round.
     while (pendingCount > 0) {
       selectRuns(batch, runs);
-      searchBlocks(batch, findBlocks(batch, runs), cache);
+      searchBlocks(batch, findBlocks(batch, runs));
     }
   }
 
@@ -204,7 +208,7 @@ final class BatchLookup {
     Prefetch.keepLoads(loadedSum);
   }
 
-  private void searchBlocks(ProbeBatch batch, Table[] tables, RunCache cache) {
+  private void searchBlocks(ProbeBatch batch, Table[] tables) {
     int count = takePendingKeys();
     for (int i = 0; i < count; i++) {
       int index = batchIndexes[i];

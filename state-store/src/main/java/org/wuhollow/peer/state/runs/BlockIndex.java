@@ -33,7 +33,7 @@ final class BlockIndex {
   private final long[] entries;
 
   private final long[] sampledHeads;
-  private final byte[][] firstSeparators;
+  private final BoundaryKeys firstSeparators;
   private final int[] prefixLengths;
 
   /** Has one more element than there are partitions. */
@@ -60,8 +60,11 @@ final class BlockIndex {
     Arrays.setAll(sampledHeads, sample -> entries[2 * BLOCKS_PER_SAMPLE * sample]);
     prefixLengths = Arrays.copyOf(lengths, count);
     firstBlocks = Arrays.copyOf(starts, count + 1);
-    firstSeparators = new byte[count][];
-    Arrays.setAll(firstSeparators, partition -> separators[starts[partition]].clone());
+    firstSeparators =
+        new BoundaryKeys(
+            Arrays.stream(starts, 0, count)
+                .mapToObj(start -> separators[start])
+                .toArray(byte[][]::new));
   }
 
   /** Reads, per block, its prefix-compressed separator and its length. */
@@ -116,7 +119,7 @@ final class BlockIndex {
 
   /** Narrows a search to a partition. The next three methods continue it, in their order. */
   void startSearch(Search search, byte[] key, int offset, int length) {
-    int partition = ByteArrays.findFloorIndex(firstSeparators, key, offset, length);
+    int partition = firstSeparators.findFloorIndex(key, offset, length);
     search.head = computeHead(partition, key, offset, length);
     search.block = firstBlocks[partition];
     search.endBlock = firstBlocks[partition + 1];
@@ -158,7 +161,7 @@ final class BlockIndex {
     int prefixLength = prefixLengths[partition];
     int sharedLength =
         ByteArrays.countSharedBytes(
-            key, offset, firstSeparators[partition], 0, Math.min(length, prefixLength));
+            key, offset, firstSeparators.getKey(partition), 0, Math.min(length, prefixLength));
     return sharedLength < prefixLength
         ? -1
         : ByteArrays.readPaddedLong(key, offset + prefixLength, length - prefixLength);
@@ -168,8 +171,7 @@ final class BlockIndex {
    * Returns 0 if {@code head} is below {@code other}, and else {@code distance}, without a branch.
    */
   private static int selectStep(int distance, long head, long other) {
-    long borrow = (~head & other) | (~(head ^ other) & (head - other));
-    return distance & ~(int) (borrow >> (Long.SIZE - 1));
+    return distance & ~BoundaryKeys.computeBorrow(head, other);
   }
 
   private static int findPartitionEnd(byte[][] separators, int start) {

@@ -1,73 +1,114 @@
 package org.wuhollow.peer.state.runs;
 
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.peer.state.ByteArrays;
 import org.wuhollow.peer.state.ProbeBatch;
 
 /**
  * The metadata of keys in one immutable set of runs that validation reads repeatedly, such as
- * client identities. A key is admitted at its second read, so that keys read once neither evict
- * others nor outlive a young collection.
- *
- * <p>Thread-safe without synchronization: a slot holds an immutable record, and a lost update only
- * causes a miss.
+ * client identities. A key is admitted at its second read, so that keys read once evict no others.
+ * An entry is 8 consecutive words, since following references would cost as much as the look-up
+ * that it saves. One thread uses it.
  */
 final class RunCache {
-  private static final int SLOT_COUNT = 1 << 13;
+  private static final int SLOT_COUNT = 1 << 12;
+  private static final int KEY_WORDS = 5;
+  private static final int LENGTHS_WORD = KEY_WORDS;
+  private static final int VERSION_WORD = KEY_WORDS + 1;
+  private static final int INTEGER_WORD = KEY_WORDS + 2;
+  private static final int ENTRY_WORDS = KEY_WORDS + 3;
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-  private record Entry(
-      byte[] key, long version, OrganizationSet guards, int valueLength, long integer) {}
+  /** Hash bits, or 0 for a free slot. A key can be in either slot of a pair. */
+  private final short[] tags = new short[SLOT_COUNT];
 
-  /** A key can be in either slot of a pair. */
-  private final @Nullable Entry[] entries = new Entry[SLOT_COUNT];
+  private final short[] lastOfferedTags = new short[SLOT_COUNT];
+  private final long[] entries = new long[ENTRY_WORDS * SLOT_COUNT];
+  private final OrganizationSet[] guardSets = new OrganizationSet[SLOT_COUNT];
+  private long runSetId;
 
-  private final int[] entryHashes = new int[SLOT_COUNT];
-  private final int[] lastOfferedHashes = new int[SLOT_COUNT];
+  /** Forgets the entries of any other set of runs. */
+  void selectRunSet(long id) {
+    if (id != runSetId) {
+      runSetId = id;
+      Arrays.fill(tags, (short) 0);
+    }
+  }
+
+  /** Brings in the entries of the first {@code count} hashes. */
+  void prefetchEntries(long[] hashes, int count) {
+    int loadedSum = 0;
+    for (int i = 0; i < count; i++) {
+      int start = ENTRY_WORDS * Math.max(0, findSlot(hashes[i]));
+      loadedSum += (int) (entries[start] + entries[start + ENTRY_WORDS - 1]);
+    }
+    Prefetch.keepLoads(loadedSum);
+  }
 
   /** Sets the result at {@code index} if its key is cached, and returns whether it is. */
   boolean readResult(ProbeBatch batch, int index, long hash) {
-    int slot = getFirstSlot(hash);
-    slot ^= entryHashes[slot] == (int) hash ? 0 : 1;
-    Entry entry = entryHashes[slot] == (int) hash ? entries[slot] : null;
-    if (entry == null
-        || ByteArrays.compare(
-                entry.key(),
-                0,
-                entry.key().length,
-                batch.getKeyBuffer(),
-                batch.getKeyOffset(index),
-                batch.getKeyLength(index))
-            != 0) {
+    int slot = findSlot(hash);
+    if (slot < 0) {
       return false;
     }
-    batch.setPresent(index, entry.version(), entry.guards(), entry.valueLength(), entry.integer());
-    return true;
+    int start = ENTRY_WORDS * slot;
+    long lengths = entries[start + LENGTHS_WORD];
+    long difference = (lengths >>> Integer.SIZE) ^ batch.getKeyLength(index);
+    for (int i = 0; i < KEY_WORDS; i++) {
+      difference |= entries[start + i] ^ readKeyWord(batch, index, i);
+    }
+    if (difference == 0) {
+      batch.setPresent(
+          index,
+          entries[start + VERSION_WORD],
+          guardSets[slot],
+          (int) lengths,
+          entries[start + INTEGER_WORD]);
+    }
+    return difference == 0;
   }
 
   /** Offers the result at {@code index}, which was read from the runs. */
   void offerResult(ProbeBatch batch, int index, long hash) {
     int slot = getFirstSlot(hash);
-    if (lastOfferedHashes[slot] != (int) hash) {
-      lastOfferedHashes[slot] = (int) hash;
+    if (lastOfferedTags[slot] != getTag(hash)
+        || batch.getKeyLength(index) > KEY_WORDS * Long.BYTES) {
+      lastOfferedTags[slot] = getTag(hash);
       return;
     }
-    if (entries[slot] != null) {
-      entries[slot ^ 1] = entries[slot];
-      entryHashes[slot ^ 1] = entryHashes[slot];
+    slot ^= tags[slot] != 0 && tags[slot] != getTag(hash) && tags[slot ^ 1] == 0 ? 1 : 0;
+    int start = ENTRY_WORDS * slot;
+    for (int i = 0; i < KEY_WORDS; i++) {
+      entries[start + i] = readKeyWord(batch, index, i);
     }
-    entries[slot] =
-        new Entry(
-            batch.copyKey(index).toByteArray(),
-            batch.getVersion(index),
-            batch.getGuards(index),
-            batch.getValueLength(index),
-            batch.getInteger(index));
-    entryHashes[slot] = (int) hash;
+    entries[start + LENGTHS_WORD] =
+        ((long) batch.getKeyLength(index) << Integer.SIZE) | batch.getValueLength(index);
+    entries[start + VERSION_WORD] = batch.getVersion(index);
+    entries[start + INTEGER_WORD] = batch.getInteger(index);
+    guardSets[slot] = batch.getGuards(index);
+    tags[slot] = getTag(hash);
+  }
+
+  /** Returns -1 if neither slot has the hash's tag. */
+  private int findSlot(long hash) {
+    int slot = getFirstSlot(hash);
+    short tag = getTag(hash);
+    return tags[slot] == tag ? slot : tags[slot ^ 1] == tag ? slot ^ 1 : -1;
+  }
+
+  private static long readKeyWord(ProbeBatch batch, int index, int wordIndex) {
+    int skippedBytes = Long.BYTES * wordIndex;
+    return ByteArrays.readPaddedLong(
+        batch.getKeyBuffer(),
+        batch.getKeyOffset(index) + skippedBytes,
+        batch.getKeyLength(index) - skippedBytes);
   }
 
   private static int getFirstSlot(long hash) {
     return (int) (hash >>> Integer.SIZE) & (SLOT_COUNT - 1);
+  }
+
+  private static short getTag(long hash) {
+    return (short) (hash | 1);
   }
 }

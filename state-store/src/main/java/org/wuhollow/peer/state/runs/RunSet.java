@@ -3,14 +3,17 @@ package org.wuhollow.peer.state.runs;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The runs of one manifest, newest first. Their tables stay mapped while it has references. */
 final class RunSet {
+  private static final AtomicLong LAST_ID = new AtomicLong();
+
   private final List<Run> runs;
   private final Run[] nonEmptyRuns;
   private final long minBaseHeight;
   private final Executor unmapExecutor;
-  private final RunCache cache = new RunCache();
+  private final long id = LAST_ID.incrementAndGet();
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   RunSet(List<Run> runs, long minBaseHeight, Executor unmapExecutor) {
@@ -34,8 +37,9 @@ final class RunSet {
     return minBaseHeight;
   }
 
-  RunCache getCache() {
-    return cache;
+  /** Returns a number that no other set in this process has. */
+  long getId() {
+    return id;
   }
 
   List<Table> listTables() {

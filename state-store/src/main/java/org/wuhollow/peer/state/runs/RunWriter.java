@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.state.EncodedRow;
@@ -25,6 +27,10 @@ final class RunWriter implements Closeable, StateStoreFactory.RowSink {
   private final List<TableMetadata> tables = new ArrayList<>();
   private final EncodedRow encodedRow = new EncodedRow();
   private @Nullable TableWriter writer;
+
+  /** A table reaches the disk while the next one is encoded. */
+  private CompletableFuture<Void> pendingSync = CompletableFuture.allOf();
+
   private long remainingRowCount;
   private long maxDroppedHeight;
 
@@ -69,7 +75,7 @@ final class RunWriter implements Closeable, StateStoreFactory.RowSink {
         finishTable();
       }
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot write the state store: " + e.getMessage(), e);
+      throw describeFailure(e);
     }
   }
 
@@ -90,21 +96,52 @@ final class RunWriter implements Closeable, StateStoreFactory.RowSink {
   /** Returns the durable tables, of which there are none if no row was added. */
   List<TableMetadata> finish() throws IOException {
     finishTable();
+    awaitSync();
     return tables;
   }
 
   @Override
   public void close() throws IOException {
-    if (writer != null) {
-      writer.close();
+    try {
+      awaitSync();
+    } finally {
+      if (writer != null) {
+        writer.close();
+      }
     }
   }
 
   private void finishTable() throws IOException {
     if (writer != null) {
       tables.add(writer.finish(maxHeight));
-      writer.close();
+      awaitSync();
+      TableWriter finished = writer;
+      pendingSync =
+          CompletableFuture.runAsync(
+              () -> syncAndClose(finished), Thread.ofPlatform().daemon().name("state-sync")::start);
       writer = null;
     }
+  }
+
+  private void awaitSync() {
+    try {
+      pendingSync.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } finally {
+      pendingSync = CompletableFuture.allOf();
+    }
+  }
+
+  private static void syncAndClose(TableWriter table) {
+    try (table) {
+      table.sync();
+    } catch (IOException e) {
+      throw describeFailure(e);
+    }
+  }
+
+  private static UncheckedIOException describeFailure(IOException cause) {
+    return new UncheckedIOException("cannot write the state store: " + cause.getMessage(), cause);
   }
 }

@@ -75,9 +75,7 @@ final class SectionWriter implements Closeable {
     }
   }
 
-  /** Makes the finished sections durable. */
-  void finishFile() throws IOException {
-    writeBuffer();
+  void sync() throws IOException {
     file.sync();
   }
 
@@ -94,7 +92,8 @@ final class SectionWriter implements Closeable {
     sectionStart = bufferSize;
   }
 
-  private void writeBuffer() throws IOException {
+  /** No section may be open. */
+  void writeBuffer() throws IOException {
     int byteCount = bufferSize;
     file.write(writtenBytes, ByteBuffer.wrap(buffer, 0, byteCount));
     writtenBytes += byteCount;

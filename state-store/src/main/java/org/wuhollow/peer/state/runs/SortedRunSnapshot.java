@@ -48,7 +48,7 @@ final class SortedRunSnapshot implements StateSnapshot {
         for (MemTableView memTable : memTables) {
           lookup.searchMemTable(batch, memTable);
         }
-        lookup.searchRuns(batch, runs, runSet.getCache());
+        lookup.searchRuns(batch, runSet);
       }
     } catch (InternalError e) {
       throw MappedFile.describeMappingError(e);

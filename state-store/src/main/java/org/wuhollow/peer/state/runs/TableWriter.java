@@ -76,7 +76,7 @@ final class TableWriter implements Closeable {
     }
   }
 
-  /** Writes the filter and the block index, and makes the content of both files durable. */
+  /** Writes the filter and the block index. */
   TableMetadata finish(long maxHeight) throws IOException {
     if (blockRowCount > 0) {
       finishBlock();
@@ -86,8 +86,8 @@ final class TableWriter implements Closeable {
     Objects.requireNonNullElseGet(filter, BloomFilter::createFull).writeTo(keyFile);
     keyFile.appendBytes(blockIndex.toByteArray(), 0, blockIndex.size());
     keyFile.finishSection();
-    keyFile.finishFile();
-    valueFile.finishFile();
+    keyFile.writeBuffer();
+    valueFile.writeBuffer();
     return new TableMetadata(
         number,
         rowCount,
@@ -96,6 +96,11 @@ final class TableWriter implements Closeable {
         valueFile.getSizeBytes(),
         maxHeight,
         firstKey);
+  }
+
+  void sync() throws IOException {
+    keyFile.sync();
+    valueFile.sync();
   }
 
   @Override

@@ -39,6 +39,8 @@ class RunCacheTest {
     assertThat(cache.readResult(batch, keyIndex, hash)).isTrue();
     assertThat(batch.getVersion(keyIndex)).isEqualTo(7);
     assertThat(cache.readResult(batch, batch.addStateKey(new byte[] {1}, 0, 1), hash)).isFalse();
+    cache.selectRunSet(1);
+    assertThat(cache.readResult(batch, keyIndex, hash)).isFalse();
   }
 
   @Test

@@ -1,14 +1,10 @@
-package org.wuhollow.peer.snapshot;
+package org.wuhollow.peer.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.peer.state.ByteArrays;
-import org.wuhollow.peer.state.EncodedRow;
-import org.wuhollow.peer.state.RowScanner;
-import org.wuhollow.peer.state.ValueCodec;
 import org.wuhollow.storage.StateChunk;
 
 /**
@@ -47,15 +43,15 @@ public final class ChunkEncoder {
   }
 
   /** Returns 0 if no row was at or above the start key. */
-  int getSizeBytes() {
+  public int getSizeBytes() {
     return sizeBytes;
   }
 
-  int getRowCount() {
+  public int getRowCount() {
     return rowCount;
   }
 
-  Hash computeHash() {
+  public Hash computeHash() {
     return StateChunk.computeHash(UnsafeByteOperations.unsafeWrap(buffer, 0, sizeBytes));
   }
 
