@@ -16,6 +16,7 @@ import org.wuhollow.protocol.ValidityFlag;
  * A transaction with a final flag in the ledger.
  *
  * @param takenReference the reference that it took, or {@link JoinKey#NONE}
+ * @param contractVersion that of its result, or 0 if it has none
  * @param changedTypes the first segments of the keys that it changed, in key order
  */
 record LedgerEntry(
@@ -24,6 +25,7 @@ record LedgerEntry(
     JoinKey takenReference,
     String caller,
     long requestDigest,
+    int contractVersion,
     String changedTypes)
     implements SpillFile.Encodable {
   static LedgerEntry summarizeTransaction(ValidatedTransaction validated, Transaction transaction) {
@@ -51,6 +53,7 @@ record LedgerEntry(
             : JoinKey.NONE,
         RecordedCall.formatCaller(proposal.organizationId(), proposal.identity()),
         JoinKey.digestRequest(proposal.contractId(), proposal.functionId(), proposal.arguments()),
+        transaction.result() == null ? 0 : transaction.result().contractVersion(),
         changedTypes.toString());
   }
 
@@ -61,6 +64,7 @@ record LedgerEntry(
         JoinKey.readFrom(input),
         input.readString(),
         input.readFixed64(),
+        input.readUInt32(),
         input.readString());
   }
 
@@ -71,6 +75,7 @@ record LedgerEntry(
     takenReference.writeTo(output);
     output.writeStringNoTag(caller);
     output.writeFixed64NoTag(requestDigest);
+    output.writeUInt32NoTag(contractVersion);
     output.writeStringNoTag(changedTypes);
   }
 }

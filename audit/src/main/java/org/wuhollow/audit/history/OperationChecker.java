@@ -25,7 +25,7 @@ final class OperationChecker {
           "release_pledge", "receipt",
           "issue_receipt", "balance, lot, receipt",
           "redeem_receipt", "balance, receipt",
-          "adjust_stock", "adjustment, balance");
+          "adjust_stock", "balance");
 
   /**
    * A transaction that a call of the operation submitted, or that took its reference.
@@ -125,10 +125,7 @@ final class OperationChecker {
       addFailure(origin, transaction, "applied without its reference");
     }
     String function = findings.getFunctionName(origin.name());
-    String expectedTypes =
-        origin.hasMemo() && function.equals("issue_receipt")
-            ? "balance, lot, memo, receipt"
-            : CHANGED_TYPES.get(function);
+    String expectedTypes = findExpectedTypes(function, origin.hasMemo(), transaction.contractVersion());
     // The first change of a receipt of contract version 1 also moves its memo to a key of its own.
     String changedTypes =
         function.equals("issue_receipt")
@@ -141,6 +138,16 @@ final class OperationChecker {
           "applied partly: it changed [%s] instead of [%s]"
               .formatted(transaction.changedTypes(), expectedTypes));
     }
+  }
+
+  /** Version 1 of the contract had no memo and adjustment keys. */
+  private static @Nullable String findExpectedTypes(String function, boolean hasMemo, int contractVersion) {
+    if (contractVersion > 1 && function.equals("adjust_stock")) {
+      return "adjustment, balance";
+    }
+    return contractVersion > 1 && hasMemo && function.equals("issue_receipt")
+        ? "balance, lot, memo, receipt"
+        : CHANGED_TYPES.get(function);
   }
 
   private void checkOutcome(RecordedCall call) {
