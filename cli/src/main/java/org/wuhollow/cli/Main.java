@@ -11,9 +11,11 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(
+    int exitCode =
         WuhollowCommand.execute(
-            openStream(FileDescriptor.out), openStream(FileDescriptor.err), arguments));
+            openStream(FileDescriptor.out), openStream(FileDescriptor.err), arguments);
+    // bin/wuhollow sets the property to distinguish the command's exit code 1 from the JVM's own.
+    System.exit(exitCode == 1 ? Integer.getInteger("wuhollow.failure_exit_code", 1) : exitCode);
   }
 
   /** Bypasses System.out, which would hide a write error from the writer. */

@@ -1,5 +1,6 @@
 package org.wuhollow.system;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +53,15 @@ class CommandOutcomeTest {
         .assertFailure("standard output");
     runShell("invoke open_account owner=trader1 account=full >/dev/full")
         .assertUnsettled("standard output", "Reference: ");
+  }
+
+  @Test
+  void exitsWithOneForARejectionButNotForAFailedJvm() throws Exception {
+    String deposit = "invoke deposit_cash owner=trader1 account=absent amount=1";
+    runShell(deposit).assertFailure("rejected");
+    for (String command : List.of(deposit, "wuhollow cancel --reference unused")) {
+      runShell("WUHOLLOW_JAVA_OPTIONS=-XX:+NoSuchOption " + command).assertUnsettled("NoSuchOption");
+    }
   }
 
   @Test
