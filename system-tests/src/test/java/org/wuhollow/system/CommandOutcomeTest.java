@@ -1,6 +1,5 @@
 package org.wuhollow.system;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.Collectors;
@@ -60,7 +60,8 @@ class CommandOutcomeTest {
     String deposit = "invoke deposit_cash owner=trader1 account=absent amount=1";
     runShell(deposit).assertFailure("rejected");
     for (String command : List.of(deposit, "wuhollow cancel --reference unused")) {
-      runShell("WUHOLLOW_JAVA_OPTIONS=-XX:+NoSuchOption " + command).assertUnsettled("NoSuchOption");
+      runShell("WUHOLLOW_JAVA_OPTIONS=-XX:+NoSuchOption " + command)
+          .assertUnsettled("NoSuchOption");
     }
   }
 

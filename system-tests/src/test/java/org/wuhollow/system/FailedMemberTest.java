@@ -35,7 +35,21 @@ class FailedMemberTest {
       consortium.getMember("cedar").runCommand("cluster down").assertSuccess();
 
       replaceKeysOfCedar(consortium);
-      consortium.getMember("cedar").invokeGrain("cedar", WITHDRAWAL).assertSuccess();
+      String transactionId =
+          consortium
+              .getMember("cedar")
+              .invokeGrain("cedar", WITHDRAWAL)
+              .assertSuccess()
+              .parseJson()
+              .path("transaction_id")
+              .asText();
+      consortium
+          .getMember("cedar")
+          .runCommand(
+              "proof export --as cedar --transaction " + transactionId,
+              "--output",
+              root.resolve("proof").toString())
+          .assertSuccess();
 
       consortium.getMember("dogwood").runCommand("cluster down").assertSuccess();
       consortium.applyChange("suspend dogwood", "alder", "birch");

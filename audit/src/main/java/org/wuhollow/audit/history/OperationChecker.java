@@ -125,7 +125,8 @@ final class OperationChecker {
       addFailure(origin, transaction, "applied without its reference");
     }
     String function = findings.getFunctionName(origin.name());
-    String expectedTypes = findExpectedTypes(function, origin.hasMemo(), transaction.contractVersion());
+    String expectedTypes =
+        findExpectedTypes(function, origin.hasMemo(), transaction.contractVersion());
     // The first change of a receipt of contract version 1 also moves its memo to a key of its own.
     String changedTypes =
         function.equals("issue_receipt")
@@ -141,7 +142,8 @@ final class OperationChecker {
   }
 
   /** Version 1 of the contract had no memo and adjustment keys. */
-  private static @Nullable String findExpectedTypes(String function, boolean hasMemo, int contractVersion) {
+  private static @Nullable String findExpectedTypes(
+      String function, boolean hasMemo, int contractVersion) {
     if (contractVersion > 1 && function.equals("adjust_stock")) {
       return "adjustment, balance";
     }

@@ -51,7 +51,8 @@ class HistoryCheckerTest {
           .addFunctions(FunctionDefinition.newBuilder().setName("redeem_receipt"))
           .addFunctions(FunctionDefinition.newBuilder().setName("get_balance").setIsQuery(true))
           .addFunctions(FunctionDefinition.newBuilder().setName("adjust_stock"))
-          .addFunctions(FunctionDefinition.newBuilder().setName("issue_receipt").addParameterNames("memo"))
+          .addFunctions(
+              FunctionDefinition.newBuilder().setName("issue_receipt").addParameterNames("memo"))
           .build();
   private static final List<String> ARGUMENTS = List.of("2", "7");
   static final List<String> CHANGED_KEYS = List.of("balance/2/s/corn", "receipt/2/7");
@@ -176,8 +177,12 @@ class HistoryCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, balance/, adjustment/ balance/", "3, balance/ lot/ receipt/, balance/ lot/ memo/ receipt/"})
-  void expectsTheKeysOfTheResultsContractVersion(int functionId, String version1Keys, String version2Keys) throws IOException {
+  @CsvSource({
+    "2, balance/, adjustment/ balance/",
+    "3, balance/ lot/ receipt/, balance/ lot/ memo/ receipt/"
+  })
+  void expectsTheKeysOfTheResultsContractVersion(
+      int functionId, String version1Keys, String version2Keys) throws IOException {
     addExecution(3, functionId, 1, version1Keys);
     addExecution(4, functionId, 2, version2Keys);
     assertFailures();
@@ -426,16 +431,37 @@ class HistoryCheckerTest {
 
   private void addExecution(int callId, int functionId, int contractVersion, String keys) {
     ByteString id = toId("execution" + callId);
-    addEvent(callId, HistoryEvent.newBuilder().setCall(createRequest("").setIsViaGateway(false).setFunctionId(functionId)));
+    addEvent(
+        callId,
+        HistoryEvent.newBuilder()
+            .setCall(createRequest("").setIsViaGateway(false).setFunctionId(functionId)));
     addEvent(callId, HistoryEvent.newBuilder().setSubmittedTransactionId(id));
-    var proposal = new Proposal(1, "b0", 1, functionId, ARGUMENTS, List.of(), ByteString.EMPTY, 0, 10, -1);
-    var result = new org.wuhollow.audit.format.Result(contractVersion, 0, List.of(), List.of(), List.of(), List.of(), new byte[0], org.wuhollow.audit.format.Result.Kind.EXECUTION, 0, Long.MAX_VALUE);
-    ledger.add(new ValidatedTransaction(LEDGER_HEIGHT, callId, new Verdict(ValidityFlag.VALID, Verdict.NO_SUBJECT),
-        new Transaction(id, proposal, new Authorization.Direct(ByteString.EMPTY), null, result), null, createChanges(List.of(keys.split(" ", -1)))));
+    var proposal =
+        new Proposal(1, "b0", 1, functionId, ARGUMENTS, List.of(), ByteString.EMPTY, 0, 10, -1);
+    var result =
+        new org.wuhollow.audit.format.Result(
+            contractVersion,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            new byte[0],
+            org.wuhollow.audit.format.Result.Kind.EXECUTION,
+            0,
+            Long.MAX_VALUE);
+    ledger.add(
+        new ValidatedTransaction(
+            LEDGER_HEIGHT,
+            callId,
+            new Verdict(ValidityFlag.VALID, Verdict.NO_SUBJECT),
+            new Transaction(id, proposal, new Authorization.Direct(ByteString.EMPTY), null, result),
+            null,
+            createChanges(List.of(keys.split(" ", -1)))));
   }
 
   private static List<AppliedChange> createChanges(List<String> keys) {
-    return keys.stream().map(key -> new AppliedChange(1,  key.getBytes(UTF_8), null, null)).toList();
+    return keys.stream().map(key -> new AppliedChange(1, key.getBytes(UTF_8), null, null)).toList();
   }
 
   private static HistoryEvent.Call.Builder createRequest(String reference) {

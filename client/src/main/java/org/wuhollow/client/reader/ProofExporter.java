@@ -69,7 +69,7 @@ final class ProofExporter {
               });
       for (int i = 1; i < configuration.getOrganizations().size(); i++) {
         Future<NodeSignature> result =
-            signatures.size() < requiredCount
+            ProofVerifier.countActiveSigners(configuration, signatures) < requiredCount
                 ? completions.take()
                 : completions.poll(EXTRA_WAIT_MS, TimeUnit.MILLISECONDS);
         if (result == null) {
@@ -86,13 +86,13 @@ final class ProofExporter {
     } finally {
       executor.shutdownNow();
     }
-    if (signatures.size() < requiredCount) {
+    if (ProofVerifier.countActiveSigners(configuration, signatures) < requiredCount) {
       throw new LedgerException(
           ErrorCode.UNAVAILABLE,
           String.format(
               Locale.ROOT,
               "%d of the %d required organizations signed: %s",
-              signatures.size(),
+              ProofVerifier.countActiveSigners(configuration, signatures),
               requiredCount,
               String.join("; ", failures)));
     }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.wuhollow.client.ErrorCode;
@@ -45,9 +46,21 @@ public final class ProofVerifier {
     }
   }
 
-  /** Returns the least count that is more than a third of the organizations, and at least 2. */
+  /** Returns the least count that is more than a third of the active members, and at least 2. */
   static int getRequiredSignerCount(NetworkConfiguration configuration) {
-    return Math.max(2, configuration.getOrganizations().size() / 3 + 1);
+    return Math.max(2, configuration.getActiveOrganizationIds().size() / 3 + 1);
+  }
+
+  /** A suspended member does not count, because its successor may hold its keys. */
+  static long countActiveSigners(
+      NetworkConfiguration configuration, List<NodeSignature> signatures) {
+    return signatures.stream()
+        .map(
+            signature ->
+                Objects.requireNonNull(configuration.findPeer(signature.getNodeId()))
+                    .getOrganizationId())
+        .filter(configuration.getActiveOrganizationIds()::contains)
+        .count();
   }
 
   private static VerifiedProof verifyFile(ProofFile file, Hash genesisHash)
@@ -112,12 +125,13 @@ public final class ProofVerifier {
         throw new MalformedDataException("it has two signatures of " + organization);
       }
     }
-    if (signers.size() < getRequiredSignerCount(configuration)) {
+    long signerCount = countActiveSigners(configuration, file.signatures());
+    if (signerCount < getRequiredSignerCount(configuration)) {
       throw new MalformedDataException(
           String.format(
               Locale.ROOT,
               "it has signatures of %d organizations, but needs %d",
-              signers.size(),
+              signerCount,
               getRequiredSignerCount(configuration)));
     }
     return List.copyOf(signers);

@@ -26,6 +26,7 @@ import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.NodeSignature;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.Statement;
+import org.wuhollow.protocol.Suspension;
 import org.wuhollow.testsupport.ByteMutator;
 
 /** The network has 6 organizations, so a proof needs 3. */
@@ -54,6 +55,21 @@ class ProofVerifierTest {
     assertRefused(createProof(UPDATED, SignatureDomain.ENDORSEMENT_ROOT, 12, 21, 31), "is wrong");
     assertRefused(
         createProof(GENESIS, SignatureDomain.ATTESTATION, 12, 21, 31), "not of configuration 1");
+  }
+
+  @Test
+  void countsNoSuspendedMember() {
+    SignedConfigurationUpdate suspension =
+        TestConfigurations.signUpdate(
+            GENESIS, next -> next.addSuspensions(Suspension.newBuilder().setOrganizationId(6)));
+    ByteString statement = createStatement(GENESIS.applyUpdate(suspension));
+
+    assertRefused(
+        signStatement(suspension, statement, SignatureDomain.ATTESTATION, 21, 61), "needs 2");
+    assertThat(
+            verify(signStatement(suspension, statement, SignatureDomain.ATTESTATION, 21, 31))
+                .signers())
+        .hasSize(2);
   }
 
   @Test
@@ -127,7 +143,14 @@ class ProofVerifierTest {
                 300,
                 mutated ->
                     assertThat(
-                            verify(signStatement(mutated, SignatureDomain.ATTESTATION, 12, 21, 31))
+                            verify(
+                                    signStatement(
+                                        PEER_REMOVAL,
+                                        mutated,
+                                        SignatureDomain.ATTESTATION,
+                                        12,
+                                        21,
+                                        31))
                                 .signers())
                         .hasSize(3),
                 LedgerException.class);
@@ -146,18 +169,23 @@ class ProofVerifierTest {
 
   private static byte[] createProof(
       NetworkConfiguration namedConfiguration, SignatureDomain domain, int... nodeIds) {
-    ByteString statement =
-        Statement.newBuilder()
-            .setConfigurationHash(namedConfiguration.getHash().toByteString())
-            .setBlockHash(GENESIS.getHash().toByteString())
-            .setReport(Statement.ReportAnswer.newBuilder().setValue(ByteString.copyFromUtf8("{}")))
-            .build()
-            .toByteString();
-    return signStatement(statement, domain, nodeIds);
+    return signStatement(PEER_REMOVAL, createStatement(namedConfiguration), domain, nodeIds);
+  }
+
+  private static ByteString createStatement(NetworkConfiguration namedConfiguration) {
+    return Statement.newBuilder()
+        .setConfigurationHash(namedConfiguration.getHash().toByteString())
+        .setBlockHash(GENESIS.getHash().toByteString())
+        .setReport(Statement.ReportAnswer.newBuilder().setValue(ByteString.copyFromUtf8("{}")))
+        .build()
+        .toByteString();
   }
 
   private static byte[] signStatement(
-      ByteString statement, SignatureDomain domain, int... nodeIds) {
+      SignedConfigurationUpdate update,
+      ByteString statement,
+      SignatureDomain domain,
+      int... nodeIds) {
     List<NodeSignature> signatures =
         Arrays.stream(nodeIds)
             .mapToObj(
@@ -171,7 +199,7 @@ class ProofVerifierTest {
             .toList();
     return new ProofFile(
             GENESIS.getGenesis().toByteString(),
-            List.of(PEER_REMOVAL.toByteString()),
+            List.of(update.toByteString()),
             statement,
             signatures)
         .encode();

@@ -279,6 +279,14 @@ public final class NetworkConfiguration {
     return suspensions.mayTransact(organizationId, contractId);
   }
 
+  public OrganizationSet getActiveOrganizationIds() {
+    return OrganizationSet.copyOf(
+        getOrganizations().stream()
+            .map(Organization::getId)
+            .filter(id -> !suspensions.isSuspended(id))
+            .toList());
+  }
+
   /** Suspended members count neither as signers nor toward a majority. */
   public boolean isSatisfied(Policy policy, OrganizationSet signers) {
     return suspensions.isSatisfied(policy, signers, message.getOrganizationsCount());

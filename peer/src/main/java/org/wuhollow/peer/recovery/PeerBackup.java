@@ -13,6 +13,7 @@ import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.node.DirectoryLock;
 import org.wuhollow.node.NodeDirectory;
@@ -210,7 +211,11 @@ public final class PeerBackup {
               peer.loadGenesisConfiguration(),
               connections,
               survey,
-              _ -> new TrustRule(1, survey.getOwnOrganizationId(), true),
+              _ ->
+                  new TrustRule(
+                      OrganizationSet.of(survey.getOwnOrganizationId()),
+                      survey.getOwnOrganizationId(),
+                      true),
               new RecoveryProgress());
       for (int attempt = 1; ; attempt++) {
         try {

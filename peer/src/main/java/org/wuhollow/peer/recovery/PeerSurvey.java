@@ -16,7 +16,6 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.DescribeLedgerRequest;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.protocol.Organization;
 
 /** Finds the peers that can be sources. */
 final class PeerSurvey {
@@ -68,14 +67,14 @@ final class PeerSurvey {
     int ownId = getOwnOrganizationId();
     NetworkConfiguration current = configuration.get();
     return new TrustRule(
-        current.getOrganizations().size(),
+        current.getActiveOrganizationIds(),
         ownId,
         ownId != 0 && current.getPeers(ownId).size() > 1 && !hasAdminApproval);
   }
 
   TrustRule createSnapshotRule(NetworkConfiguration snapshotConfiguration) {
     return new TrustRule(
-        snapshotConfiguration.getOrganizations().size(), getOwnOrganizationId(), true);
+        snapshotConfiguration.getActiveOrganizationIds(), getOwnOrganizationId(), true);
   }
 
   List<NodeDefinition> listOwnPeers() {
@@ -87,8 +86,7 @@ final class PeerSurvey {
   List<NodeDefinition> listCandidates() {
     int ownId = getOwnOrganizationId();
     List<NodeDefinition> candidates = new ArrayList<>(listOwnPeers());
-    configuration.get().getOrganizations().stream()
-        .map(Organization::getId)
+    configuration.get().getActiveOrganizationIds().toList().stream()
         .filter(id -> id != ownId)
         .sorted(Comparator.comparing((Integer id) -> id < ownId))
         .map(id -> listPeers(id, MAX_PEERS_PER_FOREIGN_ORGANIZATION))

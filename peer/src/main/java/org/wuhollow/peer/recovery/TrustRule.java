@@ -3,12 +3,17 @@ package org.wuhollow.peer.recovery;
 import java.util.Collection;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.protocol.NodeDefinition;
 
-/** Decides whose signatures a peer requires for data that it has not validated itself. */
-record TrustRule(int organizationCount, int ownOrganizationId, boolean needsOwnOrganization) {
+/**
+ * Decides whose signatures a peer requires for data that it has not validated itself.
+ *
+ * @param countedIds omits suspended members, whose keys a successor may hold
+ */
+record TrustRule(OrganizationSet countedIds, int ownOrganizationId, boolean needsOwnOrganization) {
   int getMinOrganizationCount() {
-    return organizationCount / 3 + 1;
+    return countedIds.size() / 3 + 1;
   }
 
   /** Several peers of one organization count once. */
@@ -18,7 +23,8 @@ record TrustRule(int organizationCount, int ownOrganizationId, boolean needsOwnO
   }
 
   boolean isSatisfiedByOrganizations(Set<Integer> organizationIds) {
-    return organizationIds.size() >= getMinOrganizationCount()
+    return organizationIds.stream().filter(countedIds::contains).count()
+            >= getMinOrganizationCount()
         && (!needsOwnOrganization || organizationIds.contains(ownOrganizationId));
   }
 }

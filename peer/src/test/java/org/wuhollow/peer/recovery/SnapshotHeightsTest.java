@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SnapshotRange;
@@ -15,7 +16,7 @@ class SnapshotHeightsTest {
 
   @Test
   void restartedRequesterPrefersItsOwnSnapshotToALaterOne() {
-    var rule = new TrustRule(4, 1, true);
+    var rule = new TrustRule(OrganizationSet.of(1, 2, 3, 4), 1, true);
     addPeer(1, 500, 500L, 600L);
     addPeer(2, 600, 500L, 600L, 700L);
     addPeer(3, 0, 700L);
@@ -27,7 +28,7 @@ class SnapshotHeightsTest {
 
   @Test
   void requesterOfChangesSharesAWholeStateOnlyWithItsOwnOrganization() {
-    var rule = new TrustRule(4, 1, true);
+    var rule = new TrustRule(OrganizationSet.of(1, 2, 3, 4), 1, true);
     addPeer(1, 500, 500L, 600L);
     addPeer(2, 600, 500L, 600L);
 
