@@ -9,14 +9,12 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.orderer.admission.Admission;
 import org.wuhollow.orderer.admission.LaneAllocator;
-import org.wuhollow.orderer.admission.LaneBatch;
 import org.wuhollow.orderer.assembly.AssembledBlock;
 import org.wuhollow.orderer.assembly.BlockAssembler;
 import org.wuhollow.orderer.assembly.BlockFinalizer;
@@ -67,7 +65,7 @@ final class Epoch implements ConsensusApplication {
   private final BlockStore store;
   private final StatusExchange statusExchange;
   private final Host host;
-  private final LaneAllocator allocator;
+
   private final BlockAssembler assembler;
   private final PendingWork pendingWork;
   private final ProposalChecker proposalChecker;
@@ -98,7 +96,7 @@ final class Epoch implements ConsensusApplication {
     this.store = store;
     this.statusExchange = statusExchange;
     this.host = host;
-    allocator = admission.getLaneAllocator();
+    LaneAllocator allocator = admission.getLaneAllocator();
     assembler = new BlockAssembler(context.getConfiguration(), store.getTip());
     acceptor = new BatchAcceptor(context, store, allocator, this::isCurrent);
     payloadFetcher =
@@ -113,7 +111,7 @@ final class Epoch implements ConsensusApplication {
             acceptor,
             () -> getConsensus().onWorkPending());
     proposalChecker =
-        new ProposalChecker(context, pendingWork, store.getPayloads(), payloadFetcher);
+        new ProposalChecker(context, pendingWork, store.getPayloads(), payloadFetcher, allocator);
     finalizer = new BlockFinalizer(context, store, payloadFetcher, this::commitBlock);
     ownLane =
         new OwnLane(
@@ -122,6 +120,7 @@ final class Epoch implements ConsensusApplication {
             admission.getQueue(),
             acceptor,
             this::isCurrent,
+            pendingWork::offerEarlyBatch,
             this::publishOwnCertificate);
     statusTimer = new CoalescingTimer(context.getScheduler(), host::publishStatus);
   }
@@ -152,8 +151,11 @@ final class Epoch implements ConsensusApplication {
   }
 
   private void publishOwnCertificate(BatchCertificate certificate, long certificationMs) {
-    leaderLatency.recordCertificate(
-        BatchId.of(certificate.getBatch()), certificationMs, context.getTimeMs());
+    BatchId id = BatchId.of(certificate.getBatch());
+    if (assembler.getTip().getCursors().hasPassed(id)) {
+      return;
+    }
+    leaderLatency.recordCertificate(id, certificationMs, context.getTimeMs());
     pendingWork.publishOwnCertificate(certificate);
   }
 
@@ -188,7 +190,7 @@ final class Epoch implements ConsensusApplication {
         finalizer.scheduleCompletion();
         boolean isValid = acceptor.acceptBatch(senderId, message.getBatch());
         payloadFetcher.checkArrival(message.getBatch().getBatch());
-        yield isValid;
+        yield isValid && pendingWork.offerEarlyBatch(message.getBatch());
       }
       case HEADER_SIGNATURE -> {
         finalizer.acceptSignature(senderId, message.getHeaderSignature());
@@ -209,12 +211,8 @@ final class Epoch implements ConsensusApplication {
     List<BatchDescriptor> batches = assembled.listBatches();
     context.recordOrderedTransactions(
         batches.stream().mapToInt(BatchDescriptor::getTransactionCount).sum());
-    allocator.recordFinalBlock(
-        assembled.tip().height(),
-        IntStream.range(0, batches.size())
-            .mapToObj(index -> LaneBatch.of(batches.get(index), block.getPayloads(index)))
-            .toList(),
-        context.getTimeMs());
+    acceptor.recordFinalBlock(
+        assembled.tip().height(), assembled.certificates(), block.getPayloadsList());
     host.commitBlock(block);
   }
 
@@ -367,8 +365,8 @@ final class Epoch implements ConsensusApplication {
   }
 
   @Override
-  public boolean isLeaderSlow() {
-    return leaderLatency.isLeaderSlow(context.getTimeMs());
+  public boolean isLeaderUnfit() {
+    return leaderLatency.isLeaderSlow(context.getTimeMs()) || proposalChecker.isLeaderFlooding();
   }
 
   @Override

@@ -260,7 +260,14 @@ public final class Orderer implements AutoCloseable {
       }
       case BLOCK_REQUEST -> server.serveBlocks(senderId, message.getBlockRequest());
       case BLOCK_RESPONSE -> fetcher.acceptResponse(senderId, message.getBlockResponse());
-      case PAYLOAD_REQUEST -> server.servePayload(senderId, message.getPayloadRequest());
+      case PAYLOAD_REQUEST -> {
+        server.servePayload(senderId, message.getPayloadRequest());
+        if (epoch != null) {
+          epoch
+              .getPendingWork()
+              .recordPayloadRequest(senderId, message.getPayloadRequest().getBatch());
+        }
+      }
       case SUSPENSION_REQUEST -> {
         // Another epoch can have other peers, whose markers do not replace a record of this one.
         if (message.getSuspensionRequest().getSuspends()

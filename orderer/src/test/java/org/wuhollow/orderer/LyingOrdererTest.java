@@ -54,6 +54,19 @@ class LyingOrdererTest {
   }
 
   @Test
+  void batchIsDurableWhenItsReceiptLeaves() {
+    sendBatch(createBatch(1, 1, 0));
+    cluster.waitUntil(() -> !listAcknowledgedBatches().isEmpty());
+    cluster.disks.get(1).crash();
+    cluster.crash(1);
+    cluster.start(1);
+    cluster.events.runFor(2_000);
+    sendBatch(createBatch(1, 2, 0));
+    cluster.events.runFor(100);
+    assertThat(listAcknowledgedBatches()).hasSize(1);
+  }
+
+  @Test
   void doesNotAcknowledgeFalseDescriptor() {
     BatchPayload.Builder batch = createBatch(1, 1, 0).toBuilder();
     batch.getBatchBuilder().setTransactionCount(2);

@@ -8,7 +8,13 @@ import static org.wuhollow.orderer.consensus.ProposalVerdict.REFUSED;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.orderer.assembly.BlockAssembler;
+import org.wuhollow.protocol.replication.BatchCertificate;
+import org.wuhollow.protocol.replication.BatchDescriptor;
+import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.protocol.replication.OrderingValue;
+import org.wuhollow.protocol.replication.PayloadRequest;
+import org.wuhollow.protocol.replication.StorageReceipt;
 
 /** What a follower votes for. Orderer 1 leads. */
 class ProposalTest {
@@ -87,6 +93,111 @@ class ProposalTest {
                 .application
                 .checkProposal(batches.toByteString(), List.of(encodeUpdate(update))))
         .isEqualTo(REFUSED);
+  }
+
+  @Test
+  void earlyBatchNeedsNoReceiptButItsOwners() {
+    cluster.orderBlocks(2, 1, 0);
+    cluster.filter = (_, _, message) -> !message.hasAcknowledgement();
+    cluster.orderBlocks(2, 3, 0);
+    assertThat(getLastCertificate().getReceiptsList())
+        .map(StorageReceipt::getOrdererId)
+        .containsExactly(2);
+    cluster.assertAllAcceptedBundlesOrdered();
+  }
+
+  @Test
+  void leaderCannotInventABatchOfAnotherLane() {
+    cluster.orderBlocks(1, 1, 0);
+    OrderingValue value = cluster.createUndecidedValue();
+    OrderingValue.Builder forged = value.toBuilder();
+    forged.getCertificatesBuilder(0).getBatchBuilder().setLaneId(3).setSequence(1);
+    assertThat(cluster.checkProposal(2, forged.build().toByteString())).isEqualTo(REFUSED);
+    forged.getCertificatesBuilder(0).getReceiptsBuilder(0).setOrdererId(3);
+    assertThat(cluster.checkProposal(2, forged.build().toByteString())).isEqualTo(REFUSED);
+    assertThat(cluster.checkProposal(2, value.toByteString())).isEqualTo(ACCEPTED);
+  }
+
+  @Test
+  void laneThatMakesOverFVotersFetchWaitsForItsCertificates() {
+    cluster.orderBlocks(2, 1, 0);
+    cluster.agreement.isProposing = false;
+    cluster.submit(2, 1, 0);
+    cluster.events.runFor(200);
+    ByteString value = cluster.agreement.instances.get(1).application.createValue(List.of());
+    BatchDescriptor batch = BlockAssembler.parseAcceptedValue(value).getCertificates(0).getBatch();
+    for (int voterId : List.of(3, 4)) {
+      cluster.send(
+          voterId,
+          1,
+          OrdererMessage.newBuilder()
+              .setPayloadRequest(PayloadRequest.newBuilder().setBatch(batch))
+              .build());
+    }
+    cluster.events.runFor(50);
+    cluster.agreement.isProposing = true;
+    cluster.orderBlocks(2, 2, 0);
+    assertThat(getLastCertificate().getReceiptsCount()).isEqualTo(3);
+
+    cluster.events.runFor(30_000);
+    cluster.orderBlocks(2, 1, 0);
+    assertThat(getLastCertificate().getReceiptsCount()).isEqualTo(1);
+  }
+
+  @Test
+  void fetchedBatchOfAnAbandonedProposalIsDiscarded() {
+    cluster.orderBlocks(1, 1, 0);
+    cluster.filter =
+        (senderId, recipientId, message) ->
+            senderId != 1 || recipientId != 4 || message.hasPayloadResponse();
+    OrderingValue abandoned = cluster.createUndecidedValue();
+    cluster.agreement.isProposing = false;
+    cluster.waitUntil(() -> cluster.checkProposal(4, abandoned.toByteString()) == ACCEPTED);
+    cluster.submit(2, 1, 0);
+    cluster.events.runFor(200);
+    OrderingValue both =
+        BlockAssembler.parseAcceptedValue(
+            cluster.agreement.instances.get(1).application.createValue(List.of()));
+    ByteString other =
+        both.toBuilder()
+            .removeCertificates(both.getCertificatesList().indexOf(abandoned.getCertificates(0)))
+            .build()
+            .toByteString();
+
+    assertThat(
+            cluster
+                .agreement
+                .instances
+                .get(4)
+                .application
+                .checkProposal(other, List.of(abandoned.toByteString())))
+        .isEqualTo(ACCEPTED);
+    assertThat(cluster.checkProposal(4, abandoned.toByteString())).isEqualTo(ACCEPTED);
+    assertThat(cluster.checkProposal(4, other)).isEqualTo(ACCEPTED);
+    assertThat(cluster.checkProposal(4, abandoned.toByteString())).isEqualTo(DEFERRED);
+  }
+
+  @Test
+  void forgedCertificateOfALanesOwnerDoesNotCountAgainstTheLeader() {
+    cluster.filter =
+        (senderId, recipientId, message) -> {
+          if (senderId == 2 && recipientId == 3 && message.hasCertificate()) {
+            OrdererMessage.Builder forged = message.toBuilder();
+            forged.getCertificateBuilder().removeReceipts(0);
+            cluster.orderers.get(3).handleMessage(2, forged.build());
+          }
+          return !message.hasCertificate();
+        };
+    cluster.submit(2, 1, 0);
+    cluster.events.runFor(3_000);
+    assertThat(cluster.agreement.instances.get(3).application.getOldestPendingAgeMs()).isZero();
+    assertThat(cluster.agreement.instances.get(3).application.createValue(List.of())).isNull();
+  }
+
+  private BatchCertificate getLastCertificate() {
+    return BlockAssembler.parseAcceptedValue(cluster.agreement.getLog(0).getLast())
+        .getCertificatesList()
+        .getLast();
   }
 
   private static ByteString encodeUpdate(ByteString update) {

@@ -23,7 +23,7 @@ final class LeaderMonitor {
     VIEW_NOT_STARTED,
     WORK_NOT_DECIDED,
     PERSISTENTLY_SLOW,
-    SLOWER_THAN_OTHERS
+    SLOW_OR_FLOODING
   }
 
   private final Environment environment;
@@ -121,7 +121,7 @@ final class LeaderMonitor {
     if (isSlow) {
       return Suspicion.PERSISTENTLY_SLOW;
     }
-    return environment.application().isLeaderSlow() ? Suspicion.SLOWER_THAN_OTHERS : null;
+    return environment.application().isLeaderUnfit() ? Suspicion.SLOW_OR_FLOODING : null;
   }
 
   /** Returns whether the leader is slow now, and has been for over {@code timeoutMs} in total. */

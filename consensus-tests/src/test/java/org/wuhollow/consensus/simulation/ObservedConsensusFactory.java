@@ -52,8 +52,8 @@ record ObservedConsensusFactory(ConsensusFactory delegate, List<Invariant> invar
           }
 
           @Override
-          public boolean isLeaderSlow() {
-            return application.isLeaderSlow();
+          public boolean isLeaderUnfit() {
+            return application.isLeaderUnfit();
           }
 
           @Override

@@ -39,6 +39,13 @@ public final class LaneAllocator {
   private static final double OTHER_LANE_FACTOR = 1.1;
   private static final double OWN_BURST_SECONDS = 0.1;
   private static final double OTHER_BURST_SECONDS = 0.25;
+
+  /** Covers the difference between the allocations at a correct leader and at a voter. */
+  private static final double EARLY_MARGIN = 2;
+
+  /** A correct leader can get the reports of a flood this much later than a voter. */
+  private static final long FLOODING_GRACE_MS = 250;
+
   private static final long REDUCTION_LAG_MS = 400;
   private static final long GROWTH_LAG_MS = 150;
   private static final double GROWTH_PER_UPDATE = 1.1;
@@ -57,11 +64,17 @@ public final class LaneAllocator {
     /** A quorum can omit this orderer, so a flooding lane also pays for its final batches. */
     final TokenBucket finalized;
 
+    /** Early batches need no receipts, so voters limit them. */
+    final TokenBucket early;
+
     boolean isFlooding;
+    boolean isSuspected;
+    long floodingStartTimeMs;
 
     Lane(long nowMs) {
       acknowledged = new TokenBucket(HEADROOM_PER_SECOND, FLOODING_HEADROOM_PER_SECOND, nowMs);
       finalized = new TokenBucket(HEADROOM_PER_SECOND, FLOODING_HEADROOM_PER_SECOND, nowMs);
+      early = new TokenBucket(HEADROOM_PER_SECOND, EARLY_MARGIN * HEADROOM_PER_SECOND, nowMs);
     }
   }
 
@@ -90,12 +103,32 @@ public final class LaneAllocator {
     lane.acknowledged.charge(batch.getCost());
   }
 
+  public boolean isSuspected(int laneId) {
+    Lane lane = lanes.get(laneId);
+    return lane != null && lane.isSuspected;
+  }
+
+  /** Returns whether this orderer may now vote for further early batches of the lane. */
+  public boolean allowsEarlyBatch(int laneId, long nowMs) {
+    return getLane(laneId, nowMs).early.getDelayMs(nowMs) == 0;
+  }
+
+  /** Returns whether a correct leader has stopped to propose the lane's batches early. */
+  public boolean isKnownToFlood(int laneId, long nowMs) {
+    Lane lane = getLane(laneId, nowMs);
+    return lane.isFlooding && nowMs - lane.floodingStartTimeMs >= FLOODING_GRACE_MS;
+  }
+
+  public void chargeEarlyBatch(LaneBatch batch, long nowMs) {
+    getLane(batch.laneId(), nowMs).early.charge(batch.getCost());
+  }
+
   public void recordFinalBlock(long height, List<LaneBatch> batches, long nowMs) {
     reports.recordFinalBlock(height, batches, nowMs);
     for (LaneBatch batch : batches) {
       metrics.countLaneBytes(batch.laneId(), batch.sizeBytes());
       Lane lane = getLane(batch.laneId(), nowMs);
-      if (lane.isFlooding && batch.laneId() != selfId) {
+      if (lane.isFlooding && !batch.isEarly() && batch.laneId() != selfId) {
         var _ = lane.finalized.getDelayMs(nowMs); // Refills first, or idle time would pay.
         lane.finalized.charge(batch.getCost());
       }
@@ -113,7 +146,7 @@ public final class LaneAllocator {
     Map<Integer, Double> usefulRates = new TreeMap<>();
     for (NodeDefinition orderer : configuration.getOrderers()) {
       LaneReports.Assessment assessment = reports.assessLane(orderer.getId(), configuration, nowMs);
-      setFlooding(getLane(orderer.getId(), nowMs), orderer.getName(), assessment.isFlooding());
+      setFlooding(getLane(orderer.getId(), nowMs), orderer.getName(), assessment, nowMs);
       usefulRates.put(orderer.getId(), assessment.usefulCostPerSecond());
     }
     updateFairShare(peers, configuration.getMaxFaultyOrderers(), nowMs);
@@ -129,12 +162,16 @@ public final class LaneAllocator {
     usefulRates.forEach((laneId, rate) -> setLimit(laneId, Math.max(rate, minUsefulRate), nowMs));
   }
 
-  private void setFlooding(Lane lane, String ordererName, boolean isFlooding) {
+  private void setFlooding(
+      Lane lane, String ordererName, LaneReports.Assessment assessment, long nowMs) {
+    boolean isFlooding = assessment.isFlooding();
+    lane.isSuspected = assessment.isSuspected();
     if (isFlooding && !lane.isFlooding) {
       LOG.warn(
           "Limiting the lane of {}: most of its transactions are duplicates or invalid",
           ordererName);
       metrics.countEvent("lane_limited");
+      lane.floodingStartTimeMs = nowMs;
     } else if (lane.isFlooding && !isFlooding) {
       LOG.info("The lane of {} is no longer limited", ordererName);
     }
@@ -187,6 +224,7 @@ public final class LaneAllocator {
     }
     lane.acknowledged.setRate(rate, capacity);
     lane.finalized.setRate(rate, capacity);
+    lane.early.setRate(EARLY_MARGIN * rate, EARLY_MARGIN * Math.max(rate, HEADROOM_PER_SECOND));
   }
 
   private Lane getLane(int laneId, long nowMs) {

@@ -5,8 +5,13 @@ import org.wuhollow.core.block.Batches;
 import org.wuhollow.protocol.PayloadWaste;
 import org.wuhollow.protocol.replication.BatchDescriptor;
 
-/** What a batch costs the network. A unit is about the validation of one transaction. */
-public record LaneBatch(int laneId, int transactionCount, int sizeBytes, int bundleCount) {
+/**
+ * What a batch costs the network. A unit is about the validation of one transaction.
+ *
+ * @param isEarly whether it was ordered without a certificate
+ */
+public record LaneBatch(
+    int laneId, int transactionCount, int sizeBytes, int bundleCount, boolean isEarly) {
   /** Receipts, the certificate and messages. */
   private static final int BATCH_COST = 24;
 
@@ -15,12 +20,13 @@ public record LaneBatch(int laneId, int transactionCount, int sizeBytes, int bun
 
   private static final int BYTES_PER_COST_UNIT = 512;
 
-  public static LaneBatch of(BatchDescriptor batch, ByteString payload) {
+  public static LaneBatch of(BatchDescriptor batch, ByteString payload, boolean isEarly) {
     return new LaneBatch(
         batch.getLaneId(),
         batch.getTransactionCount(),
         batch.getSizeBytes(),
-        Batches.readBundleCount(payload));
+        Batches.readBundleCount(payload),
+        isEarly);
   }
 
   /** Counts bytes too, since a declared transaction count can be false. */

@@ -18,8 +18,11 @@ import org.wuhollow.protocol.PayloadWaste;
 final class LaneReports {
   private static final int MAX_TRACKED_BLOCKS = 1_024;
 
-  /** A lane is flooding while most of its cost is duplicates and invalid transactions. */
-  record Assessment(boolean isFlooding, double usefulCostPerSecond) {}
+  /**
+   * A lane is flooding while most of its cost is duplicates and invalid transactions. It is
+   * suspected once half as many organizations report that.
+   */
+  record Assessment(boolean isFlooding, boolean isSuspected, double usefulCostPerSecond) {}
 
   private record FinalBlock(List<LaneBatch> batches, long timeMs) {}
 
@@ -94,6 +97,7 @@ final class LaneReports {
     int majorityCount = PeerProgress.countOrganizationsWithPeers(configuration) / 2 + 1;
     return new Assessment(
         floodingCount >= majorityCount,
+        2 * floodingCount >= majorityCount,
         usefulRates.size() >= majorityCount ? usefulRates.get(majorityCount - 1) : 0);
   }
 }

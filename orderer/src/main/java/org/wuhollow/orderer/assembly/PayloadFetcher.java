@@ -48,6 +48,7 @@ public final class PayloadFetcher {
     /** Its height is 0 until the batch is decided. */
     PayloadRequest request;
 
+    int announcerId;
     int attemptCount;
     long dueTimeMs;
     long announcementTimeMs;
@@ -98,6 +99,10 @@ public final class PayloadFetcher {
     }
   }
 
+  void cancelUndecidedFetch(BatchDescriptor batch) {
+    undecidedFetches.remove(batch);
+  }
+
   boolean isFetchingUndecided(BatchDescriptor batch) {
     return undecidedFetches.containsKey(batch);
   }
@@ -107,6 +112,7 @@ public final class PayloadFetcher {
     Fetch fetch =
         undecidedFetches.computeIfAbsent(certificate.getBatch(), _ -> startFetch(certificate));
     fetch.holderIds.add(announcerId);
+    fetch.announcerId = announcerId;
     fetch.announcementTimeMs = context.getTimeMs();
   }
 
@@ -118,7 +124,15 @@ public final class PayloadFetcher {
             ? 0
             : FETCH_DELAY_MS;
     requestTimer.scheduleWithin(delayMs);
-    return new Fetch(certificate, nowMs + delayMs);
+    Fetch fetch = new Fetch(certificate, nowMs + delayMs);
+    if (isEarly(fetch)) {
+      fetch.holderIds.addAll(context.getOrdererIds());
+    }
+    return fetch;
+  }
+
+  private boolean isEarly(Fetch fetch) {
+    return fetch.certificate.getReceiptsCount() < context.getConfiguration().getOrdererQuorum();
   }
 
   /** Stores a fetched payload. Returns false if no correct orderer sends {@code message}. */
@@ -196,8 +210,17 @@ public final class PayloadFetcher {
   private void sendRequests(Fetch fetch, long nowMs) {
     fetch.awaitedIds.forEach(ranking::recordTimeout);
     fetch.awaitedIds = selectHolders(fetch, nowMs);
+    if (isEarly(fetch)
+        && fetch.request.getHeight() == 0
+        && fetch.announcerId != context.getSelfId()) {
+      // Only the leader is known to hold the batch, and it counts these requests.
+      fetch.awaitedIds =
+          Stream.concat(fetch.awaitedIds.stream(), Stream.of(fetch.announcerId))
+              .distinct()
+              .toList();
+    }
     fetch.askedIds.addAll(fetch.awaitedIds);
-    if (fetch.askedIds.size() == context.getOrdererIds().size() - 1) {
+    if (fetch.askedIds.size() >= context.getOrdererIds().size() - 1) {
       fetch.askedIds.clear();
     }
     fetch.attemptCount++;
@@ -219,7 +242,8 @@ public final class PayloadFetcher {
     int requestCount =
         switch (fetch.attemptCount) {
           case 0 -> candidateIds.stream().anyMatch(ranking::hasAnswered) ? 1 : maxLiarCount + 1;
-          case 1 -> Math.max(1, maxLiarCount);
+          // Any f correct orderers can lack an early batch too.
+          case 1 -> Math.max(1, isEarly(fetch) ? 2 * maxLiarCount : maxLiarCount);
           default -> 1;
         };
     return Stream.concat(

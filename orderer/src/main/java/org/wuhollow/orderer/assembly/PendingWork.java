@@ -5,10 +5,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.ConfigurationException;
@@ -27,12 +29,13 @@ import org.wuhollow.orderer.store.PayloadStore;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.replication.BatchCertificate;
 import org.wuhollow.protocol.replication.BatchDescriptor;
+import org.wuhollow.protocol.replication.BatchPayload;
 import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.protocol.replication.OrderingValue;
 
 /**
- * The verified certificates and the configuration update that wait for a decision. A leader makes
- * values of them; a follower forwards overdue ones to the leader and measures their age.
+ * The certificates and the configuration update that wait for a decision. A leader makes values of
+ * them; a follower forwards overdue ones to the leader and measures their age.
  *
  * <p>A certificate is kept only while its batch is stored here. The lanes' budgets therefore bound
  * the items, none is evicted, and a leader can get every batch that a correct follower forwards.
@@ -76,6 +79,9 @@ public final class PendingWork {
     long lastForwardingTimeMs;
     boolean isDurable;
 
+    /** Most certificates are never needed, because their batches are ordered early. */
+    boolean needsVerification;
+
     Item(OrdererMessage.Builder message, long arrivalTimeMs) {
       this.message = message.build();
       this.arrivalTimeMs = arrivalTimeMs;
@@ -92,9 +98,14 @@ public final class PendingWork {
   private final PayloadStore payloads;
   private final PayloadFetcher fetcher;
   private final BatchAcceptor acceptor;
+  private final EarlyBatches earlyBatches;
   private final CoalescingTimer announcementTimer;
   private final CoalescingTimer forwardingTimer;
   private final Map<Integer, NavigableMap<BatchId, Item>> itemsByLane = new TreeMap<>();
+
+  /** Their certificates are verified on arrival. */
+  private final Set<Integer> forgingLaneIds = new HashSet<>();
+
   private @Nullable Item update;
   private int leaderId;
   private int firstLaneIndex;
@@ -111,6 +122,7 @@ public final class PendingWork {
     this.payloads = payloads;
     this.fetcher = fetcher;
     this.acceptor = acceptor;
+    earlyBatches = new EarlyBatches(context, payloads);
     this.context = context;
     this.certificates = new Certificates(context);
     this.assembler = assembler;
@@ -132,6 +144,13 @@ public final class PendingWork {
     if (!isStored && !mayFetch(id)) {
       return true;
     }
+    if (isStored
+        && senderId == id.laneId()
+        && !forgingLaneIds.contains(senderId)
+        && (leaderId != context.getSelfId() || earlyBatches.contains(id))) {
+      addCertificate(certificate, /* needsVerification= */ true);
+      return true;
+    }
     boolean isRenewal = !isStored && fetcher.isFetchingUndecided(batch);
     if (!isRenewal && !certificates.verifyCertificate(certificate)) {
       return false;
@@ -142,6 +161,38 @@ public final class PendingWork {
       fetcher.fetchUndecidedPayload(certificate, senderId);
     }
     return true;
+  }
+
+  /**
+   * Lets a leader propose a batch that its owner has sent. Returns false if its receipt is forged.
+   */
+  public boolean offerEarlyBatch(BatchPayload message) {
+    BatchDescriptor batch = message.getBatch();
+    BatchId id = BatchId.of(batch);
+    if (leaderId != context.getSelfId()
+        || !message.hasOwnerReceipt()
+        || getCursors().hasPassed(id)
+        || earlyBatches.contains(id)
+        || earlyBatches.isPenalized(id.laneId())
+        || !acceptor.isUnthrottled(batch)) {
+      return true;
+    }
+    BatchCertificate early =
+        BatchCertificate.newBuilder()
+            .setBatch(batch)
+            .addReceipts(message.getOwnerReceipt())
+            .build();
+    if (!certificates.isEarlyBatch(early)
+        || !certificates.verifyReceipt(batch, message.getOwnerReceipt())) {
+      return false;
+    }
+    earlyBatches.addBatch(early);
+    payloads.runWhenDurable(batch, this::announceWork);
+    return true;
+  }
+
+  public void recordPayloadRequest(int senderId, BatchDescriptor batch) {
+    earlyBatches.recordRequest(senderId, batch);
   }
 
   private boolean mayFetch(BatchId id) {
@@ -165,12 +216,21 @@ public final class PendingWork {
 
   /** The batch must be stored, unless its position has been passed. */
   public void addVerifiedCertificate(BatchCertificate certificate) {
+    if (certificates.isEarlyBatch(certificate)) {
+      announceWork();
+    } else {
+      addCertificate(certificate, /* needsVerification= */ false);
+    }
+  }
+
+  private void addCertificate(BatchCertificate certificate, boolean needsVerification) {
     BatchId id = BatchId.of(certificate.getBatch());
     if (getCursors().hasPassed(id) || findItem(id) != null) {
       return;
     }
     Item item =
         new Item(OrdererMessage.newBuilder().setCertificate(certificate), context.getTimeMs());
+    item.needsVerification = needsVerification;
     itemsByLane.computeIfAbsent(id.laneId(), _ -> new TreeMap<>()).put(id, item);
     Runnable onDurable =
         () -> {
@@ -187,7 +247,28 @@ public final class PendingWork {
 
   boolean isVerified(BatchCertificate certificate) {
     Item item = findItem(BatchId.of(certificate.getBatch()));
-    return item != null && item.getCertificate().equals(certificate);
+    return item != null && item.getCertificate().equals(certificate) && verifyItem(item);
+  }
+
+  /** Removes an item whose certificate turns out to be invalid. */
+  private boolean verifyItem(Item item) {
+    if (item.needsVerification && !certificates.verifyCertificate(item.getCertificate())) {
+      forgingLaneIds.add(item.getCertificate().getBatch().getLaneId());
+      itemsByLane
+          .values()
+          .forEach(lane -> lane.remove(BatchId.of(item.getCertificate().getBatch())));
+      return false;
+    }
+    item.needsVerification = false;
+    return true;
+  }
+
+  boolean isPendingOrDecided(BatchDescriptor batch) {
+    BatchId id = BatchId.of(batch);
+    Item item = findItem(id);
+    return getCursors().hasPassed(id)
+        || earlyBatches.contains(id)
+        || (item != null && item.getCertificate().getBatch().equals(batch));
   }
 
   int getLeaderId() {
@@ -300,15 +381,14 @@ public final class PendingWork {
   private List<BatchCertificate> interleaveLanes(LaneCursors cursors) {
     List<Integer> laneIds = new ArrayList<>(context.getOrdererIds());
     Collections.rotate(laneIds, -firstLaneIndex);
-    Deque<Iterator<Item>> lanes = new ArrayDeque<>();
-    laneIds.forEach(
-        id -> lanes.add(listOrderableItems(id, cursors, MAX_CERTIFICATES_PER_VALUE).iterator()));
+    Deque<Iterator<BatchCertificate>> lanes = new ArrayDeque<>();
+    laneIds.forEach(id -> lanes.add(listProposable(id, cursors).iterator()));
     List<BatchCertificate> selected = new ArrayList<>();
     long sizeBytes = 2 * FIELD_OVERHEAD_BYTES; // The time.
     while (!lanes.isEmpty() && selected.size() < MAX_CERTIFICATES_PER_VALUE) {
-      Iterator<Item> lane = lanes.removeFirst();
+      Iterator<BatchCertificate> lane = lanes.removeFirst();
       if (lane.hasNext()) {
-        BatchCertificate certificate = lane.next().getCertificate();
+        BatchCertificate certificate = lane.next();
         sizeBytes += certificate.getSerializedSize() + FIELD_OVERHEAD_BYTES;
         if (sizeBytes > ConsensusApplication.MAX_VALUE_BYTES) {
           break;
@@ -318,6 +398,18 @@ public final class PendingWork {
       }
     }
     return selected;
+  }
+
+  private List<BatchCertificate> listProposable(int laneId, LaneCursors cursors) {
+    List<BatchCertificate> proposable = earlyBatches.listSuccessors(cursors.getCursor(laneId));
+    LaneCursors advanced =
+        proposable.isEmpty()
+            ? cursors
+            : cursors.advanceTo(BatchId.of(proposable.getLast().getBatch()));
+    listOrderableItems(laneId, advanced, MAX_CERTIFICATES_PER_VALUE).stream()
+        .takeWhile(this::verifyItem)
+        .forEach(item -> proposable.add(item.getCertificate()));
+    return proposable;
   }
 
   /** Returns the items that can follow the lane's cursor, in order and without a gap. */
@@ -354,6 +446,7 @@ public final class PendingWork {
 
   /** Removes the certificates that the assembler's tip has passed. */
   public void removeDecidedItems() {
+    earlyBatches.removeBatches(getCursors()::hasPassed);
     int remainingCount = 0;
     for (NavigableMap<BatchId, Item> lane : itemsByLane.values()) {
       while (!lane.isEmpty() && getCursors().hasPassed(lane.firstKey())) {
@@ -371,6 +464,7 @@ public final class PendingWork {
   public void setLeaderId(int newLeaderId) {
     if (newLeaderId != leaderId) {
       leaderId = newLeaderId;
+      earlyBatches.removeBatches(_ -> true);
       listWaitingItems(Integer.MAX_VALUE).forEach(item -> item.firstForwardingTimeMs = NEVER);
       announceWork();
     }
@@ -405,6 +499,12 @@ public final class PendingWork {
   private void forwardOverdueItems() {
     long nowMs = context.getTimeMs();
     long maxArrivalTimeMs = nowMs - FORWARDING_DELAY_MS - context.getLimits().getBlockTimeoutMs();
+    for (NavigableMap<BatchId, Item> lane : itemsByLane.values()) {
+      // An overdue item may follow the cursor only through its predecessors.
+      if (lane.values().stream().anyMatch(item -> item.arrivalTimeMs <= maxArrivalTimeMs)) {
+        List.copyOf(lane.values()).forEach(this::verifyItem);
+      }
+    }
     List<Item> items = listWaitingItems(MAX_FORWARDED_PER_LANE);
     for (Item item : items) {
       if (item.arrivalTimeMs <= maxArrivalTimeMs

@@ -1,7 +1,16 @@
 package org.wuhollow.orderer.assembly;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.wuhollow.orderer.admission.LaneAllocator;
+import org.wuhollow.orderer.admission.LaneBatch;
 import org.wuhollow.orderer.chain.BatchId;
 import org.wuhollow.orderer.chain.BlockTime;
 import org.wuhollow.orderer.chain.LaneCursors;
@@ -25,15 +34,23 @@ public final class ProposalChecker {
   private final PendingWork pendingWork;
   private final PayloadStore payloads;
   private final PayloadFetcher fetcher;
+  private final LaneAllocator allocator;
+
+  /** No budget bounds these, so they are discarded with their proposal. */
+  private final Set<BatchDescriptor> fetchedEarlyBatches = new LinkedHashSet<>();
 
   /** A deferred value is checked repeatedly, but its signatures only once. */
   private ByteString lastVerifiedValue = ByteString.EMPTY;
+
+  private int floodingLeaderId;
 
   public ProposalChecker(
       EpochContext context,
       PendingWork pendingWork,
       PayloadStore payloads,
-      PayloadFetcher fetcher) {
+      PayloadFetcher fetcher,
+      LaneAllocator allocator) {
+    this.allocator = allocator;
     this.context = context;
     this.certificates = new Certificates(context);
     this.pendingWork = pendingWork;
@@ -57,7 +74,71 @@ public final class ProposalChecker {
     if (!extendsLanes(value, cursors) || !verifyCertificates(bytes, value)) {
       return refuseProposal();
     }
-    return collectBatches(value) ? ProposalVerdict.ACCEPTED : ProposalVerdict.DEFERRED;
+    discardAbandonedBatches(value, undecidedValues);
+    List<BatchDescriptor> earlyBatches =
+        value.getCertificatesList().stream()
+            .filter(certificates::isEarlyBatch)
+            .map(BatchCertificate::getBatch)
+            .toList();
+    if (exceedsLaneBytes(earlyBatches)) {
+      return refuseProposal();
+    }
+    long nowMs = context.getTimeMs();
+    if (!earlyBatches.stream()
+            .allMatch(batch -> allocator.allowsEarlyBatch(batch.getLaneId(), nowMs))
+        || !collectBatches(value)) {
+      return ProposalVerdict.DEFERRED;
+    }
+    for (BatchDescriptor batch : earlyBatches) {
+      allocator.chargeEarlyBatch(
+          LaneBatch.of(
+              batch, Objects.requireNonNull(payloads.findPayload(batch)), /* isEarly= */ true),
+          nowMs);
+      if (allocator.isKnownToFlood(batch.getLaneId(), nowMs)) {
+        floodingLeaderId = pendingWork.getLeaderId();
+      }
+    }
+    return ProposalVerdict.ACCEPTED;
+  }
+
+  /**
+   * Returns whether the leader lets a flooding lane evade its allocation. Replacing that leader
+   * costs the other lanes less than refusing its values would.
+   */
+  public boolean isLeaderFlooding() {
+    if (floodingLeaderId != pendingWork.getLeaderId()) {
+      floodingLeaderId = 0;
+    }
+    return floodingLeaderId != 0;
+  }
+
+  private static boolean exceedsLaneBytes(List<BatchDescriptor> earlyBatches) {
+    Map<Integer, Long> bytesByLane = new HashMap<>();
+    return earlyBatches.stream()
+        .anyMatch(
+            batch ->
+                bytesByLane.merge(batch.getLaneId(), (long) batch.getSizeBytes(), Long::sum)
+                    > EarlyBatches.MAX_LANE_BYTES);
+  }
+
+  /** A vote of this orderer can now decide only these values. */
+  private void discardAbandonedBatches(OrderingValue value, List<ByteString> undecidedValues) {
+    if (fetchedEarlyBatches.isEmpty()) {
+      return;
+    }
+    Set<BatchDescriptor> proposed =
+        Stream.concat(
+                Stream.of(value), undecidedValues.stream().map(BlockAssembler::parseAcceptedValue))
+            .flatMap(each -> each.getCertificatesList().stream())
+            .map(BatchCertificate::getBatch)
+            .collect(Collectors.toSet());
+    for (BatchDescriptor batch : fetchedEarlyBatches) {
+      if (!proposed.contains(batch) && !pendingWork.isPendingOrDecided(batch)) {
+        payloads.discardBatch(batch);
+        fetcher.cancelUndecidedFetch(batch);
+      }
+    }
+    fetchedEarlyBatches.retainAll(proposed);
   }
 
   private ProposalVerdict refuseProposal() {
@@ -92,15 +173,20 @@ public final class ProposalChecker {
   private boolean verifyCertificates(ByteString bytes, OrderingValue value) {
     boolean isValid =
         bytes.equals(lastVerifiedValue)
-            || value.getCertificatesList().stream()
-                .allMatch(
-                    certificate ->
-                        pendingWork.isVerified(certificate)
-                            || certificates.verifyCertificate(certificate));
+            || value.getCertificatesList().stream().allMatch(this::verifyCertificate);
     if (isValid) {
       lastVerifiedValue = bytes;
     }
     return isValid;
+  }
+
+  private boolean verifyCertificate(BatchCertificate certificate) {
+    if (!certificates.isEarlyBatch(certificate)) {
+      return pendingWork.isVerified(certificate) || certificates.verifyCertificate(certificate);
+    }
+    // Every stored batch is known to come from its lane's owner.
+    return payloads.findPayload(certificate.getBatch()) != null
+        || certificates.verifyReceipt(certificate.getBatch(), certificate.getReceipts(0));
   }
 
   /** Fetches and syncs the value's batches, and returns whether all are durable. */
@@ -111,8 +197,13 @@ public final class ProposalChecker {
       if (payloads.findPayload(batch) == null) {
         isComplete = false;
         fetcher.fetchUndecidedPayload(certificate, pendingWork.getLeaderId());
+        if (certificates.isEarlyBatch(certificate)) {
+          fetchedEarlyBatches.add(batch);
+        }
       } else {
-        pendingWork.addVerifiedCertificate(certificate);
+        if (!certificates.isEarlyBatch(certificate)) {
+          pendingWork.addVerifiedCertificate(certificate);
+        }
         if (isComplete && !payloads.isDurable(batch)) {
           isComplete = false;
           payloads.runWhenDurable(batch, pendingWork::announceWork);

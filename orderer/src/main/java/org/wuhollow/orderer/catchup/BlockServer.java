@@ -35,7 +35,7 @@ public final class BlockServer {
   }
 
   public void servePayload(int senderId, PayloadRequest request) {
-    ByteString payload = store.getPayloads().findPayload(request.getBatch());
+    ByteString payload = store.getPayloads().findLiveOrRecentPayload(request.getBatch());
     Block block = store.findCachedBlock(request.getHeight());
     int index = request.getPayloadIndex();
     if (payload == null && block != null && index >= 0 && index < block.getPayloadsCount()) {

@@ -54,10 +54,8 @@ public interface ConsensusApplication {
   /** Reports a change of role, leader or rejoin state in {@link Consensus#getStatus}. */
   void onStatusChanged();
 
-  /**
-   * Returns whether this orderer's batches take much longer than under a leader of normal speed.
-   */
-  default boolean isLeaderSlow() {
+  /** Returns whether the leader is much slower than another would be, or helps a flooding lane. */
+  default boolean isLeaderUnfit() {
     return false;
   }
 

@@ -1,6 +1,8 @@
 package org.wuhollow.orderer.lane;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -15,6 +17,7 @@ import org.wuhollow.orderer.runtime.TokenBucket;
 import org.wuhollow.orderer.store.BlockStore;
 import org.wuhollow.orderer.store.PayloadStore;
 import org.wuhollow.protocol.replication.BatchAcknowledgement;
+import org.wuhollow.protocol.replication.BatchCertificate;
 import org.wuhollow.protocol.replication.BatchDescriptor;
 import org.wuhollow.protocol.replication.BatchPayload;
 import org.wuhollow.protocol.replication.OrdererMessage;
@@ -38,7 +41,10 @@ public final class BatchAcceptor {
         new CoalescingTimer(context.getScheduler(), () -> acknowledgeDeferredBatches(this));
 
     final TokenBucket batchRate;
-    long lastBatchTimeMs;
+    long lastBatchTimeMs = Long.MIN_VALUE;
+
+    /** No decision then waits for the receipts, so they can share envelopes. */
+    boolean isOrderedEarly;
 
     Lane(long nowMs) {
       batchRate =
@@ -107,20 +113,43 @@ public final class BatchAcceptor {
       lane.deferredBatches.pollFirstEntry();
       if (payload != null) {
         chargeBatch(batch, payload);
-        sendReceipt(batch);
+        acknowledgeWhenDurable(batch, receipt -> sendReceipt(batch, receipt));
       }
     }
   }
 
-  private void sendReceipt(BatchDescriptor batch) {
-    acknowledgeWhenDurable(
-        batch,
-        receipt ->
-            context.send(
-                batch.getLaneId(),
-                OrdererMessage.newBuilder()
-                    .setAcknowledgement(
-                        BatchAcknowledgement.newBuilder().setBatch(batch).setReceipt(receipt))));
+  private void sendReceipt(BatchDescriptor batch, StorageReceipt receipt) {
+    OrdererMessage.Builder message =
+        OrdererMessage.newBuilder()
+            .setAcknowledgement(
+                BatchAcknowledgement.newBuilder().setBatch(batch).setReceipt(receipt));
+    if (getLane(batch.getLaneId()).isOrderedEarly) {
+      context.sendDeferred(batch.getLaneId(), message);
+    } else {
+      context.send(batch.getLaneId(), message);
+    }
+  }
+
+  public void recordFinalBlock(
+      long height, List<BatchCertificate> ordered, List<ByteString> payloads) {
+    List<LaneBatch> batches = new ArrayList<>();
+    for (BatchCertificate certificate : ordered) {
+      LaneBatch batch =
+          LaneBatch.of(
+              certificate.getBatch(),
+              payloads.get(batches.size()),
+              certificates.isEarlyBatch(certificate));
+      getLane(batch.laneId()).isOrderedEarly = batch.isEarly();
+      batches.add(batch);
+    }
+    allocator.recordFinalBlock(height, batches, context.getTimeMs());
+  }
+
+  /** Returns whether the batch is stored, and nothing limits its lane. */
+  public boolean isUnthrottled(BatchDescriptor batch) {
+    return store.getPayloads().findPayload(batch) != null
+        && getLane(batch.getLaneId()).deferredBatches.isEmpty()
+        && !allocator.isSuspected(batch.getLaneId());
   }
 
   void acceptOwnBatch(
@@ -135,7 +164,8 @@ public final class BatchAcceptor {
 
   private void chargeBatch(BatchDescriptor batch, ByteString payload) {
     if (context.getConfiguration().isByzantine()) {
-      allocator.chargeBatch(LaneBatch.of(batch, payload), context.getTimeMs());
+      allocator.chargeBatch(
+          LaneBatch.of(batch, payload, /* isEarly= */ false), context.getTimeMs());
     }
   }
 

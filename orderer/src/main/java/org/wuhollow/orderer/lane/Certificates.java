@@ -5,6 +5,7 @@ import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.orderer.chain.BatchId;
@@ -103,7 +104,7 @@ public final class Certificates {
     return receipt.build();
   }
 
-  boolean verifyReceipt(BatchDescriptor batch, StorageReceipt receipt) {
+  public boolean verifyReceipt(BatchDescriptor batch, StorageReceipt receipt) {
     return receipt.getTimeMs() >= 0
         && receipt.getUnknownFields().isEmpty()
         && receipt.getSerializedSize() <= MAX_RECEIPT_BYTES
@@ -113,6 +114,23 @@ public final class Certificates {
                 receipt.getOrdererId(),
                 encodeStatement(batch, receipt.getTimeMs()),
                 receipt.getSignature()));
+  }
+
+  /** Early batches rely on the check that each voter holds them, which {@code raft} lacks. */
+  public boolean allowsEarlyBatches() {
+    NetworkConfiguration configuration = context.getConfiguration();
+    return configuration.isByzantine()
+        && configuration.getOrdererQuorum() > 1
+        && BlockTime.isInValue(configuration);
+  }
+
+  /** Returns whether the only receipt is the owner's. Does not verify its signature. */
+  public boolean isEarlyBatch(BatchCertificate certificate) {
+    return allowsEarlyBatches()
+        && certificate.getReceiptsCount() == 1
+        && certificate.getReceipts(0).getOrdererId() == certificate.getBatch().getLaneId()
+        && certificate.getReceipts(0).getSerializedSize() <= MAX_RECEIPT_BYTES
+        && isWellFormed(certificate.getBatch());
   }
 
   /** The result depends only on the certificate and the epoch. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.block.Batches;
@@ -89,6 +90,7 @@ public final class OwnLane {
   private final AdmissionQueue queue;
   private final BatchAcceptor acceptor;
   private final BooleanSupplier isCurrent;
+  private final Consumer<BatchPayload> onStored;
   private final ObjLongConsumer<BatchCertificate> onCertified;
   private final CoalescingTimer cutTimer;
   private final CoalescingTimer earlyCutTimer;
@@ -112,6 +114,7 @@ public final class OwnLane {
       AdmissionQueue queue,
       BatchAcceptor acceptor,
       BooleanSupplier isCurrent,
+      Consumer<BatchPayload> onStored,
       ObjLongConsumer<BatchCertificate> onCertified) {
     this.context = context;
     this.certificates = new Certificates(context);
@@ -119,6 +122,7 @@ public final class OwnLane {
     this.queue = queue;
     this.acceptor = acceptor;
     this.isCurrent = isCurrent;
+    this.onStored = onStored;
     this.onCertified = onCertified;
     cutTimer = new CoalescingTimer(context.getScheduler(), () -> cutBatches(LATE_WINDOW_SHARE));
     earlyCutTimer =
@@ -293,15 +297,18 @@ public final class OwnLane {
             payload);
     lastCutTimeMs = context.getTimeMs();
     batchRate.charge(1);
-    InFlightBatch batch =
-        new InFlightBatch(
-            BatchPayload.newBuilder().setBatch(descriptor).setPayload(payload).build(),
-            lastCutTimeMs);
+    BatchPayload.Builder message =
+        BatchPayload.newBuilder().setBatch(descriptor).setPayload(payload);
+    if (certificates.allowsEarlyBatches()) {
+      message.setOwnerReceipt(certificates.createReceipt(descriptor));
+    }
+    InFlightBatch batch = new InFlightBatch(message.build(), lastCutTimeMs);
     batchesBySequence.put(lastSequence, batch);
     inFlightBytes += payload.size();
     context.getMetrics().recordBatch(descriptor.getTransactionCount());
     context.getMetrics().setBacklog(OrdererMetrics.Backlog.LANE_BYTES, inFlightBytes);
     replicateBatch(batch);
+    onStored.accept(batch.message);
     retransmissionTimer.scheduleWithin(RETRANSMISSION_CHECK_MS);
   }
 

@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +30,7 @@ import org.wuhollow.storage.SegmentedLog;
 /** The payload log, and an index of its batches that are not in a final block yet. */
 public final class PayloadStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PayloadStore.class);
+  private static final int MAX_RECENT_COUNT = 128;
 
   /** A batch that is not in a final block yet. */
   private record LiveBatch(BatchDescriptor descriptor, ByteString payload, long logIndex) {}
@@ -49,6 +52,9 @@ public final class PayloadStore implements AutoCloseable {
   private final SegmentedLog log;
   private final Scheduler scheduler;
   private final OrdererMetrics metrics;
+  private final SequencedMap<BatchDescriptor, ByteString> recentPayloads = new LinkedHashMap<>();
+  private final long maxRecentBytes;
+  private long recentBytes;
   private final NavigableMap<BatchKey, LiveBatch> liveBatches = new TreeMap<>(BatchKey.ORDER);
   private List<Runnable> syncWaiters = new ArrayList<>();
   private List<Runnable> runningSyncWaiters = new ArrayList<>();
@@ -60,6 +66,7 @@ public final class PayloadStore implements AutoCloseable {
   PayloadStore(OrdererEnvironment environment) {
     scheduler = environment.scheduler();
     metrics = environment.metrics();
+    maxRecentBytes = environment.settings().laneWindowBytes();
     log =
         SegmentedLog.open(
             environment.fileSystem(),
@@ -130,6 +137,11 @@ public final class PayloadStore implements AutoCloseable {
     liveBatches.put(BatchKey.of(descriptor), new LiveBatch(descriptor, payload, index));
   }
 
+  /** Forgets a live batch that nothing depends on. */
+  public void discardBatch(BatchDescriptor descriptor) {
+    liveBatches.remove(BatchKey.of(descriptor));
+  }
+
   public LaneUsage getLaneUsage(long epoch, int laneId) {
     Collection<LiveBatch> batches = getLane(epoch, laneId).values();
     return new LaneUsage(
@@ -187,6 +199,7 @@ public final class PayloadStore implements AutoCloseable {
       var entry = iterator.next();
       if (cursors.hasPassed(entry.getKey().id())) {
         indexesByDigest.put(entry.getValue().descriptor().getDigest(), entry.getValue().logIndex());
+        retainPayload(entry.getValue());
         iterator.remove();
       }
     }
@@ -200,6 +213,21 @@ public final class PayloadStore implements AutoCloseable {
                   BatchPayload.newBuilder().setPayload(payloads.get(i)).build().toByteArray()));
     }
     return indexes;
+  }
+
+  private void retainPayload(LiveBatch batch) {
+    if (recentPayloads.put(batch.descriptor(), batch.payload()) == null) {
+      recentBytes += batch.payload().size();
+    }
+    while (recentBytes > maxRecentBytes || recentPayloads.size() > MAX_RECENT_COUNT) {
+      recentBytes -= recentPayloads.pollFirstEntry().getValue().size();
+    }
+  }
+
+  /** Also finds a batch that has just become final, for a requester that does not know that yet. */
+  public @Nullable ByteString findLiveOrRecentPayload(BatchDescriptor descriptor) {
+    ByteString payload = findPayload(descriptor);
+    return payload != null ? payload : recentPayloads.get(descriptor);
   }
 
   /** Appends the live batches below {@code index} again, so that they do not block pruning. */

@@ -58,7 +58,8 @@ class LaneAllocatorLagTest {
         if (allocator.getDelayMs(laneId + 1, nowMs) > 0) {
           deferralCounts[laneId]++;
         } else {
-          allocator.chargeBatch(new LaneBatch(laneId + 1, count, 250 * count, count / 10), nowMs);
+          allocator.chargeBatch(
+              new LaneBatch(laneId + 1, count, 250 * count, count / 10, false), nowMs);
           backlogCount += count;
         }
       }

@@ -18,7 +18,7 @@ class LaneAllocatorWasteTest {
   private static final NetworkConfiguration GENESIS =
       TestNetworks.createGenesis(NetworkConfiguration.BFT, 4, limits -> limits);
   private static final int LANE_ID = 2;
-  private static final LaneBatch BATCH = new LaneBatch(LANE_ID, 1, 3, 1);
+  private static final LaneBatch BATCH = new LaneBatch(LANE_ID, 1, 3, 1, false);
 
   private final LaneAllocator allocator =
       new LaneAllocator(1, new OrdererMetrics(new SimpleMeterRegistry()));

@@ -77,8 +77,8 @@ final class FaultyApplication implements ConsensusApplication {
   }
 
   @Override
-  public boolean isLeaderSlow() {
-    return delegate.isLeaderSlow();
+  public boolean isLeaderUnfit() {
+    return delegate.isLeaderUnfit();
   }
 
   @Override
