@@ -6,8 +6,14 @@ package org.wuhollow.peer.recovery;
  */
 final class CatchUpEstimates {
   private static final double HASH_BYTES_PER_SECOND = 70e6;
-  private static final double FETCH_BYTES_PER_SECOND = 80e6;
-  private static final double INSTALL_BYTES_PER_SECOND = 120e6;
+
+  /** The download overlaps the hashing, and shares its time at the sources. */
+  private static final double FETCH_BYTES_PER_SECOND = 50e6;
+
+  private static final double INSTALL_BYTES_PER_SECOND = 100e6;
+
+  /** The initial state file is not compressed, so its disk sets the rate. */
+  private static final double LOAD_BYTES_PER_SECOND = 130e6;
 
   /** Agreeing on a height. */
   private static final double REQUEST_SECONDS = 5;
@@ -33,6 +39,10 @@ final class CatchUpEstimates {
 
   static double estimateInstallSeconds(long snapshotBytes) {
     return snapshotBytes / INSTALL_BYTES_PER_SECOND;
+  }
+
+  static double estimateLoadSeconds(long initialStateBytes) {
+    return initialStateBytes / LOAD_BYTES_PER_SECOND;
   }
 
   /** Returns the time for which an installation stops a running peer's replay. */

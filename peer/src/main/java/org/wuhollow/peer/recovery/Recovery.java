@@ -317,7 +317,7 @@ public final class Recovery {
     return fileBytes == 0
             && !environment.genesisConfiguration().getGenesis().getInitialStateHash().isEmpty()
         ? CatchUpEstimates.estimateSnapshotSeconds(source.getStateBytes())
-        : CatchUpEstimates.estimateInstallSeconds(fileBytes);
+        : CatchUpEstimates.estimateLoadSeconds(fileBytes);
   }
 
   private Ledger openOrBuildLedger() throws IOException, InterruptedException {
@@ -455,7 +455,7 @@ public final class Recovery {
    */
   private boolean shouldValidateAgain(BlockLog log, long height) throws InterruptedException {
     double replaySeconds =
-        CatchUpEstimates.estimateInstallSeconds(environment.initialStateFile().toFile().length())
+        CatchUpEstimates.estimateLoadSeconds(environment.initialStateFile().toFile().length())
             + CatchUpEstimates.estimateReplaySeconds(
                 log.estimateBytesAbove(0), Runtime.getRuntime().availableProcessors());
     return log.getFirstHeight() == 1

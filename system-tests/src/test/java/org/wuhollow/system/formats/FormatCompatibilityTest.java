@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.audit.AuditOptions;
 import org.wuhollow.audit.AuditReport;
 import org.wuhollow.audit.Auditor;
@@ -31,10 +32,12 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.recovery.PeerBackup;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.NodeDefinition;
@@ -138,6 +141,26 @@ final class FormatCompatibilityTest {
       long height = network.getClient().submitConfigurationUpdate(signed.build()).join();
       network.waitUntilAll(status -> status.height() >= height);
       assertReportsAndReceiptProof(fixture, network);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {Fixture.SORTED_RUNS_PEER, Fixture.ROCKSDB_PEER})
+  void convertsTheStateOfAPeerThatLacksTheFirstBlocks(String peer) throws IOException {
+    Fixture fixture = Fixture.unpackArchive(Fixture.listArchives().getFirst(), directory);
+    LedgerEnvironment environment = fixture.createLedgerEnvironment(peer);
+    Files.delete(environment.getBlockDirectory().resolve("00000000000000000001.log"));
+    Files.delete(environment.initialStateFile());
+
+    try (Ledger converted = Ledger.openExisting(environment).orElseThrow();
+        Ledger replayed = Ledger.rebuild(fixture.createLedgerEnvironment(Fixture.ARCHIVING_PEER));
+        LedgerSnapshot actual = converted.acquireSnapshot();
+        LedgerSnapshot expected = replayed.acquireSnapshot()) {
+      assertThat(converted.getFirstHeight()).isGreaterThan(1);
+      ByteString endKey = StateKeys.createUpperBound(0xff);
+      assertThat(actual.scan(ByteString.EMPTY, endKey, 100_000))
+          .isNotEmpty()
+          .isEqualTo(expected.scan(ByteString.EMPTY, endKey, 100_000));
     }
   }
 
