@@ -370,7 +370,7 @@ final class Epoch implements ConsensusApplication {
   }
 
   @Override
-  public MarkerProtocol getDiskWitness() {
+  public MarkerProtocol getDiskAttestor() {
     return markers;
   }
 

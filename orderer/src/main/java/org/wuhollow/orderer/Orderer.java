@@ -199,7 +199,7 @@ public final class Orderer implements AutoCloseable {
   public void reportPeerHeight(int organizationId, long height) {
     admission.getPeerProgress().recordReport(organizationId, height, getTimeMs());
     if (epoch != null) {
-      epoch.getDiskWitness().recordPeerContact();
+      epoch.getDiskAttestor().recordPeerContact();
     }
     pruningTimer.scheduleWithin(PRUNING_INTERVAL_MS);
   }
@@ -233,7 +233,7 @@ public final class Orderer implements AutoCloseable {
     }
     LOG.warn("The operator vouches that this disk is not older than the orderer's last run");
     epoch.getConsensus().vouchForDisk();
-    epoch.getDiskWitness().releaseVotes();
+    epoch.getDiskAttestor().releaseVotes();
     publishStatus();
     return true;
   }
@@ -277,7 +277,7 @@ public final class Orderer implements AutoCloseable {
       }
       case SUSPENSION_RESPONSE -> {
         if (epoch != null) {
-          epoch.getDiskWitness().acceptResponse(senderId, message.getSuspensionResponse());
+          epoch.getDiskAttestor().acceptResponse(senderId, message.getSuspensionResponse());
         }
       }
       default -> handleEpochMessage(senderId, message);
@@ -317,10 +317,10 @@ public final class Orderer implements AutoCloseable {
     environment.metrics().recordBlock(transactionCount);
     admission.getPeerProgress().recordFinalBlock(header.height(), transactionCount, getTimeMs());
     if (endsEpoch) {
-      // The markers of one set of witnesses say nothing about votes under another.
+      // The markers of one set of marker holders say nothing about votes under another.
       isContinuation &=
           !isSelfVouched
-              || MarkerProtocol.haveSameWitnesses(
+              || MarkerProtocol.haveSameMarkerHolders(
                   previous, getConfiguration(), environment.selfId());
       isSelfVouched &= isContinuation;
       // The next epoch's empty state would cover the markers even on an old disk.
@@ -456,7 +456,7 @@ public final class Orderer implements AutoCloseable {
             consensusStatus,
             awaitedIds,
             admission.isThrottling(),
-            epoch == null ? MarkerState.SUSPENDED : epoch.getDiskWitness().getState());
+            epoch == null ? MarkerState.SUSPENDED : epoch.getDiskAttestor().getState());
   }
 
   private String describeUnavailability() {

@@ -54,7 +54,7 @@ class LyingOrdererTest {
   }
 
   @Test
-  void batchIsDurableWhenItsReceiptLeaves() {
+  void batchIsDurableWhenItsAckLeaves() {
     sendBatch(createBatch(1, 1, 0));
     cluster.waitUntil(() -> !listAcknowledgedBatches().isEmpty());
     cluster.disks.get(1).crash();
@@ -92,10 +92,10 @@ class LyingOrdererTest {
     BatchCertificate genuine = value.getCertificates(0);
     List<BatchCertificate.Builder> forgeries =
         List.of(
-            genuine.toBuilder().removeReceipts(0),
-            genuine.toBuilder().setReceipts(1, genuine.getReceipts(0)),
-            genuine.toBuilder().setReceipts(0, genuine.getReceipts(0).toBuilder().setTimeMs(1)),
-            genuine.toBuilder().setReceipts(0, genuine.getReceipts(0).toBuilder().setTimeMs(-1)),
+            genuine.toBuilder().removeAcks(0),
+            genuine.toBuilder().setAcks(1, genuine.getAcks(0)),
+            genuine.toBuilder().setAcks(0, genuine.getAcks(0).toBuilder().setTimeMs(1)),
+            genuine.toBuilder().setAcks(0, genuine.getAcks(0).toBuilder().setTimeMs(-1)),
             genuine.toBuilder().setBatch(genuine.getBatch().toBuilder().setSequence(2)),
             genuine.toBuilder()
                 .setBatch(genuine.getBatch().toBuilder().setSequence(Long.MIN_VALUE)),

@@ -96,11 +96,11 @@ class ProposalTest {
   }
 
   @Test
-  void earlyBatchNeedsNoReceiptButItsOwners() {
+  void earlyBatchNeedsNoAckButItsOwners() {
     cluster.orderBlocks(2, 1, 0);
     cluster.filter = (_, _, message) -> !message.hasAcknowledgement();
     cluster.orderBlocks(2, 3, 0);
-    assertThat(getLastCertificate().getReceiptsList())
+    assertThat(getLastCertificate().getAcksList())
         .map(StorageReceipt::getOrdererId)
         .containsExactly(2);
     cluster.assertAllAcceptedBundlesOrdered();
@@ -113,7 +113,7 @@ class ProposalTest {
     OrderingValue.Builder forged = value.toBuilder();
     forged.getCertificatesBuilder(0).getBatchBuilder().setLaneId(3).setSequence(1);
     assertThat(cluster.checkProposal(2, forged.build().toByteString())).isEqualTo(REFUSED);
-    forged.getCertificatesBuilder(0).getReceiptsBuilder(0).setOrdererId(3);
+    forged.getCertificatesBuilder(0).getAcksBuilder(0).setOrdererId(3);
     assertThat(cluster.checkProposal(2, forged.build().toByteString())).isEqualTo(REFUSED);
     assertThat(cluster.checkProposal(2, value.toByteString())).isEqualTo(ACCEPTED);
   }
@@ -137,11 +137,11 @@ class ProposalTest {
     cluster.events.runFor(50);
     cluster.agreement.isProposing = true;
     cluster.orderBlocks(2, 2, 0);
-    assertThat(getLastCertificate().getReceiptsCount()).isEqualTo(3);
+    assertThat(getLastCertificate().getAcksCount()).isEqualTo(3);
 
     cluster.events.runFor(30_000);
     cluster.orderBlocks(2, 1, 0);
-    assertThat(getLastCertificate().getReceiptsCount()).isEqualTo(1);
+    assertThat(getLastCertificate().getAcksCount()).isEqualTo(1);
   }
 
   @Test
@@ -183,7 +183,7 @@ class ProposalTest {
         (senderId, recipientId, message) -> {
           if (senderId == 2 && recipientId == 3 && message.hasCertificate()) {
             OrdererMessage.Builder forged = message.toBuilder();
-            forged.getCertificateBuilder().removeReceipts(0);
+            forged.getCertificateBuilder().removeAcks(0);
             cluster.orderers.get(3).handleMessage(2, forged.build());
           }
           return !message.hasCertificate();

@@ -55,13 +55,13 @@ final class BftConsensus implements Consensus {
             settings,
             application,
             store,
-            new Durability(context.epoch(), store, application.getDiskWitness()),
+            new Durability(context.epoch(), store, application.getDiskAttestor()),
             new Chain(store, application, context.lastApplied()),
             new Outbox(membership, payloads, context.signer(), context.network()));
     Replica replica = new Replica(environment, context, marker);
     MessageValidator validator = new MessageValidator(membership, payloads, context.signer());
     running = new Running(store, replica, new MessageRouter(environment, replica, validator));
-    application.getDiskWitness().reportRecoveredState(environment.durability().getState());
+    application.getDiskAttestor().reportRecoveredState(environment.durability().getState());
     environment.chain().replayDecisions();
     runTick();
   }

@@ -2,11 +2,13 @@ package org.wuhollow.consensus.bft;
 
 import org.wuhollow.consensus.bft.store.ReplicaStore;
 import org.wuhollow.core.block.VoteMarkers;
-import org.wuhollow.orderer.consensus.DiskWitness;
+import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.protocol.replication.VoteMarker;
 
-/** Defers a vote until the state that it depends on is on the disk and known to the witnesses. */
-record Durability(long epoch, ReplicaStore store, DiskWitness witness) {
+/**
+ * Defers a vote until the state that it depends on is on the disk and known to the marker holders.
+ */
+record Durability(long epoch, ReplicaStore store, DiskAttestor attestor) {
   VoteMarker getState() {
     return VoteMarkers.create(
         epoch, store.getView(), store.getLock().getView(), store.getLock().getSequence());
@@ -15,12 +17,12 @@ record Durability(long epoch, ReplicaStore store, DiskWitness witness) {
   /** For a message that a replica with an older view or lock could contradict. */
   void runWhenLockRecorded(Runnable action) {
     VoteMarker state = getState();
-    store.runWhenDurable(() -> witness.runWhenRecorded(state, action));
+    store.runWhenDurable(() -> attestor.runWhenRecorded(state, action));
   }
 
   /** For a message that a replica cannot contradict from a later view. */
   void runWhenViewRecorded(Runnable action) {
     VoteMarker state = getState();
-    store.runWhenDurable(() -> witness.runWhenViewRecorded(state, action));
+    store.runWhenDurable(() -> attestor.runWhenViewRecorded(state, action));
   }
 }

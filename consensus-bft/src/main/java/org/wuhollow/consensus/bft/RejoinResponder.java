@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import org.wuhollow.consensus.bft.message.Message.RejoinRequest;
 import org.wuhollow.consensus.bft.message.Message.RejoinResponse;
 import org.wuhollow.consensus.bft.store.ReplicaStore;
-import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.orderer.rejoin.RejoinStatus;
 
 /**
  * Answers rejoining replicas. Its fence is a view change: having durably entered a view, a replica
@@ -61,21 +61,22 @@ final class RejoinResponder {
         && requests.values().stream().anyMatch(request -> request.minView() > store.getView());
   }
 
-  void sendResponses(Standing standing, boolean isViewUncontested) {
+  void sendResponses(RejoinStatus rejoinStatus, boolean isViewUncontested) {
     requests
         .entrySet()
-        .removeIf(item -> tryRespond(item.getKey(), item.getValue(), standing, isViewUncontested));
+        .removeIf(
+            item -> tryRespond(item.getKey(), item.getValue(), rejoinStatus, isViewUncontested));
   }
 
   private boolean tryRespond(
-      int ordererId, RejoinRequest request, Standing standing, boolean isViewUncontested) {
+      int ordererId, RejoinRequest request, RejoinStatus rejoinStatus, boolean isViewUncontested) {
     if (request.minView() > store.getView() || !syncingOrdererIds.add(ordererId)) {
       return false;
     }
     RejoinResponse response =
         new RejoinResponse(
             request.nonce(),
-            standing,
+            rejoinStatus,
             store.getViewCertificate(),
             store.getLock(),
             isViewUncontested);
@@ -84,7 +85,7 @@ final class RejoinResponder {
           syncingOrdererIds.remove(ordererId);
           outbox.send(ordererId, response);
         };
-    if (standing == Standing.ESTABLISHED) {
+    if (rejoinStatus == RejoinStatus.ESTABLISHED) {
       durability.runWhenLockRecorded(sendResponse);
     } else {
       store.runWhenDurable(sendResponse);

@@ -16,7 +16,7 @@ import org.wuhollow.consensus.bft.store.ReplicaStore;
 import org.wuhollow.orderer.rejoin.DiskLostMarker;
 import org.wuhollow.orderer.rejoin.RejoinAnswer;
 import org.wuhollow.orderer.rejoin.RejoinRound;
-import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.orderer.rejoin.RejoinStatus;
 
 /**
  * Keeps a replica from voting after a start until it cannot contradict a vote that it forgot.
@@ -89,7 +89,7 @@ final class Rejoiner {
     this.onComplete = onComplete;
     this.initialView = store.getView();
     this.round = createRound(environment.membership(), random);
-    this.isNewEpoch = isContinuation && marker.getInitialStanding() == Standing.DISK_LOST;
+    this.isNewEpoch = isContinuation && marker.getInitialRejoinStatus() == RejoinStatus.DISK_LOST;
     if (isNewEpoch) {
       // The directory is empty because the epoch is new, so there is no vote to forget.
       state = State.CATCHING_UP;
@@ -109,8 +109,8 @@ final class Rejoiner {
     return isComplete() && sequence > learnedLock.getSequence();
   }
 
-  Standing getStanding() {
-    return isComplete() ? Standing.ESTABLISHED : marker.getInitialStanding();
+  RejoinStatus getRejoinStatus() {
+    return isComplete() ? RejoinStatus.ESTABLISHED : marker.getInitialRejoinStatus();
   }
 
   boolean remembersWishesOfView() {
@@ -146,7 +146,7 @@ final class Rejoiner {
       round.addAnswer(
           senderId,
           response.nonce(),
-          new RejoinAnswer<>(response.standing(), false, response.lock()));
+          new RejoinAnswer<>(response.rejoinStatus(), false, response.lock()));
     }
   }
 
@@ -238,7 +238,7 @@ final class Rejoiner {
         store.getLock().getSequence() > 0
             || environment.chain().getHighestCommit().getSequence() > 0
             || environment.chain().getDecidedSequence() > 0;
-    return round.isComplete(new RejoinAnswer<>(getStanding(), provesDecision, store.getLock()));
+    return round.isComplete(new RejoinAnswer<>(getRejoinStatus(), provesDecision, store.getLock()));
   }
 
   /** A decision in a later view supersedes the lock, whose entries may then be gone everywhere. */

@@ -212,7 +212,7 @@ final class Replica {
     publisher.sendNewDecisions();
     rejoiner.advance();
     rejoinResponder.sendResponses(
-        rejoiner.getStanding(), rejoiner.remembersWishesOfView() && !viewState.hasWished());
+        rejoiner.getRejoinStatus(), rejoiner.remembersWishesOfView() && !viewState.hasWished());
     if (rejoiner.needsNextView() || rejoinResponder.needsNextView()) {
       viewState.wishForNextView();
     }

@@ -197,7 +197,7 @@ final class Voter {
   }
 
   private void castVote(Phase phase, EntryId entryId, ByteString leaderSignature) {
-    if (environment.durability().witness().isBacklogged()) {
+    if (environment.durability().attestor().isBacklogged()) {
       return;
     }
     SignedVote vote = environment.outbox().signVote(new Statement(phase, view, entryId));

@@ -21,7 +21,7 @@ import org.wuhollow.consensus.bft.message.Rank;
 import org.wuhollow.consensus.bft.message.SignaturePayloads;
 import org.wuhollow.consensus.bft.message.SignedVote;
 import org.wuhollow.consensus.bft.message.Statement;
-import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.orderer.rejoin.RejoinStatus;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 /** One real replica, orderer 7, against six scripted ones. Orderer v leads view v. */
@@ -57,7 +57,7 @@ abstract class ScriptedPeers {
   }
 
   void answer(int senderId, long nonce, Certificate viewCertificate, Certificate lock) {
-    deliver(senderId, new RejoinResponse(nonce, Standing.ESTABLISHED, viewCertificate, lock));
+    deliver(senderId, new RejoinResponse(nonce, RejoinStatus.ESTABLISHED, viewCertificate, lock));
   }
 
   void answerFetch(List<Entry> entries) {

@@ -18,8 +18,8 @@ import org.wuhollow.consensus.bft.message.Phase;
 import org.wuhollow.consensus.bft.message.Statement;
 import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.orderer.consensus.DecisionPosition;
-import org.wuhollow.orderer.consensus.DiskWitness;
-import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.orderer.consensus.DiskAttestor;
+import org.wuhollow.orderer.rejoin.RejoinStatus;
 import org.wuhollow.protocol.replication.VoteMarker;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
@@ -27,22 +27,22 @@ class ScriptedRejoinTest extends ScriptedPeers {
   private static final int WINDOW_SIZE = 16;
 
   @Test
-  void answersStateTheStandingAndTheDurableView() {
+  void answersStateTheRejoinStatusAndTheDurableView() {
     assertThat(askReplica())
         .matches(RejoinResponse::isViewUncontested)
-        .extracting(RejoinResponse::standing)
-        .isEqualTo(Standing.ESTABLISHED);
+        .extracting(RejoinResponse::rejoinStatus)
+        .isEqualTo(RejoinStatus.ESTABLISHED);
     vote(Statement.createWish(2), 1, 2, 3);
     assertThat(askReplica().isViewUncontested()).isFalse();
     vote(Statement.createWish(2), 4);
 
     restartReplica();
     assertThat(askReplica().viewCertificate().getView()).isEqualTo(2);
-    assertThat(askReplica().standing()).isEqualTo(Standing.REJOINING);
+    assertThat(askReplica().rejoinStatus()).isEqualTo(RejoinStatus.REJOINING);
     assertThat(askReplica().isViewUncontested()).isFalse();
     cluster.crash(7);
     replica = cluster.start(7, new InMemoryFileSystem(), false);
-    assertThat(askReplica().standing()).isEqualTo(Standing.DISK_LOST);
+    assertThat(askReplica().rejoinStatus()).isEqualTo(RejoinStatus.DISK_LOST);
   }
 
   @Test
@@ -63,11 +63,11 @@ class ScriptedRejoinTest extends ScriptedPeers {
   void resumesInAnUncontestedViewOneWindowAboveTheHighestLock() {
     EntryId tipId = decideEntries(answerQuery(5), WINDOW_SIZE - 1);
     assertThat(listOwnVotes()).isEmpty();
-    assertThat(askReplica().standing()).isEqualTo(Standing.REJOINING);
+    assertThat(askReplica().rejoinStatus()).isEqualTo(RejoinStatus.REJOINING);
     assertThat(isFresh(100)).isFalse();
 
     tipId = decideEntries(tipId, 1);
-    assertThat(askReplica().standing()).isEqualTo(Standing.ESTABLISHED);
+    assertThat(askReplica().rejoinStatus()).isEqualTo(RejoinStatus.ESTABLISHED);
     assertThat(askReplica().isViewUncontested()).as("it may have forgotten a wish").isFalse();
     assertThat(isFresh(tipId.sequence())).isFalse();
     assertThat(isFresh(tipId.sequence() + 1)).isTrue();
@@ -84,10 +84,10 @@ class ScriptedRejoinTest extends ScriptedPeers {
   }
 
   @Test
-  void votesAndPromisesWaitForTheWitnesses() {
+  void votesAndPromisesWaitForTheMarkerHolders() {
     List<VoteMarker> markers = new ArrayList<>();
-    cluster.witness =
-        new DiskWitness() {
+    cluster.attestor =
+        new DiskAttestor() {
           @Override
           public void runWhenRecorded(VoteMarker state, Runnable action) {
             markers.add(state);
@@ -114,12 +114,13 @@ class ScriptedRejoinTest extends ScriptedPeers {
     Certificate lock = certify(new Statement(Phase.PREPARE, 1, tipId));
     restartReplica();
     long nonce = listSent(RejoinRequest.class).getLast().nonce();
-    deliver(6, new RejoinResponse(nonce + 1, Standing.ESTABLISHED, Certificate.ORIGIN, lock, true));
+    deliver(
+        6, new RejoinResponse(nonce + 1, RejoinStatus.ESTABLISHED, Certificate.ORIGIN, lock, true));
     for (int id = 1; id <= 5; id++) {
       deliver(
           id,
           new RejoinResponse(
-              nonce, Standing.ESTABLISHED, Certificate.ORIGIN, lock, id <= uncontestedCount));
+              nonce, RejoinStatus.ESTABLISHED, Certificate.ORIGIN, lock, id <= uncontestedCount));
     }
     return decideEntries(EntryId.ORIGIN, 1);
   }

@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.wuhollow.consensus.bft.message.Message;
 import org.wuhollow.consensus.bft.message.MessageCodec;
-import org.wuhollow.orderer.consensus.DiskWitness;
+import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.testsupport.EventQueue;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
@@ -28,7 +28,7 @@ final class TestCluster {
   final SplittableRandom random = new SplittableRandom(1);
   final List<Integer> ordererIds;
   final int quorumSize;
-  DiskWitness witness = DiskWitness.NONE;
+  DiskAttestor attestor = DiskAttestor.NONE;
   final List<Envelope> sentMessages = new ArrayList<>();
 
   /** Every submitted value and its submission time; all replicas see it at once. */

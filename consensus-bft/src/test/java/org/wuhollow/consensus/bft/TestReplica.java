@@ -17,7 +17,7 @@ import org.wuhollow.orderer.consensus.ConsensusApplication;
 import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionPosition;
-import org.wuhollow.orderer.consensus.DiskWitness;
+import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.orderer.consensus.MessageSigner;
 import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.orderer.consensus.Scheduler;
@@ -124,8 +124,8 @@ final class TestReplica implements ConsensusApplication, Scheduler, MessageSigne
   public void onStatusChanged() {}
 
   @Override
-  public DiskWitness getDiskWitness() {
-    return cluster.witness;
+  public DiskAttestor getDiskAttestor() {
+    return cluster.attestor;
   }
 
   @Override

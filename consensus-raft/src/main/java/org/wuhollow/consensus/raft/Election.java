@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.wuhollow.consensus.raft.RaftMessage.PreVoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.PreVoteRequest;
@@ -30,6 +31,7 @@ final class Election {
   private static final int MAX_RETRY_MULTIPLIER = 8;
 
   private final Membership membership;
+  private final LongSupplier clockMs;
   private final RaftState state;
   private final RejoinGate gate;
   private final Messenger messenger;
@@ -46,12 +48,14 @@ final class Election {
   private boolean hasResigned;
 
   Election(
+      LongSupplier clockMs,
       Membership membership,
       RaftState state,
       RejoinGate gate,
       Messenger messenger,
       RandomGenerator random) {
     this.membership = membership;
+    this.clockMs = clockMs;
     this.state = state;
     this.gate = gate;
     this.messenger = messenger;
@@ -75,7 +79,7 @@ final class Election {
     lostElectionCount = 0;
     if (term != suspectedTerm) {
       preVoterIds.clear();
-      lastLeaderContactMs = ReplicaThread.getTimeMs();
+      lastLeaderContactMs = clockMs.getAsLong();
       deadlineMs = lastLeaderContactMs + LEADER_TIMEOUT_MS + getRankDelayMs();
     }
   }
@@ -94,13 +98,13 @@ final class Election {
   void onResignation(int leaderId, long term) {
     if (term == state.getTerm() && getLeaderId(term) == leaderId) {
       lastLeaderTerm = -1;
-      deadlineMs = ReplicaThread.getTimeMs() + getRankDelayMs() - RANK_STEP_MS;
+      deadlineMs = clockMs.getAsLong() + getRankDelayMs() - RANK_STEP_MS;
     }
   }
 
   /** Starts a pre-vote if one is due, and returns the time of the next one. */
   long checkDeadline() throws IOException {
-    long nowMs = ReplicaThread.getTimeMs();
+    long nowMs = clockMs.getAsLong();
     long term = state.getTerm();
     if (hasResigned) {
       stepDownIfLeader(term);
@@ -134,8 +138,7 @@ final class Election {
       state.raiseTerm(request.term());
       observedTerm = request.term();
       deadlineMs =
-          Math.max(
-              deadlineMs, ReplicaThread.getTimeMs() + RANK_STEP_MS + random.nextLong(RANK_STEP_MS));
+          Math.max(deadlineMs, clockMs.getAsLong() + RANK_STEP_MS + random.nextLong(RANK_STEP_MS));
     }
     messenger.sendMessage(
         candidateId, new PreVoteReply(request.term(), state.getTerm(), isGranted));
@@ -178,7 +181,7 @@ final class Election {
     if (state.getServer().getInfo().isCandidate()) {
       state.becomeFollower(term);
     }
-    deadlineMs = ReplicaThread.getTimeMs() + RETRY_INTERVAL_MS + random.nextLong(RETRY_INTERVAL_MS);
+    deadlineMs = clockMs.getAsLong() + RETRY_INTERVAL_MS + random.nextLong(RETRY_INTERVAL_MS);
     // Grants to an earlier request of this term stay valid, so a slow network still elects.
     preVoterIds.add(membership.selfId());
     messenger.sendMessage(membership.getOtherIds(), new PreVoteRequest(term, state.getLogEnd()));
@@ -198,14 +201,14 @@ final class Election {
     preVoterIds.clear();
     lostElectionCount = Math.min(lostElectionCount + 1, MAX_RETRY_MULTIPLIER);
     long intervalMs = RETRY_INTERVAL_MS * lostElectionCount;
-    deadlineMs = ReplicaThread.getTimeMs() + intervalMs + random.nextLong(intervalMs);
+    deadlineMs = clockMs.getAsLong() + intervalMs + random.nextLong(intervalMs);
   }
 
   private boolean hasLiveLeaderOtherThan(int candidateId) {
     int leaderId = getLeaderId(state.getTerm());
     return leaderId != 0
         && leaderId != candidateId
-        && ReplicaThread.getTimeMs() - lastLeaderContactMs < LEADER_LIVENESS_MS;
+        && clockMs.getAsLong() - lastLeaderContactMs < LEADER_LIVENESS_MS;
   }
 
   private long getRankDelayMs() {

@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -36,6 +37,7 @@ final class FollowerAppender extends LogAppenderBase {
 
   private final int followerId;
   private final long term;
+  private final LongSupplier clockMs;
   private final RaftState state;
   private final Messenger messenger;
   private final Consumer<FollowerAppender> onStart;
@@ -51,10 +53,11 @@ final class FollowerAppender extends LogAppenderBase {
   private long firstCurrentCallId;
 
   private long sentCommitIndex = -1;
-  private long lastSendMs = ReplicaThread.getTimeMs();
+  private long lastSendMs;
   private long lastReplyMs = lastSendMs;
 
   FollowerAppender(
+      LongSupplier clockMs,
       RaftServer.Division division,
       LeaderState leader,
       FollowerInfo follower,
@@ -65,6 +68,8 @@ final class FollowerAppender extends LogAppenderBase {
     super(division, leader, follower);
     this.followerId = Membership.toOrdererId(follower.getId());
     this.term = division.getInfo().getCurrentTerm();
+    this.clockMs = clockMs;
+    lastSendMs = clockMs.getAsLong();
     this.state = state;
     this.messenger = messenger;
     this.onStart = onStart;
@@ -87,7 +92,7 @@ final class FollowerAppender extends LogAppenderBase {
     }
     long commitIndex = Math.min(getRaftLog().getLastCommittedIndex(), nextIndex - 1);
     if ((!isProbing && commitIndex > sentCommitIndex)
-        || ReplicaThread.getTimeMs() - lastSendMs >= HEARTBEAT_INTERVAL_MS) {
+        || clockMs.getAsLong() - lastSendMs >= HEARTBEAT_INTERVAL_MS) {
       sendAppend(/* includeEntries= */ false);
     }
   }
@@ -97,7 +102,7 @@ final class FollowerAppender extends LogAppenderBase {
       return;
     }
     AppendEntriesReplyProto reply = message.reply();
-    lastReplyMs = ReplicaThread.getTimeMs();
+    lastReplyMs = clockMs.getAsLong();
     switch (reply.getResult()) {
       case SUCCESS -> onSuccess(reply);
       case INCONSISTENCY -> onInconsistency(reply);
@@ -152,7 +157,7 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private void sendAppend(boolean includeEntries) throws IOException {
-    lastSendMs = ReplicaThread.getTimeMs();
+    lastSendMs = clockMs.getAsLong();
     LogPosition previous = findPreviousPosition();
     if (previous == null) {
       // The next heartbeat finds out how far the follower has got with final blocks.

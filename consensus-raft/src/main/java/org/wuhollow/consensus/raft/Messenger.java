@@ -7,17 +7,17 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.orderer.consensus.ConsensusContext;
-import org.wuhollow.orderer.consensus.DiskWitness;
+import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.protocol.replication.VoteMarker;
 
 /**
- * Sends messages to the other replicas, through the orderer's event loop, once the witnesses have
- * the state that they may depend on.
+ * Sends messages to the other replicas, through the orderer's event loop, once the marker holders
+ * have the state that they may depend on.
  */
 final class Messenger {
   private final ConsensusContext context;
   private final ReplicaThread thread;
-  private final DiskWitness witness;
+  private final DiskAttestor attestor;
   private final Supplier<@Nullable VoteMarker> stateSupplier;
   private @Nullable VoteMarker lastState;
   private VoteMarker highestState = VoteMarker.getDefaultInstance();
@@ -28,10 +28,10 @@ final class Messenger {
   Messenger(
       ConsensusContext context,
       ReplicaThread thread,
-      DiskWitness witness,
+      DiskAttestor attestor,
       Supplier<@Nullable VoteMarker> stateSupplier) {
     this.thread = thread;
-    this.witness = witness;
+    this.attestor = attestor;
     this.stateSupplier = stateSupplier;
     this.context = context;
   }
@@ -70,8 +70,8 @@ final class Messenger {
         .scheduler()
         .execute(
             () -> {
-              if (!mayDrop || !witness.isBacklogged()) {
-                witness.runWhenRecorded(marker, action);
+              if (!mayDrop || !attestor.isBacklogged()) {
+                attestor.runWhenRecorded(marker, action);
               }
             });
   }

@@ -63,7 +63,7 @@ final class RaftConsensus implements Consensus {
             context,
             retainedEntryCount,
             thread,
-            application.getDiskWitness(),
+            application.getDiskAttestor(),
             new EventLoopListener());
     replica = newReplica;
     thread.setAfterEachTask(newReplica::advance);

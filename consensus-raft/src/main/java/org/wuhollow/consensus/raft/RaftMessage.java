@@ -2,7 +2,7 @@ package org.wuhollow.consensus.raft;
 
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.orderer.rejoin.RejoinStatus;
 
 /** What replicas send to each other. A {@code requestTerm} ties a reply to its request. */
 sealed interface RaftMessage {
@@ -18,7 +18,7 @@ sealed interface RaftMessage {
 
   record RejoinQuestion(long nonce, RejoinPhase phase, long term) implements RaftMessage {}
 
-  record RejoinReply(long nonce, Standing standing, long term, LogPosition logEnd)
+  record RejoinReply(long nonce, RejoinStatus rejoinStatus, long term, LogPosition logEnd)
       implements RaftMessage {}
 
   /** Asks whether the sender, which holds {@code term}, may stand for the next term. */

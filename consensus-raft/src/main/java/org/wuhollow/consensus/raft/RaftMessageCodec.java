@@ -19,7 +19,7 @@ import org.wuhollow.consensus.raft.RaftMessage.Resignation;
 import org.wuhollow.consensus.raft.RaftMessage.VoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
 import org.wuhollow.core.codec.MalformedDataException;
-import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.orderer.rejoin.RejoinStatus;
 
 /** Encodes a {@link RaftMessage} as a type byte followed by its fields, big-endian. */
 final class RaftMessageCodec {
@@ -40,8 +40,8 @@ final class RaftMessageCodec {
   // A constant's index in its list is its code on the wire.
   private static final List<RejoinPhase> PHASES =
       List.of(RejoinPhase.QUERY, RejoinPhase.RAISE, RejoinPhase.FENCE);
-  private static final List<Standing> STANDINGS =
-      List.of(Standing.ESTABLISHED, Standing.REJOINING, Standing.DISK_LOST);
+  private static final List<RejoinStatus> REJOIN_STATUSES =
+      List.of(RejoinStatus.ESTABLISHED, RejoinStatus.REJOINING, RejoinStatus.DISK_LOST);
   private static final List<Boolean> BOOLEANS = List.of(false, true);
 
   private RaftMessageCodec() {}
@@ -54,11 +54,11 @@ final class RaftMessageCodec {
                   .putLong(nonce)
                   .put(getCode(PHASES, phase))
                   .putLong(term);
-          case RejoinReply(long nonce, Standing standing, long term, LogPosition logEnd) ->
+          case RejoinReply(long nonce, RejoinStatus rejoinStatus, long term, LogPosition logEnd) ->
               putPosition(
                   startMessage(REJOIN_REPLY)
                       .putLong(nonce)
-                      .put(getCode(STANDINGS, standing))
+                      .put(getCode(REJOIN_STATUSES, rejoinStatus))
                       .putLong(term),
                   logEnd);
           case PreVoteRequest(long term, LogPosition logEnd) ->
@@ -110,7 +110,7 @@ final class RaftMessageCodec {
       case REJOIN_REPLY ->
           new RejoinReply(
               input.getLong(),
-              readConstant(input, STANDINGS),
+              readConstant(input, REJOIN_STATUSES),
               readTerm(input),
               readPosition(input));
       case PRE_VOTE_REQUEST -> new PreVoteRequest(readTerm(input), readPosition(input));

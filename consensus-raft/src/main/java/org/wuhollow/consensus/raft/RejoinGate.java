@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,7 +15,7 @@ import org.wuhollow.consensus.raft.RaftMessage.RejoinReply;
 import org.wuhollow.orderer.rejoin.DiskLostMarker;
 import org.wuhollow.orderer.rejoin.RejoinAnswer;
 import org.wuhollow.orderer.rejoin.RejoinRound;
-import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.orderer.rejoin.RejoinStatus;
 
 /**
  * Runs the rejoin rule for this replica, answers the rejoins of the others, and decides which votes
@@ -34,6 +35,7 @@ final class RejoinGate {
   private record Attempt(RejoinQuestion question, RejoinRound<RejoinReply> round) {}
 
   private final Membership membership;
+  private final LongSupplier clockMs;
   private final RaftState state;
   private final Messenger messenger;
   private final DiskLostMarker marker;
@@ -58,12 +60,14 @@ final class RejoinGate {
   private long firstActiveTerm = Long.MAX_VALUE;
 
   RejoinGate(
+      LongSupplier clockMs,
       Membership membership,
       RaftState state,
       Messenger messenger,
       DiskLostMarker marker,
       RandomGenerator random) {
     this.membership = membership;
+    this.clockMs = clockMs;
     this.state = state;
     this.messenger = messenger;
     this.marker = marker;
@@ -132,11 +136,11 @@ final class RejoinGate {
   }
 
   void onLeaderContact() {
-    catchUpDeadlineMs = ReplicaThread.getTimeMs() + CATCH_UP_TIMEOUT_MS;
+    catchUpDeadlineMs = clockMs.getAsLong() + CATCH_UP_TIMEOUT_MS;
   }
 
   void onTick() throws IOException {
-    long nowMs = ReplicaThread.getTimeMs();
+    long nowMs = clockMs.getAsLong();
     if (attempt != null && nowMs >= nextResendMs) {
       sendQuestion(attempt);
     } else if (attempt == null && !isEstablished && nowMs >= catchUpDeadlineMs) {
@@ -187,8 +191,9 @@ final class RejoinGate {
         state.yieldToTerm(fencedTerm);
       }
     }
-    Standing standing = isEstablished ? Standing.ESTABLISHED : marker.getInitialStanding();
-    return new RejoinReply(question.nonce(), standing, state.getTerm(), state.getLogEnd());
+    RejoinStatus rejoinStatus =
+        isEstablished ? RejoinStatus.ESTABLISHED : marker.getInitialRejoinStatus();
+    return new RejoinReply(question.nonce(), rejoinStatus, state.getTerm(), state.getLogEnd());
   }
 
   private void startRound(RejoinPhase phase, long term) {
@@ -206,7 +211,7 @@ final class RejoinGate {
   }
 
   private void sendQuestion(Attempt current) {
-    nextResendMs = ReplicaThread.getTimeMs() + RESEND_INTERVAL_MS;
+    nextResendMs = clockMs.getAsLong() + RESEND_INTERVAL_MS;
     messenger.sendMessage(current.round().getMissingOrdererIds(), current.question());
   }
 
@@ -221,7 +226,7 @@ final class RejoinGate {
     learnedLogEnd = highestLogEnd;
     firstFreshTerm = Math.min(firstFreshTerm, fenceTerm + 1);
     firstActiveTerm = Math.min(firstActiveTerm, fenceTerm + 1);
-    catchUpDeadlineMs = ReplicaThread.getTimeMs() + CATCH_UP_TIMEOUT_MS;
+    catchUpDeadlineMs = clockMs.getAsLong() + CATCH_UP_TIMEOUT_MS;
   }
 
   private void becomeEstablished() throws IOException {
@@ -234,6 +239,6 @@ final class RejoinGate {
 
   private static RejoinAnswer<RejoinReply> toAnswer(RejoinReply reply) {
     // A crash-tolerant replica cannot tell whether an entry committed, so any entry counts.
-    return new RejoinAnswer<>(reply.standing(), !reply.logEnd().isEmpty(), reply);
+    return new RejoinAnswer<>(reply.rejoinStatus(), !reply.logEnd().isEmpty(), reply);
   }
 }

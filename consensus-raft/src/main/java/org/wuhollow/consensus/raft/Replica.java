@@ -30,7 +30,7 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionProgress;
-import org.wuhollow.orderer.consensus.DiskWitness;
+import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.orderer.rejoin.DiskLostMarker;
 import org.wuhollow.protocol.replication.VoteMarker;
 import org.wuhollow.storage.AtomicFile;
@@ -56,7 +56,7 @@ final class Replica {
   private final ConsensusContext context;
   private final int retainedEntryCount;
   private final ReplicaThread thread;
-  private final DiskWitness witness;
+  private final DiskAttestor attestor;
   private final Listener listener;
   private final Membership membership;
   private final Messenger messenger;
@@ -79,13 +79,13 @@ final class Replica {
       ConsensusContext context,
       int retainedEntryCount,
       ReplicaThread thread,
-      DiskWitness witness,
+      DiskAttestor attestor,
       Listener listener)
       throws IOException {
     this.context = context;
     this.retainedEntryCount = retainedEntryCount;
     this.thread = thread;
-    this.witness = witness;
+    this.attestor = attestor;
     this.listener = listener;
     DiskLostMarker marker = DiskLostMarker.open(context.fileSystem(), context.directory());
     // The context's generator belongs to the event loop.
@@ -93,14 +93,18 @@ final class Replica {
     LogBase base =
         new LogBase(new AtomicFile(context.fileSystem(), context.directory().resolve("log_base")));
     membership = new Membership(context.selfId(), context.ordererIds());
-    messenger = new Messenger(context, thread, witness, this::findVotingState);
+    messenger = new Messenger(context, thread, attestor, this::findVotingState);
     voteCalls = new VoteCalls(messenger);
     directory = new RatisDirectory(context.fileSystem(), context.directory().resolve("ratis"));
     state = new RaftState(directory, base, voteCalls, this::startServer);
-    gate = new RejoinGate(membership, state, messenger, marker, random);
-    election = new Election(membership, state, gate, messenger, random);
+    gate =
+        new RejoinGate(
+            context.scheduler()::getMonotonicTimeMs, membership, state, messenger, marker, random);
+    election =
+        new Election(
+            context.scheduler()::getMonotonicTimeMs, membership, state, gate, messenger, random);
     appendReceiver = new AppendReceiver(state, gate, election, messenger);
-    replication = new Replication(membership, state);
+    replication = new Replication(context.scheduler()::getMonotonicTimeMs, membership, state);
     decisionReader = new DecisionReader(state, LogPosition.fromDecision(context.lastApplied()));
   }
 
@@ -116,7 +120,7 @@ final class Replica {
     }
     state.skipTo(decisionReader.getLastRead());
     VoteMarker recoveredState = createMarker();
-    context.scheduler().execute(() -> witness.reportRecoveredState(recoveredState));
+    context.scheduler().execute(() -> attestor.reportRecoveredState(recoveredState));
     gate.start(context.isContinuation());
     onTick();
   }
@@ -201,7 +205,7 @@ final class Replica {
     long electionDeadlineMs = election.checkDeadline();
     if (electionDeadlineMs < nextTickMs && electionDeadlineMs != scheduledElectionCheckMs) {
       scheduledElectionCheckMs = electionDeadlineMs;
-      thread.scheduleTask(electionDeadlineMs - ReplicaThread.getTimeMs(), () -> {});
+      thread.scheduleTask(electionDeadlineMs - context.scheduler().getMonotonicTimeMs(), () -> {});
     }
     publishStatus();
   }
@@ -221,7 +225,7 @@ final class Replica {
   }
 
   private void onTick() throws IOException {
-    nextTickMs = ReplicaThread.getTimeMs() + TICK_INTERVAL_MS;
+    nextTickMs = context.scheduler().getMonotonicTimeMs() + TICK_INTERVAL_MS;
     thread.scheduleTask(TICK_INTERVAL_MS, this::onTick);
     if (!state.getServer().getInfo().isAlive()) {
       throw new IOException(
@@ -312,6 +316,7 @@ final class Replica {
   private FollowerAppender createAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
     return new FollowerAppender(
+        context.scheduler()::getMonotonicTimeMs,
         division,
         leader,
         follower,

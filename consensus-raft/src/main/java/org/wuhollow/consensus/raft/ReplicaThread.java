@@ -31,10 +31,6 @@ final class ReplicaThread {
     this.onFailure = onFailure;
   }
 
-  static long getTimeMs() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-  }
-
   /** Sets what runs after every task. Call this before the first task is queued. */
   void setAfterEachTask(Task task) {
     afterEachTask = task;

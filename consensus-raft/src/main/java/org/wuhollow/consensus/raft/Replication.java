@@ -3,6 +3,7 @@ package org.wuhollow.consensus.raft;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.wuhollow.consensus.raft.RaftMessage.AppendReply;
 
 /** The leader's side of replication: the appenders of the current term. */
@@ -11,11 +12,13 @@ final class Replication {
   private static final long QUORUM_TIMEOUT_MS = 5000;
 
   private final Membership membership;
+  private final LongSupplier clockMs;
   private final RaftState state;
   private final Map<Integer, FollowerAppender> appendersByFollowerId = new TreeMap<>();
 
-  Replication(Membership membership, RaftState state) {
+  Replication(LongSupplier clockMs, Membership membership, RaftState state) {
     this.membership = membership;
+    this.clockMs = clockMs;
     this.state = state;
   }
 
@@ -41,7 +44,7 @@ final class Replication {
 
   /** Ends the leadership of a replica that has lost its quorum, so that its status is truthful. */
   void checkQuorum() throws IOException {
-    long nowMs = ReplicaThread.getTimeMs();
+    long nowMs = clockMs.getAsLong();
     long silentCount =
         appendersByFollowerId.values().stream()
             .filter(

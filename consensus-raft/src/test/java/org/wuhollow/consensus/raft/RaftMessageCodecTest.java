@@ -24,7 +24,7 @@ import org.wuhollow.consensus.raft.RaftMessage.Resignation;
 import org.wuhollow.consensus.raft.RaftMessage.VoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
 import org.wuhollow.core.codec.MalformedDataException;
-import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.orderer.rejoin.RejoinStatus;
 import org.wuhollow.testsupport.ByteMutator;
 
 final class RaftMessageCodecTest {
@@ -32,7 +32,7 @@ final class RaftMessageCodecTest {
   private static final List<RaftMessage> FIXED_SIZE_MESSAGES =
       List.of(
           new RejoinQuestion(-1, RejoinPhase.FENCE, 9),
-          new RejoinReply(Long.MIN_VALUE, Standing.DISK_LOST, 0, LogPosition.EMPTY),
+          new RejoinReply(Long.MIN_VALUE, RejoinStatus.DISK_LOST, 0, LogPosition.EMPTY),
           new PreVoteRequest(8, POSITION),
           new PreVoteReply(8, 9, false),
           new VoteRequest(9, POSITION),

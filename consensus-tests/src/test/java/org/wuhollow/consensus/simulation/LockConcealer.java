@@ -7,7 +7,7 @@ import org.wuhollow.consensus.bft.message.Message.RejoinResponse;
 import org.wuhollow.consensus.bft.message.Message.ViewChange;
 import org.wuhollow.consensus.bft.message.SignaturePayloads;
 import org.wuhollow.core.crypto.SignatureDomain;
-import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.orderer.rejoin.RejoinStatus;
 import org.wuhollow.simulation.SimulatedSigner;
 
 /** Rewrites a Byzantine orderer's messages so that it claims never to have locked anything. */
@@ -28,7 +28,7 @@ final class LockConcealer {
       case RejoinResponse response ->
           new RejoinResponse(
               response.nonce(),
-              Standing.ESTABLISHED,
+              RejoinStatus.ESTABLISHED,
               response.viewCertificate(),
               Certificate.ORIGIN,
               /* isViewUncontested= */ true);

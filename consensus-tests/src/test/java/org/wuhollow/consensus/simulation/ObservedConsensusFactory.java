@@ -7,7 +7,7 @@ import org.wuhollow.orderer.consensus.ConsensusApplication;
 import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
 import org.wuhollow.orderer.consensus.DecisionPosition;
-import org.wuhollow.orderer.consensus.DiskWitness;
+import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.orderer.consensus.ProposalVerdict;
 
 /** Shows a plugin's decisions to the invariants, including those that make no block. */
@@ -57,8 +57,8 @@ record ObservedConsensusFactory(ConsensusFactory delegate, List<Invariant> invar
           }
 
           @Override
-          public DiskWitness getDiskWitness() {
-            return application.getDiskWitness();
+          public DiskAttestor getDiskAttestor() {
+            return application.getDiskAttestor();
           }
 
           @Override

@@ -15,12 +15,12 @@ import org.wuhollow.protocol.PayloadWaste;
 
 /**
  * Divides the network's capacity among the lanes under {@code bft}. A faulty orderer ignores
- * admission, but cannot certify a batch without the receipts of correct orderers.
+ * admission, but cannot certify a batch without the acknowledgements of correct orderers.
  *
  * <p>A lane may spend a multiple of its useful cost plus a headroom, which shrinks while it floods.
  * While the peers lag, it also gets at most its max-min fair share of their rate. The owner applies
  * a slightly lower limit than the others, so a client's flood waits in the fair {@link
- * AdmissionQueue} and no receipt is delayed.
+ * AdmissionQueue} and no acknowledgement is delayed.
  */
 public final class LaneAllocator {
   private static final Logger LOG = LoggerFactory.getLogger(LaneAllocator.class);
@@ -64,7 +64,7 @@ public final class LaneAllocator {
     /** A quorum can omit this orderer, so a flooding lane also pays for its final batches. */
     final TokenBucket finalized;
 
-    /** Early batches need no receipts, so voters limit them. */
+    /** Early batches need no acknowledgements, so voters limit them. */
     final TokenBucket early;
 
     boolean isFlooding;
@@ -90,7 +90,7 @@ public final class LaneAllocator {
     this.metrics = metrics;
   }
 
-  /** Returns how long the lane's next batch or receipt must wait, or 0. */
+  /** Returns how long the lane's next batch or acknowledgement must wait, or 0. */
   public long getDelayMs(int laneId, long nowMs) {
     Lane lane = getLane(laneId, nowMs);
     return Math.max(lane.acknowledged.getDelayMs(nowMs), lane.finalized.getDelayMs(nowMs));

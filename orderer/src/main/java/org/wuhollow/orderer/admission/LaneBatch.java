@@ -12,7 +12,7 @@ import org.wuhollow.protocol.replication.BatchDescriptor;
  */
 public record LaneBatch(
     int laneId, int transactionCount, int sizeBytes, int bundleCount, boolean isEarly) {
-  /** Receipts, the certificate and messages. */
+  /** Acknowledgements, the certificate and messages. */
   private static final int BATCH_COST = 24;
 
   /** A bundle can make every peer verify a signature. */

@@ -57,7 +57,7 @@ public final class PayloadFetcher {
       this.certificate = certificate;
       this.request = PayloadRequest.newBuilder().setBatch(certificate.getBatch()).build();
       this.dueTimeMs = dueTimeMs;
-      certificate.getReceiptsList().forEach(receipt -> holderIds.add(receipt.getOrdererId()));
+      certificate.getAcksList().forEach(ack -> holderIds.add(ack.getOrdererId()));
     }
   }
 
@@ -132,7 +132,7 @@ public final class PayloadFetcher {
   }
 
   private boolean isEarly(Fetch fetch) {
-    return fetch.certificate.getReceiptsCount() < context.getConfiguration().getOrdererQuorum();
+    return fetch.certificate.getAcksCount() < context.getConfiguration().getOrdererQuorum();
   }
 
   /** Stores a fetched payload. Returns false if no correct orderer sends {@code message}. */

@@ -164,13 +164,14 @@ public final class PendingWork {
   }
 
   /**
-   * Lets a leader propose a batch that its owner has sent. Returns false if its receipt is forged.
+   * Lets a leader propose a batch that its owner has sent. Returns false if its acknowledgement is
+   * forged.
    */
   public boolean offerEarlyBatch(BatchPayload message) {
     BatchDescriptor batch = message.getBatch();
     BatchId id = BatchId.of(batch);
     if (leaderId != context.getSelfId()
-        || !message.hasOwnerReceipt()
+        || !message.hasOwnerAck()
         || getCursors().hasPassed(id)
         || earlyBatches.contains(id)
         || earlyBatches.isPenalized(id.laneId())
@@ -178,12 +179,9 @@ public final class PendingWork {
       return true;
     }
     BatchCertificate early =
-        BatchCertificate.newBuilder()
-            .setBatch(batch)
-            .addReceipts(message.getOwnerReceipt())
-            .build();
+        BatchCertificate.newBuilder().setBatch(batch).addAcks(message.getOwnerAck()).build();
     if (!certificates.isEarlyBatch(early)
-        || !certificates.verifyReceipt(batch, message.getOwnerReceipt())) {
+        || !certificates.verifyAck(batch, message.getOwnerAck())) {
       return false;
     }
     earlyBatches.addBatch(early);

@@ -26,7 +26,7 @@ import org.wuhollow.protocol.replication.OrderingValue;
 /**
  * Decides whether this orderer votes for a value. A vote also states that the value's batches are
  * on this disk, so over f correct orderers hold them at the time of the decision. A certificate
- * proves that only for the time of its receipts.
+ * proves that only for the time of its acknowledgements.
  */
 public final class ProposalChecker {
   private final EpochContext context;
@@ -186,7 +186,7 @@ public final class ProposalChecker {
     }
     // Every stored batch is known to come from its lane's owner.
     return payloads.findPayload(certificate.getBatch()) != null
-        || certificates.verifyReceipt(certificate.getBatch(), certificate.getReceipts(0));
+        || certificates.verifyAck(certificate.getBatch(), certificate.getAcks(0));
   }
 
   /** Fetches and syncs the value's batches, and returns whether all are durable. */

@@ -12,7 +12,7 @@ public final class BlockTime {
 
   private BlockTime() {}
 
-  /** Returns false under rules version 1, where the receipts state the time. */
+  /** Returns false under rules version 1, where the acknowledgements state the time. */
   public static boolean isInValue(NetworkConfiguration configuration) {
     return configuration.getMessage().getRulesVersion() >= 2;
   }

@@ -56,7 +56,7 @@ public interface Consensus extends AutoCloseable {
   ConsensusStatus getStatus();
 
   /**
-   * Records, by the operator's statement or by a {@link DiskWitness}, that this node's disk is not
+   * Records, by the operator's statement or by a {@link DiskAttestor}, that this node's disk is not
    * older than its last run.
    */
   void vouchForDisk();

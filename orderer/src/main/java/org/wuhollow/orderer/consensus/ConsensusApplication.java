@@ -59,7 +59,7 @@ public interface ConsensusApplication {
     return false;
   }
 
-  default DiskWitness getDiskWitness() {
-    return DiskWitness.NONE;
+  default DiskAttestor getDiskAttestor() {
+    return DiskAttestor.NONE;
   }
 }

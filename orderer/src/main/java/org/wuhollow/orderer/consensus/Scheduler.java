@@ -4,13 +4,13 @@ import java.io.IOException;
 
 /** The event loop, its clocks and its access to blocking I/O. A simulator replaces all three. */
 public interface Scheduler {
-  /** Returns milliseconds since an arbitrary origin. The value never decreases. */
+  /** Returns milliseconds since an arbitrary origin. The value never decreases. Thread-safe. */
   long getMonotonicTimeMs();
 
   /** Returns milliseconds since the Unix epoch by the local clock, which can be wrong. */
   long getWallTimeMs();
 
-  /** Queues {@code task} on the event loop. This is the only method that any thread may call. */
+  /** Queues {@code task} on the event loop. Thread-safe. */
   void execute(Runnable task);
 
   /** Runs {@code task} on the event loop after {@code delayMs}. */

@@ -30,11 +30,13 @@ public final class BatchAcceptor {
 
   private static final long ACTIVITY_TIMEOUT_MS = 200;
 
-  /** A deferred receipt is checked this often, because the limit can rise meanwhile. */
+  /** A deferred acknowledgement is checked this often, because the limit can rise meanwhile. */
   private static final long MAX_DEFERRAL_STEP_MS = 100;
 
   private final class Lane {
-    /** Stored batches whose receipts wait for the allocator. The lane's budget bounds them. */
+    /**
+     * Stored batches whose acknowledgements wait for the allocator. The lane's budget bounds them.
+     */
     final NavigableMap<BatchId, BatchDescriptor> deferredBatches = new TreeMap<>();
 
     final CoalescingTimer deferralTimer =
@@ -43,7 +45,7 @@ public final class BatchAcceptor {
     final TokenBucket batchRate;
     long lastBatchTimeMs = Long.MIN_VALUE;
 
-    /** No decision then waits for the receipts, so they can share envelopes. */
+    /** No decision then waits for the acknowledgements, so they can share envelopes. */
     boolean isOrderedEarly;
 
     Lane(long nowMs) {
@@ -113,16 +115,15 @@ public final class BatchAcceptor {
       lane.deferredBatches.pollFirstEntry();
       if (payload != null) {
         chargeBatch(batch, payload);
-        acknowledgeWhenDurable(batch, receipt -> sendReceipt(batch, receipt));
+        acknowledgeWhenDurable(batch, ack -> sendAck(batch, ack));
       }
     }
   }
 
-  private void sendReceipt(BatchDescriptor batch, StorageReceipt receipt) {
+  private void sendAck(BatchDescriptor batch, StorageReceipt ack) {
     OrdererMessage.Builder message =
         OrdererMessage.newBuilder()
-            .setAcknowledgement(
-                BatchAcknowledgement.newBuilder().setBatch(batch).setReceipt(receipt));
+            .setAcknowledgement(BatchAcknowledgement.newBuilder().setBatch(batch).setAck(ack));
     if (getLane(batch.getLaneId()).isOrderedEarly) {
       context.sendDeferred(batch.getLaneId(), message);
     } else {
@@ -152,14 +153,13 @@ public final class BatchAcceptor {
         && !allocator.isSuspected(batch.getLaneId());
   }
 
-  void acceptOwnBatch(
-      BatchDescriptor batch, ByteString payload, Consumer<StorageReceipt> onReceipt) {
+  void acceptOwnBatch(BatchDescriptor batch, ByteString payload, Consumer<StorageReceipt> onAck) {
     getLane(context.getSelfId()).lastBatchTimeMs = context.getTimeMs();
     if (store.getPayloads().findPayload(batch) == null) {
       store.getPayloads().storeBatch(batch, payload);
     }
     chargeBatch(batch, payload);
-    acknowledgeWhenDurable(batch, onReceipt);
+    acknowledgeWhenDurable(batch, onAck);
   }
 
   private void chargeBatch(BatchDescriptor batch, ByteString payload) {
@@ -181,14 +181,14 @@ public final class BatchAcceptor {
     return (int) lanes.values().stream().filter(lane -> lane.lastBatchTimeMs > minTimeMs).count();
   }
 
-  private void acknowledgeWhenDurable(BatchDescriptor batch, Consumer<StorageReceipt> onReceipt) {
+  private void acknowledgeWhenDurable(BatchDescriptor batch, Consumer<StorageReceipt> onAck) {
 
     store
         .getPayloads()
         .requestSync(
             () -> {
               if (isCurrent.getAsBoolean() && store.getTip().getEpoch() == batch.getEpoch()) {
-                onReceipt.accept(certificates.createReceipt(batch));
+                onAck.accept(certificates.createAck(batch));
               }
             });
   }

@@ -17,12 +17,12 @@ import org.wuhollow.protocol.replication.BatchDescriptor;
 import org.wuhollow.protocol.replication.BatchPayload;
 import org.wuhollow.protocol.replication.StorageReceipt;
 
-/** Makes and checks the descriptors, receipts and certificates of one epoch. */
+/** Makes and checks the descriptors, acknowledgements and certificates of one epoch. */
 public final class Certificates {
   /** Size bounds that leave no room for padding with unknown fields. */
   private static final int MAX_DESCRIPTOR_BYTES = 96;
 
-  private static final int MAX_RECEIPT_BYTES = 88;
+  private static final int MAX_ACK_BYTES = 88;
 
   private final EpochContext context;
   private final MessageSigner signer;
@@ -55,17 +55,14 @@ public final class Certificates {
     }
   }
 
-  /** Returns the lower median of the receipts' times, which no faulty minority controls. */
+  /** Returns the lower median of the acknowledgements' times, which no faulty minority controls. */
   public static long getTimeMs(BatchCertificate certificate) {
     long[] times =
-        certificate.getReceiptsList().stream()
-            .mapToLong(StorageReceipt::getTimeMs)
-            .sorted()
-            .toArray();
+        certificate.getAcksList().stream().mapToLong(StorageReceipt::getTimeMs).sorted().toArray();
     return times[(times.length - 1) / 2];
   }
 
-  /** Returns the bytes that a receipt's signature covers. */
+  /** Returns the bytes that an acknowledgement's signature covers. */
   public static ByteString encodeStatement(BatchDescriptor batch, long timeMs) {
     return new ByteWriter()
         .writeUvarint(batch.getEpoch())
@@ -94,26 +91,24 @@ public final class Certificates {
         && batch.getUnknownFields().isEmpty();
   }
 
-  StorageReceipt createReceipt(BatchDescriptor batch) {
+  StorageReceipt createAck(BatchDescriptor batch) {
     long timeMs = BlockTime.isInValue(context.getConfiguration()) ? 0 : context.getNetworkTimeMs();
-    StorageReceipt.Builder receipt =
+    StorageReceipt.Builder ack =
         StorageReceipt.newBuilder().setOrdererId(context.getSelfId()).setTimeMs(timeMs);
     if (context.getConfiguration().isByzantine()) {
-      receipt.setSignature(signer.sign(encodeStatement(batch, timeMs)));
+      ack.setSignature(signer.sign(encodeStatement(batch, timeMs)));
     }
-    return receipt.build();
+    return ack.build();
   }
 
-  public boolean verifyReceipt(BatchDescriptor batch, StorageReceipt receipt) {
-    return receipt.getTimeMs() >= 0
-        && receipt.getUnknownFields().isEmpty()
-        && receipt.getSerializedSize() <= MAX_RECEIPT_BYTES
-        && context.getConfiguration().findOrderer(receipt.getOrdererId()) != null
+  public boolean verifyAck(BatchDescriptor batch, StorageReceipt ack) {
+    return ack.getTimeMs() >= 0
+        && ack.getUnknownFields().isEmpty()
+        && ack.getSerializedSize() <= MAX_ACK_BYTES
+        && context.getConfiguration().findOrderer(ack.getOrdererId()) != null
         && (!context.getConfiguration().isByzantine()
             || signer.verify(
-                receipt.getOrdererId(),
-                encodeStatement(batch, receipt.getTimeMs()),
-                receipt.getSignature()));
+                ack.getOrdererId(), encodeStatement(batch, ack.getTimeMs()), ack.getSignature()));
   }
 
   /** Early batches rely on the check that each voter holds them, which {@code raft} lacks. */
@@ -124,12 +119,12 @@ public final class Certificates {
         && BlockTime.isInValue(configuration);
   }
 
-  /** Returns whether the only receipt is the owner's. Does not verify its signature. */
+  /** Returns whether the only acknowledgement is the owner's. Does not verify its signature. */
   public boolean isEarlyBatch(BatchCertificate certificate) {
     return allowsEarlyBatches()
-        && certificate.getReceiptsCount() == 1
-        && certificate.getReceipts(0).getOrdererId() == certificate.getBatch().getLaneId()
-        && certificate.getReceipts(0).getSerializedSize() <= MAX_RECEIPT_BYTES
+        && certificate.getAcksCount() == 1
+        && certificate.getAcks(0).getOrdererId() == certificate.getBatch().getLaneId()
+        && certificate.getAcks(0).getSerializedSize() <= MAX_ACK_BYTES
         && isWellFormed(certificate.getBatch());
   }
 
@@ -137,15 +132,15 @@ public final class Certificates {
   public boolean verifyCertificate(BatchCertificate certificate) {
     if (!isWellFormed(certificate.getBatch())
         || !certificate.getUnknownFields().isEmpty()
-        || certificate.getReceiptsCount() != context.getConfiguration().getOrdererQuorum()) {
+        || certificate.getAcksCount() != context.getConfiguration().getOrdererQuorum()) {
       return false;
     }
     int previousId = 0;
-    for (StorageReceipt receipt : certificate.getReceiptsList()) {
-      if (receipt.getOrdererId() <= previousId || !verifyReceipt(certificate.getBatch(), receipt)) {
+    for (StorageReceipt ack : certificate.getAcksList()) {
+      if (ack.getOrdererId() <= previousId || !verifyAck(certificate.getBatch(), ack)) {
         return false;
       }
-      previousId = receipt.getOrdererId();
+      previousId = ack.getOrdererId();
     }
     return true;
   }

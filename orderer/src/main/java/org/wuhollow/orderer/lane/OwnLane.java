@@ -72,7 +72,7 @@ public final class OwnLane {
   private static final class InFlightBatch {
     final BatchPayload message;
     final long cutTimeMs;
-    final Map<Integer, StorageReceipt> receipts = new TreeMap<>();
+    final Map<Integer, StorageReceipt> acks = new TreeMap<>();
     @Nullable BatchCertificate certificate;
     long sendTimeMs;
     long retransmissionDelayMs = MIN_RETRANSMISSION_DELAY_MS;
@@ -300,7 +300,7 @@ public final class OwnLane {
     BatchPayload.Builder message =
         BatchPayload.newBuilder().setBatch(descriptor).setPayload(payload);
     if (certificates.allowsEarlyBatches()) {
-      message.setOwnerReceipt(certificates.createReceipt(descriptor));
+      message.setOwnerAck(certificates.createAck(descriptor));
     }
     InFlightBatch batch = new InFlightBatch(message.build(), lastCutTimeMs);
     batchesBySequence.put(lastSequence, batch);
@@ -336,15 +336,13 @@ public final class OwnLane {
   private void replicateBatch(InFlightBatch batch) {
     OrdererMessage.Builder message = OrdererMessage.newBuilder().setBatch(batch.message);
     for (int ordererId : context.getOrdererIds()) {
-      if (!batch.receipts.containsKey(ordererId)) {
+      if (!batch.acks.containsKey(ordererId)) {
         context.send(ordererId, message);
       }
     }
-    if (!batch.receipts.containsKey(context.getSelfId())) {
+    if (!batch.acks.containsKey(context.getSelfId())) {
       acceptor.acceptOwnBatch(
-          batch.message.getBatch(),
-          batch.message.getPayload(),
-          receipt -> addReceipt(batch, receipt));
+          batch.message.getBatch(), batch.message.getPayload(), ack -> addAck(batch, ack));
     }
   }
 
@@ -353,31 +351,30 @@ public final class OwnLane {
     InFlightBatch batch = batchesBySequence.get(acknowledgement.getBatch().getSequence());
     if (batch == null
         || batch.certificate != null
-        || batch.receipts.containsKey(senderId)
+        || batch.acks.containsKey(senderId)
         || !batch.message.getBatch().equals(acknowledgement.getBatch())) {
       return true;
     }
-    StorageReceipt receipt = acknowledgement.getReceipt();
-    if (receipt.getOrdererId() != senderId
-        || !certificates.verifyReceipt(batch.message.getBatch(), receipt)) {
+    StorageReceipt ack = acknowledgement.getAck();
+    if (ack.getOrdererId() != senderId || !certificates.verifyAck(batch.message.getBatch(), ack)) {
       return false;
     }
-    addReceipt(batch, receipt);
+    addAck(batch, ack);
     return true;
   }
 
-  private void addReceipt(InFlightBatch batch, StorageReceipt receipt) {
+  private void addAck(InFlightBatch batch, StorageReceipt ack) {
     if (batch.certificate != null) {
       return;
     }
-    batch.receipts.put(receipt.getOrdererId(), receipt);
-    if (batch.receipts.size() < context.getConfiguration().getOrdererQuorum()) {
+    batch.acks.put(ack.getOrdererId(), ack);
+    if (batch.acks.size() < context.getConfiguration().getOrdererQuorum()) {
       return;
     }
     BatchCertificate certificate =
         BatchCertificate.newBuilder()
             .setBatch(batch.message.getBatch())
-            .addAllReceipts(batch.receipts.values())
+            .addAllAcks(batch.acks.values())
             .build();
     batch.certificate = certificate;
     batch.sendTimeMs = context.getTimeMs();

@@ -15,7 +15,7 @@ import org.wuhollow.protocol.replication.VoteMarker;
 final class DiskCheck {
   private final EpochContext context;
   private final MarkerClient client;
-  private final WitnessQuorums quorums;
+  private final MarkerQuorums quorums;
   private final VoteMarker recoveredState;
   private final long nonce;
   private final Set<Integer> askedPeerIds = new HashSet<>();
@@ -24,10 +24,7 @@ final class DiskCheck {
   private boolean isOld;
 
   DiskCheck(
-      EpochContext context,
-      MarkerClient client,
-      WitnessQuorums quorums,
-      VoteMarker recoveredState) {
+      EpochContext context, MarkerClient client, MarkerQuorums quorums, VoteMarker recoveredState) {
     this.context = context;
     this.client = client;
     this.quorums = quorums;

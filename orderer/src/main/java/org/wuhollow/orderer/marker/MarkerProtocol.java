@@ -5,13 +5,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.orderer.consensus.DiskWitness;
+import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.orderer.runtime.EpochContext;
 import org.wuhollow.protocol.replication.SuspensionResponse;
 import org.wuhollow.protocol.replication.VoteMarker;
 
 /** This orderer's own markers during one epoch. */
-public final class MarkerProtocol implements DiskWitness {
+public final class MarkerProtocol implements DiskAttestor {
   private static final Logger LOG = LoggerFactory.getLogger(MarkerProtocol.class);
   private static final long TICK_MS = 100;
 
@@ -22,7 +22,7 @@ public final class MarkerProtocol implements DiskWitness {
   private final MarkerClient client;
   private final SuspensionRegistry registry;
   private final Runnable onDiskCurrent;
-  private final WitnessQuorums quorums;
+  private final MarkerQuorums quorums;
   private final VoteGate gate;
   private final long startTimeMs;
   private @Nullable DiskCheck check;
@@ -44,15 +44,15 @@ public final class MarkerProtocol implements DiskWitness {
                 response -> context.getScheduler().execute(() -> callback.accept(response)));
     this.registry = registry;
     this.onDiskCurrent = onDiskCurrent;
-    quorums = WitnessQuorums.of(context.getConfiguration(), context.getSelfId());
+    quorums = MarkerQuorums.of(context.getConfiguration(), context.getSelfId());
     gate = new VoteGate(context, this.client, quorums);
     startTimeMs = context.getTimeMs();
   }
 
   /** Returns whether a check under one configuration also finds the votes under the other. */
-  public static boolean haveSameWitnesses(
+  public static boolean haveSameMarkerHolders(
       NetworkConfiguration first, NetworkConfiguration second, int ordererId) {
-    return WitnessQuorums.of(first, ordererId).equals(WitnessQuorums.of(second, ordererId));
+    return MarkerQuorums.of(first, ordererId).equals(MarkerQuorums.of(second, ordererId));
   }
 
   public MarkerState getState() {

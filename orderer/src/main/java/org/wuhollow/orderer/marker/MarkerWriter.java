@@ -32,13 +32,13 @@ final class MarkerWriter {
   private final Scheduler scheduler;
   private final MarkerClient client;
   private final OrdererMetrics metrics;
-  private final WitnessQuorums quorums;
+  private final MarkerQuorums quorums;
   private final Runnable onAcknowledged;
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private @Nullable VoteMarker state;
 
   MarkerWriter(
-      EpochContext context, MarkerClient client, WitnessQuorums quorums, Runnable onAcknowledged) {
+      EpochContext context, MarkerClient client, MarkerQuorums quorums, Runnable onAcknowledged) {
     this.scheduler = context.getScheduler();
     this.metrics = context.getMetrics();
     this.client = client;

@@ -42,7 +42,7 @@ final class VoteGate {
   private record Waiter(VoteMarker marker, Runnable action, long startTimeMs) {}
 
   private final EpochContext context;
-  private final WitnessQuorums quorums;
+  private final MarkerQuorums quorums;
   private final MarkerWriter writer;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Set<Integer> recorderIds = new HashSet<>();
@@ -58,7 +58,7 @@ final class VoteGate {
   private long nextRequestTimeMs = Long.MIN_VALUE;
   private long peerContactTimeMs = Long.MIN_VALUE;
 
-  VoteGate(EpochContext context, MarkerClient client, WitnessQuorums quorums) {
+  VoteGate(EpochContext context, MarkerClient client, MarkerQuorums quorums) {
     this.context = context;
     this.quorums = quorums;
     writer =

@@ -35,9 +35,9 @@ public final class DiskLostMarker {
     return new DiskLostMarker(fileSystem, directory, fileSystem.exists(file));
   }
 
-  /** Returns the standing of an orderer that has not yet completed the rule and caught up. */
-  public Standing getInitialStanding() {
-    return isSet ? Standing.DISK_LOST : Standing.REJOINING;
+  /** Returns the rejoin status of an orderer that has not yet completed the rule and caught up. */
+  public RejoinStatus getInitialRejoinStatus() {
+    return isSet ? RejoinStatus.DISK_LOST : RejoinStatus.REJOINING;
   }
 
   /** Durably removes the marker, once the orderer has caught up or an operator has vouched. */

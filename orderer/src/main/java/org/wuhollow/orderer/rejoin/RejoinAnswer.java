@@ -7,4 +7,4 @@ package org.wuhollow.orderer.rejoin;
  *     Byzantine faults, set it only after verifying a certificate.
  * @param content the plugin's part: a term, a log position or a lock
  */
-public record RejoinAnswer<T>(Standing standing, boolean provesDecision, T content) {}
+public record RejoinAnswer<T>(RejoinStatus rejoinStatus, boolean provesDecision, T content) {}

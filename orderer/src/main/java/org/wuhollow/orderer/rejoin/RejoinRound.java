@@ -81,7 +81,9 @@ public final class RejoinRound<T> {
     List<RejoinAnswer<T>> allAnswers = new ArrayList<>(answers.values());
     allAnswers.add(localAnswer);
     long survivingDiskCount =
-        allAnswers.stream().filter(answer -> answer.standing() != Standing.DISK_LOST).count();
+        allAnswers.stream()
+            .filter(answer -> answer.rejoinStatus() != RejoinStatus.DISK_LOST)
+            .count();
     return survivingDiskCount >= requiredAnswerCount
         || allAnswers.stream().noneMatch(RejoinAnswer::provesDecision);
   }
@@ -109,12 +111,12 @@ public final class RejoinRound<T> {
       return silentIds;
     }
     return answers.entrySet().stream()
-        .filter(entry -> entry.getValue().standing() == Standing.DISK_LOST)
+        .filter(entry -> entry.getValue().rejoinStatus() == RejoinStatus.DISK_LOST)
         .map(Map.Entry::getKey)
         .toList();
   }
 
   private static boolean isEstablished(RejoinAnswer<?> answer) {
-    return answer.standing() == Standing.ESTABLISHED;
+    return answer.rejoinStatus() == RejoinStatus.ESTABLISHED;
   }
 }

@@ -44,7 +44,7 @@ class BlockAssemblerTest {
   }
 
   @Test
-  void version1BlockHasTheMedianTimeOfTheReceipts() {
+  void version1BlockHasTheMedianTimeOfTheAcks() {
     OrderingValue.Builder value = OrderingValue.newBuilder();
     BatchCertificate.Builder certificate =
         value
@@ -54,7 +54,7 @@ class BlockAssemblerTest {
                     new BatchId(0, 1, 1, 1),
                     Batches.encode(List.of(TestNetworks.createBundle(1, 1, 0)))));
     for (long timeMs : List.of(9_000L, 1L, 500L, 8_000L, 2L)) {
-      certificate.addReceiptsBuilder().setTimeMs(timeMs);
+      certificate.addAcksBuilder().setTimeMs(timeMs);
     }
     NetworkConfiguration version1 = TestNetworks.createGenesis("bft", 7, 1, limits -> limits);
     BlockAssembler assembler = new BlockAssembler(version1, ChainTip.ofGenesis(version1));
@@ -91,7 +91,7 @@ class BlockAssemblerTest {
       value
           .addCertificatesBuilder()
           .setBatch(Certificates.describeBatch(id, payload))
-          .addReceipts(StorageReceipt.newBuilder().setTimeMs(random.nextInt(1_000)));
+          .addAcks(StorageReceipt.newBuilder().setTimeMs(random.nextInt(1_000)));
     }
     return value.build();
   }

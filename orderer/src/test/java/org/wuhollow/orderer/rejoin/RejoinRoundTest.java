@@ -1,9 +1,9 @@
 package org.wuhollow.orderer.rejoin;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.wuhollow.orderer.rejoin.Standing.DISK_LOST;
-import static org.wuhollow.orderer.rejoin.Standing.ESTABLISHED;
-import static org.wuhollow.orderer.rejoin.Standing.REJOINING;
+import static org.wuhollow.orderer.rejoin.RejoinStatus.DISK_LOST;
+import static org.wuhollow.orderer.rejoin.RejoinStatus.ESTABLISHED;
+import static org.wuhollow.orderer.rejoin.RejoinStatus.REJOINING;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,23 +78,24 @@ final class RejoinRoundTest {
 
   @Test
   void diskLostMarkerSurvivesRestartsUntilCleared(@TempDir Path directory) throws IOException {
-    assertThat(DiskLostMarker.open(LocalFileSystem.INSTANCE, directory).getInitialStanding())
+    assertThat(DiskLostMarker.open(LocalFileSystem.INSTANCE, directory).getInitialRejoinStatus())
         .isEqualTo(DISK_LOST);
     Files.createFile(directory.resolve("log"));
     DiskLostMarker reopened = DiskLostMarker.open(LocalFileSystem.INSTANCE, directory);
-    assertThat(reopened.getInitialStanding()).isEqualTo(DISK_LOST);
+    assertThat(reopened.getInitialRejoinStatus()).isEqualTo(DISK_LOST);
     reopened.clear();
-    assertThat(DiskLostMarker.open(LocalFileSystem.INSTANCE, directory).getInitialStanding())
+    assertThat(DiskLostMarker.open(LocalFileSystem.INSTANCE, directory).getInitialRejoinStatus())
         .isEqualTo(REJOINING);
   }
 
-  private void addAnswers(Standing standing, boolean provesDecision, int... senderIds) {
+  private void addAnswers(RejoinStatus rejoinStatus, boolean provesDecision, int... senderIds) {
     for (int senderId : senderIds) {
-      round.addAnswer(senderId, NONCE, createAnswer(standing, provesDecision));
+      round.addAnswer(senderId, NONCE, createAnswer(rejoinStatus, provesDecision));
     }
   }
 
-  private static RejoinAnswer<String> createAnswer(Standing standing, boolean provesDecision) {
-    return new RejoinAnswer<>(standing, provesDecision, "content");
+  private static RejoinAnswer<String> createAnswer(
+      RejoinStatus rejoinStatus, boolean provesDecision) {
+    return new RejoinAnswer<>(rejoinStatus, provesDecision, "content");
   }
 }

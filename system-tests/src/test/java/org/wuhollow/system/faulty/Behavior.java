@@ -4,7 +4,7 @@ package org.wuhollow.system.faulty;
 enum Behavior {
   /** Sends conflicting proposals and votes to two halves of the correct orderers. */
   EQUIVOCATE,
-  /** Sends heartbeats, but no proposal, vote, new view or receipt. */
+  /** Sends heartbeats, but no proposal, vote, new view or acknowledgement. */
   STALL,
   /** Proposes in bursts, at intervals just under the progress timeout. */
   SLOW_LEADER,
@@ -16,7 +16,7 @@ enum Behavior {
   CENSOR_ORGANIZATION,
   /** Sends its batches and proposals to a bare quorum, and serves no fetch or header signature. */
   WITHHOLD_BATCHES,
-  /** Sends the victims no vote, certificate, new view or receipt. */
+  /** Sends the victims no vote, certificate, new view or acknowledgement. */
   WITHHOLD_VOTES,
   /** Sends its COMMIT votes and commit certificates to only one correct orderer. */
   WITHHOLD_COMMITS,

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.orderer.consensus.ConsensusApplication;
 import org.wuhollow.orderer.consensus.DecisionPosition;
-import org.wuhollow.orderer.consensus.DiskWitness;
+import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.protocol.replication.BatchCertificate;
@@ -82,8 +82,8 @@ final class FaultyApplication implements ConsensusApplication {
   }
 
   @Override
-  public DiskWitness getDiskWitness() {
-    return delegate.getDiskWitness();
+  public DiskAttestor getDiskAttestor() {
+    return delegate.getDiskAttestor();
   }
 
   @Override

@@ -2,7 +2,7 @@ package org.wuhollow.consensus.bft.message;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.orderer.rejoin.RejoinStatus;
 
 /** What replicas send each other. The channel authenticates the sender. */
 public sealed interface Message {
@@ -78,14 +78,14 @@ public sealed interface Message {
    */
   record RejoinResponse(
       long nonce,
-      Standing standing,
+      RejoinStatus rejoinStatus,
       Certificate viewCertificate,
       Certificate lock,
       boolean isViewUncontested)
       implements Message {
     public RejoinResponse(
-        long nonce, Standing standing, Certificate viewCertificate, Certificate lock) {
-      this(nonce, standing, viewCertificate, lock, false);
+        long nonce, RejoinStatus rejoinStatus, Certificate viewCertificate, Certificate lock) {
+      this(nonce, rejoinStatus, viewCertificate, lock, false);
     }
   }
 

@@ -21,7 +21,7 @@ import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.consensus.ConsensusNetwork;
-import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.orderer.rejoin.RejoinStatus;
 
 /** The wire format: a type byte, then the fields in the compact encoding. */
 public final class MessageCodec {
@@ -39,9 +39,9 @@ public final class MessageCodec {
   private static final int SUBSCRIBE = 12;
   private static final int RESIGNATION = 13;
 
-  /** A standing's index is its code. */
-  private static final List<Standing> STANDINGS =
-      List.of(Standing.ESTABLISHED, Standing.REJOINING, Standing.DISK_LOST);
+  /** A rejoin status's index is its code. */
+  private static final List<RejoinStatus> REJOIN_STATUSES =
+      List.of(RejoinStatus.ESTABLISHED, RejoinStatus.REJOINING, RejoinStatus.DISK_LOST);
 
   private MessageCodec() {}
 
@@ -84,7 +84,9 @@ public final class MessageCodec {
           writer.writeByte(REJOIN_REQUEST).writeSvarint(nonce).writeUvarint(minView);
       case RejoinResponse response -> {
         writer.writeByte(REJOIN_RESPONSE).writeSvarint(response.nonce());
-        response.viewCertificate().encode(writer.writeByte(STANDINGS.indexOf(response.standing())));
+        response
+            .viewCertificate()
+            .encode(writer.writeByte(REJOIN_STATUSES.indexOf(response.rejoinStatus())));
         response.lock().encode(writer);
         writer.writeByte(response.isViewUncontested() ? 1 : 0);
       }
@@ -156,7 +158,7 @@ public final class MessageCodec {
       case REJOIN_RESPONSE ->
           new RejoinResponse(
               reader.readSvarint(),
-              STANDINGS.get(reader.readInt("standing", 0, STANDINGS.size() - 1)),
+              REJOIN_STATUSES.get(reader.readInt("rejoinStatus", 0, REJOIN_STATUSES.size() - 1)),
               Certificate.decode(reader),
               Certificate.decode(reader),
               readBoolean(reader));

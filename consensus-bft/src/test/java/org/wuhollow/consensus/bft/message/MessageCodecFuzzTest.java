@@ -10,7 +10,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.orderer.rejoin.Standing;
+import org.wuhollow.orderer.rejoin.RejoinStatus;
 import org.wuhollow.testsupport.ByteMutator;
 
 class MessageCodecFuzzTest {
@@ -71,7 +71,7 @@ class MessageCodecFuzzTest {
         new Message.FetchRequest(1, ENTRY.id()),
         new Message.FetchResponse(false, certificate, List.of(ENTRY, ENTRY)),
         new Message.RejoinRequest(-7, 3),
-        new Message.RejoinResponse(-7, Standing.REJOINING, certificate, certificate),
+        new Message.RejoinResponse(-7, RejoinStatus.REJOINING, certificate, certificate),
         new Message.Equivocation(vote, vote));
   }
 }

@@ -7,14 +7,16 @@ import org.wuhollow.protocol.replication.VoteMarker;
  * disk from an old copy and call {@link Consensus#vouchForDisk} by itself. Each state must be
  * durable, and include whatever the rejoin has taught. Actions can run inside the call.
  */
-public interface DiskWitness {
+public interface DiskAttestor {
   /** Keeps no evidence. */
-  DiskWitness NONE = new DiskWitness() {};
+  DiskAttestor NONE = new DiskAttestor() {};
 
   /** Reports the state on the disk, once, before any message has changed it. */
   default void reportRecoveredState(VoteMarker state) {}
 
-  /** Runs {@code action}, which sends a vote or promise, once the witnesses have {@code state}. */
+  /**
+   * Runs {@code action}, which sends a vote or promise, once the marker holders have {@code state}.
+   */
   default void runWhenRecorded(VoteMarker state, Runnable action) {
     action.run();
   }

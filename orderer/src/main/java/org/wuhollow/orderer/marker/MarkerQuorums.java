@@ -5,18 +5,18 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.NodeDefinition;
 
 /**
- * Who witnesses one orderer's state in one configuration, and how many of them must answer.
+ * Who holds one orderer's markers in one configuration, and how many of them must answer.
  *
  * @param recorderCount other orderers that record a suspension before a vote leaves without marker
  * @param readerCount other orderers that deny a suspension before the orderer vouches for itself
  */
-record WitnessQuorums(
+record MarkerQuorums(
     List<Integer> peerIds, List<Integer> otherOrdererIds, int recorderCount, int readerCount) {
-  static final WitnessQuorums NONE = new WitnessQuorums(List.of(), List.of(), 0, 0);
+  static final MarkerQuorums NONE = new MarkerQuorums(List.of(), List.of(), 0, 0);
 
   private static final int MAX_PEER_COUNT = 4;
 
-  static WitnessQuorums of(NetworkConfiguration configuration, int selfId) {
+  static MarkerQuorums of(NetworkConfiguration configuration, int selfId) {
     NodeDefinition self = configuration.findOrderer(selfId);
     List<Integer> otherIds =
         configuration.getOrderers().stream()
@@ -38,10 +38,10 @@ record WitnessQuorums(
     int intersectingCount =
         otherIds.size() - restOfQuorum + configuration.getHeaderSignatureThreshold();
     if (peerIds.size() > 1) {
-      return new WitnessQuorums(peerIds, otherIds, intersectingCount, restOfQuorum);
+      return new MarkerQuorums(peerIds, otherIds, intersectingCount, restOfQuorum);
     }
     // The failure of a single peer must not stop a quorum of orderers.
-    return new WitnessQuorums(
+    return new MarkerQuorums(
         peerIds,
         otherIds,
         restOfQuorum,
