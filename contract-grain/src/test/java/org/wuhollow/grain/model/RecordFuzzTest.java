@@ -14,6 +14,10 @@ class RecordFuzzTest {
 
   static Stream<Named<Consumer<byte[]>>> listDecoders() {
     return Stream.of(
+        Named.of("Correction", Correction::decode),
+        Named.of("Correspondent", Correspondent::decode),
+        Named.of("Reversal", Reversal::decode),
+        Named.of("SignedPresentation", SignedPresentation::decode),
         Named.of("Credit", Credit::decode),
         Named.of("CreditTerms", CreditTerms::decode),
         Named.of("Loan", Loan::decode),
