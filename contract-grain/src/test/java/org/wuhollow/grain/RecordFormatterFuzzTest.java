@@ -9,13 +9,32 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key's guards can write any value, and an exception would end every member's event stream. */
 class RecordFormatterFuzzTest {
-  private static final List<String> SEGMENTS = List.of("1", "1", "1", "2", "2", "USD", "XXX", "corn", "", "-1", "99999999999999999999");
+  private static final List<String> SEGMENTS =
+      List.of("1", "1", "1", "2", "2", "USD", "XXX", "corn", "", "-1", "99999999999999999999");
 
   private final Random random = new Random(1);
   private final GrainRecordFormatter formatter = new GrainRecordFormatter();
 
   @ParameterizedTest
-  @ValueSource(strings = {"account", "adjustment", "balance", "correction", "correspondent", "credit", "credit-terms", "loan", "loan-terms", "lot", "memo", "presentation", "receipt", "reversal", "shipment", "site"})
+  @ValueSource(
+      strings = {
+        "account",
+        "adjustment",
+        "balance",
+        "correction",
+        "correspondent",
+        "credit",
+        "credit-terms",
+        "loan",
+        "loan-terms",
+        "lot",
+        "memo",
+        "presentation",
+        "receipt",
+        "reversal",
+        "shipment",
+        "site"
+      })
   void randomRecordIsFormattedOrSkipped(String keyType) {
     int formattedCount = 0;
     for (int i = 0; i < 20_000; i++) {
@@ -23,7 +42,8 @@ class RecordFormatterFuzzTest {
       long amount = random.nextBoolean() ? Long.MIN_VALUE : random.nextLong();
       var _ = formatter.formatDelta(key, amount, Integer::toString);
       var _ = formatter.describeBoundsViolation(key, amount, Integer::toString);
-      formattedCount += formatter.formatValue(key, drawValue(), Integer::toString).isPresent() ? 1 : 0;
+      formattedCount +=
+          formatter.formatValue(key, drawValue(), Integer::toString).isPresent() ? 1 : 0;
     }
     assertThat(formattedCount).isPositive();
   }

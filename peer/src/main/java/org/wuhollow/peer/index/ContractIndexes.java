@@ -2,7 +2,9 @@ package org.wuhollow.peer.index;
 
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -11,9 +13,15 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UpdateRules;
+import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
 
 /**
  * Searches the indexes of one contract, on one thread. Both searches throw {@link
@@ -32,12 +40,14 @@ public final class ContractIndexes {
   }
 
   private final IndexEnvironment environment;
+  private final int contractId;
   private final Indexer indexer;
   private final LazyIndex terms;
   private final LazyIndex totals;
 
   public ContractIndexes(IndexEnvironment environment, int contractId, Indexer indexer) {
     this.environment = environment;
+    this.contractId = contractId;
     this.indexer = indexer;
     terms =
         new LazyIndex(
@@ -48,7 +58,42 @@ public final class ContractIndexes {
   }
 
   public boolean hasTerm(String key, byte[] value, String term) {
-    return TermBuffer.listTerms(indexer, key, value).contains(term);
+    return listTerms(key, value).contains(term);
+  }
+
+  public List<String> listTerms(String key, byte[] value) {
+    return TermBuffer.listTerms(indexer, key, value);
+  }
+
+  /** Returns the prefixes of the keys that have terms, in ascending order. */
+  public List<String> listTermKeyPrefixes() {
+    return indexer.getTermKeyPrefixes().stream().sorted().toList();
+  }
+
+  /** Returns whether the contract has not been upgraded above {@code height}. */
+  public boolean hasCurrentContractVersion(long height) {
+    LedgerView ledger = environment.ledger();
+    if (height >= ledger.getHeight()) {
+      return true;
+    }
+    long number =
+        BlockSource.decodeHeader(environment.blocks().readBlock(height + 1)).configurationNumber();
+    NetworkConfiguration current = ledger.getConfiguration();
+    Configuration earlier =
+        number == 0 ? current.getGenesis().getConfiguration() : readConfiguration(number);
+    int version = Objects.requireNonNull(current.findContract(contractId)).getVersion();
+    return earlier.getContractsList().stream()
+        .anyMatch(contract -> contract.getId() == contractId && contract.getVersion() == version);
+  }
+
+  private Configuration readConfiguration(long number) {
+    ByteString update = environment.ledger().getConfigurationUpdates(number - 1, 1).getFirst();
+    try {
+      return UpdateRules.parseUpdate(SignedConfigurationUpdate.parseFrom(update).getUpdate())
+          .getConfiguration();
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("cannot read configuration " + number, e);
+    }
   }
 
   /**

@@ -69,7 +69,21 @@ final class PageSource implements ReportSource {
     var start =
         new ContractIndexes.Candidate(
             cursor.term().isEmpty() ? termPrefix : cursor.term(), cursor.key());
-    searchTerms(termPrefix, termFilter, start, collector);
+    boolean isScanCursor = cursor.term().isEmpty() && !cursor.key().isEmpty();
+    if (!isScanCursor && searchTerms(termPrefix, termFilter, start, collector)) {
+      return collector.entries;
+    }
+    // An invariant that is computed now need not hold for another version of the contract.
+    if (!cursor.term().isEmpty()
+        || !requireIndexes().hasCurrentContractVersion(state.getHeight())) {
+      throw rejectUnindexedHeight();
+    }
+    Predicate<StateEntry> hasTerm =
+        entry ->
+            requireIndexes().listTerms(entry.key(), entry.value()).stream()
+                .anyMatch(term -> term.startsWith(termPrefix) && termFilter.test(term));
+    scanKeys(
+        requireIndexes().listTermKeyPrefixes(), key -> findEntry(key).filter(hasTerm), collector);
     return collector.entries;
   }
 
@@ -82,45 +96,63 @@ final class PageSource implements ReportSource {
   @Override
   public void forEachEntry(
       String termPrefix, Predicate<String> termFilter, Consumer<StateEntry> visitor) {
-    searchTerms(
-        termPrefix,
-        termFilter,
-        new ContractIndexes.Candidate(termPrefix, ByteString.EMPTY),
-        new ContractIndexes.Visitor() {
-          @Override
-          public boolean visitTerm(String term) {
-            return true;
-          }
+    boolean isIndexed =
+        searchTerms(
+            termPrefix,
+            termFilter,
+            new ContractIndexes.Candidate(termPrefix, ByteString.EMPTY),
+            new ContractIndexes.Visitor() {
+              @Override
+              public boolean visitTerm(String term) {
+                return true;
+              }
 
-          @Override
-          public boolean visitCandidate(ContractIndexes.Candidate candidate) {
-            findEntryWithTerm(candidate).ifPresent(visitor);
-            return true;
-          }
-        });
+              @Override
+              public boolean visitCandidate(ContractIndexes.Candidate candidate) {
+                findEntryWithTerm(candidate).ifPresent(visitor);
+                return true;
+              }
+            });
+    if (!isIndexed) {
+      throw rejectUnindexedHeight();
+    }
   }
 
   @Override
   public List<StateEntry> scanEntries(
       String keyPrefix, Predicate<String> keyFilter, Predicate<StateEntry> entryFilter) {
     var collector = new EntryCollector(entryFilter);
-    ByteString prefix = ByteString.copyFromUtf8(keyPrefix);
-    List<ByteString> keys =
-        state.listCurrentKeys(
-            prefix, cursor.key().startsWith(prefix) ? cursor.key() : prefix, SCAN_ROW_COUNT);
-    while (!keys.isEmpty()) {
-      for (ByteString key : keys) {
-        if (!collector.visitPosition(
-            "",
-            key,
-            () -> Optional.of(key.toStringUtf8()).filter(keyFilter).flatMap(this::findEntry))) {
-          return collector.entries;
-        }
-      }
-      keys =
-          state.listCurrentKeys(prefix, StateKeys.createSuccessor(keys.getLast()), SCAN_ROW_COUNT);
-    }
+    scanKeys(
+        List.of(keyPrefix),
+        key -> Optional.of(key).filter(keyFilter).flatMap(this::findEntry),
+        collector);
     return collector.entries;
+  }
+
+  /** Visits the keys from the cursor to the end of the page. {@code keyPrefixes} is ascending. */
+  private void scanKeys(
+      List<String> keyPrefixes,
+      Function<String, Optional<StateEntry>> entryReader,
+      EntryCollector collector) {
+    for (String keyPrefix : keyPrefixes) {
+      ByteString prefix = ByteString.copyFromUtf8(keyPrefix);
+      boolean isCursorAbove = StateKeys.compare(cursor.key(), prefix) > 0;
+      if (isCursorAbove && !cursor.key().startsWith(prefix)) {
+        continue;
+      }
+      List<ByteString> keys =
+          state.listCurrentKeys(prefix, isCursorAbove ? cursor.key() : prefix, SCAN_ROW_COUNT);
+      while (!keys.isEmpty()) {
+        for (ByteString key : keys) {
+          if (!collector.visitPosition("", key, () -> entryReader.apply(key.toStringUtf8()))) {
+            return;
+          }
+        }
+        keys =
+            state.listCurrentKeys(
+                prefix, StateKeys.createSuccessor(keys.getLast()), SCAN_ROW_COUNT);
+      }
+    }
   }
 
   @Override
@@ -152,18 +184,23 @@ final class PageSource implements ReportSource {
         .filter(entry -> requireIndexes().hasTerm(entry.key(), entry.value(), candidate.term()));
   }
 
-  private void searchTerms(
+  /** Returns false if the index starts above the height. */
+  private boolean searchTerms(
       String termPrefix,
       Predicate<String> termFilter,
       ContractIndexes.Candidate start,
       ContractIndexes.Visitor visitor) {
     if (requireIndexes().searchTerms(state.getHeight(), termPrefix, termFilter, start, visitor)) {
-      return;
+      return true;
     }
     if (state.isCurrent()) {
       throw new IndexNotReadyException("building the index: it is ahead of the state");
     }
-    throw new ContractRejection(
+    return false;
+  }
+
+  private ContractRejection rejectUnindexedHeight() {
+    return new ContractRejection(
         "the peer's index starts above height "
             + state.getHeight()
             + "; start again without a cursor and a height");
