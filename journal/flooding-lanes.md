@@ -85,3 +85,16 @@ and then meet only the limit on lag.
 - `flood_messages` also asks for old blocks, which each orderer serves at 32 MiB/s.
 - The limit on lag starts at 4,000 tx/s for a lane. In simulated time, a step from idle to 12,000 on one
   lane had 78 of 1,200 bundles refused in the first 2 s, which the SDK would send elsewhere.
+
+## One allocator
+
+The two throttles became one formula: a headroom plus a multiple of the useful cost, capped by a max-min share
+while the peers lag. The ramp from 4,000 tx/s is gone, so a step from idle to 19,000 tx/s on one lane defers nothing
+in `LaneAllocatorLagTest`. The cost is that a flood runs at 60,000 units a second until the first reports.
+
+Bundles now cost 8 units, for their signatures. That raised the floor of twice the third-busiest lane above the
+peers' capacity in the test (a lag of 9 s), so the factor is 1.5. It also made large wasted bundles relatively cheaper:
+a flooding client got 30,253 tx/s against the test's limit of 30,000, and the useful cost's factor went from 3 to 2.75.
+
+For the quota on ledger bytes, attribution by the bundle's content was rejected, since anybody can name another
+member there. Orderers exchange what they admit instead. A member's own faulty orderer escapes that quota.

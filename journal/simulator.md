@@ -64,3 +64,29 @@ Each ran on seeds 0 to 299, with `consensus-tests/planted-bugs/check`.
 A seventh was **not** caught in 1,000 seeds: a checkpoint that omits the undecided entries. It does harm
 only if every holder of an entry deletes its segment and crashes before the decision.
 `ScriptedPeerTest.undecidedEntriesSurviveACheckpoint` was written for it instead.
+
+## An adversary that forges
+
+Twins sign only what the code would sign, so the simulator found none of twelve mutations of the signature checks.
+It now has an adversary with one strategy a run, since an invalid message gets its sender ignored for 5 s, and the
+invariant `AuthenticEvidence`. Seeds 0 to 9,999 passed, 11 of them after vouching.
+
+| Mutation | Violating seeds of 300 |
+|---|---|
+| A new view's base is not verified | 2 |
+| The second vote of a proof is not verified | 8 |
+| A view change's signature omits the view | 3 |
+| A vote's signature omits the epoch | 11 |
+| Votes are not verified | 16 |
+| The time is not checked | 8 |
+| A vote without the batch | 1 |
+| A checkpoint omits the lock | **0**; a scripted test covers it |
+| An old disk vouches for itself | **0**; 2 of 4,000 |
+| A replica resumes its view without waiting | **0**; 1 of 4,000 |
+
+`batch-acknowledged-before-fsync` no longer harms `bft`, whose voters sync each batch, and became a unit test.
+
+PIT on `consensus-bft` with that module's tests left 234 of 960 mutations. Those that touch safety included
+unverified view changes, votes for different entries in one certificate, an unwritten view, a missing fsync at a
+checkpoint, and a misaligned decision log after a skip. Each has a scripted test now. The rest change timeouts,
+retransmission, pruning of memory or status, or are equivalent.

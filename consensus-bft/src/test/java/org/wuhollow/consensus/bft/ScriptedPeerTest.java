@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.consensus.bft.message.Certificate;
 import org.wuhollow.consensus.bft.message.Entry;
 import org.wuhollow.consensus.bft.message.EntryId;
@@ -36,6 +37,7 @@ import org.wuhollow.consensus.bft.message.SignaturePayloads;
 import org.wuhollow.consensus.bft.message.SignedVote;
 import org.wuhollow.consensus.bft.message.Statement;
 import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.orderer.consensus.DecisionPosition;
 import org.wuhollow.orderer.consensus.DecisionProgress;
 import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.testsupport.InMemoryFileSystem;
@@ -490,5 +492,43 @@ class ScriptedPeerTest extends ScriptedPeers {
   void rankAndFaultBudgetAreExact() {
     assertThat(PREPARE_A.getRank().isAbove(COMMIT_A.getRank())).isFalse();
     assertThat(new Membership(List.of(1, 2, 3, 4, 5, 6), 4, 1).getMaxFaultyCount()).isEqualTo(1);
+  }
+
+  @Test
+  void lockIsDurableAlsoWhenItsFsyncWritesACheckpoint() {
+    for (int sequence = 1; sequence <= 40; sequence++) {
+      Statement prepare =
+          new Statement(Phase.PREPARE, 1, new EntryId(sequence, ENTRY_A.id().hash()));
+      deliver(1, new Certified(certify(prepare)));
+      replica = cluster.start(7, cluster.crash(7), false);
+      deliver(1, new RejoinRequest(9, 0));
+      assertThat(listSent(RejoinResponse.class).getLast().lock().statement()).isEqualTo(prepare);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void decisionsAfterASkipAreReplayedWithoutGap(boolean isSkippedAtStart) {
+    EntryId skippedId = new EntryId(2, ENTRY_A.id().hash());
+    DecisionPosition position = new DecisionPosition(2, skippedId.hash().toByteString());
+    cluster.lastApplied = position;
+    if (isSkippedAtStart) {
+      cluster.crash(7);
+      openFirstView();
+    }
+    replica.consensus.skipTo(position);
+    replica.consensus.onBlocksDurable(position);
+    EntryId tipId = skippedId;
+    for (int i = 0; i < 6; i++) {
+      Entry entry = createEntry(tipId, i + "x".repeat(3_000));
+      tipId = entry.id();
+      propose(entry);
+      deliver(1, new Certified(certify(new Statement(Phase.COMMIT, 1, tipId))));
+    }
+    for (long view = 2; view < 40; view++) {
+      deliver(1, new Certified(certify(Statement.createWish(view))));
+    }
+    replica = cluster.start(7, cluster.crash(7), false);
+    assertThat(replica.decidedValues).hasSize(6);
   }
 }

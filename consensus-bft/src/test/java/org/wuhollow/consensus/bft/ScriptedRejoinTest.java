@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.consensus.bft.message.Certificate;
+import org.wuhollow.consensus.bft.message.Entry;
 import org.wuhollow.consensus.bft.message.EntryId;
 import org.wuhollow.consensus.bft.message.Message;
 import org.wuhollow.consensus.bft.message.Message.Certified;
@@ -77,10 +78,21 @@ class ScriptedRejoinTest extends ScriptedPeers {
 
   @Test
   void fencesAViewThatMayHaveEnded() {
-    decideEntries(answerQuery(4), WINDOW_SIZE);
+    EntryId tipId = decideEntries(answerQuery(4), WINDOW_SIZE);
     cluster.events.runFor(500);
     assertThat(listOwnVotes()).containsExactly(Statement.createWish(2));
     assertThat(listSent(RejoinRequest.class).getLast().minView()).isEqualTo(3);
+
+    long nonce = listSent(RejoinRequest.class).getLast().nonce();
+    Entry undecided = createEntry(tipId, "undecided");
+    Certificate lock = certify(new Statement(Phase.PREPARE, 1, undecided.id()));
+    for (int id = 1; id <= 5; id++) {
+      answer(id, nonce, certify(Statement.createWish(3)), lock);
+    }
+    assertThat(askReplica().rejoinStatus()).isEqualTo(RejoinStatus.REJOINING);
+    deliver(3, new Heartbeat(3, lock.getRank(), true, 0, 0));
+    answerFetch(List.of(undecided));
+    assertThat(askReplica().isViewUncontested()).isTrue();
   }
 
   @Test
@@ -99,7 +111,9 @@ class ScriptedRejoinTest extends ScriptedPeers {
     cluster.crash(7);
     cluster.sentMessages.clear();
     openFirstView();
-    decideEntries(EntryId.ORIGIN, 1);
+    propose(ENTRY_A);
+    markers.clear();
+    deliver(1, new Certified(certify(PREPARE_A)));
     assertThat(markers).endsWith(VoteMarkers.create(TestReplica.EPOCH, 1, 1, 1));
     vote(Statement.createWish(2), 1, 2, 3, 4, 5);
     deliver(1, new RejoinRequest(9, 0));

@@ -12,6 +12,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.wuhollow.consensus.bft.message.Message;
 import org.wuhollow.consensus.bft.message.MessageCodec;
+import org.wuhollow.orderer.consensus.DecisionPosition;
 import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.testsupport.EventQueue;
 import org.wuhollow.testsupport.InMemoryFileSystem;
@@ -28,6 +29,7 @@ final class TestCluster {
   final SplittableRandom random = new SplittableRandom(1);
   final List<Integer> ordererIds;
   final int quorumSize;
+  DecisionPosition lastApplied = DecisionPosition.START;
   DiskAttestor attestor = DiskAttestor.NONE;
   final List<Envelope> sentMessages = new ArrayList<>();
 

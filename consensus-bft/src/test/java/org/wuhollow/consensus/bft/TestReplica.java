@@ -57,7 +57,7 @@ final class TestReplica implements ConsensusApplication, Scheduler, MessageSigne
             this,
             (recipientId, message) -> cluster.send(id, recipientId, message),
             cluster.random.split(),
-            DecisionPosition.START,
+            cluster.lastApplied,
             isContinuation);
     consensus = new BftConsensusFactory(new BftSettings(16, 8, 4, 16, 2048)).create(context, this);
   }
