@@ -145,7 +145,7 @@ class ProposalTest {
   }
 
   @Test
-  void fetchedBatchOfAnAbandonedProposalIsDiscarded() {
+  void fetchedBatchOfAnAbandonedProposalIsDiscardedOnceItsSequenceIsDecided() {
     cluster.orderBlocks(1, 1, 0);
     cluster.filter =
         (senderId, recipientId, message) ->
@@ -164,16 +164,16 @@ class ProposalTest {
             .build()
             .toByteString();
 
-    assertThat(
-            cluster
-                .agreement
-                .instances
-                .get(4)
-                .application
-                .checkProposal(other, List.of(abandoned.toByteString())))
-        .isEqualTo(ACCEPTED);
-    assertThat(cluster.checkProposal(4, abandoned.toByteString())).isEqualTo(ACCEPTED);
     assertThat(cluster.checkProposal(4, other)).isEqualTo(ACCEPTED);
+    assertThat(cluster.checkProposal(4, abandoned.toByteString())).isEqualTo(ACCEPTED);
+
+    cluster.agreement.getLog(0).add(other);
+    cluster.submit(2, 1, 0);
+    cluster.events.runFor(200);
+    assertThat(
+            cluster.checkProposal(
+                4, cluster.agreement.instances.get(4).application.createValue(List.of())))
+        .isEqualTo(ACCEPTED);
     assertThat(cluster.checkProposal(4, abandoned.toByteString())).isEqualTo(DEFERRED);
   }
 

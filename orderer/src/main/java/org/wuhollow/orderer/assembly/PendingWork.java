@@ -269,6 +269,10 @@ public final class PendingWork {
         || (item != null && item.getCertificate().getBatch().equals(batch));
   }
 
+  long getDecidedSequence() {
+    return assembler.getTip().metadata().decisionSequence();
+  }
+
   int getLeaderId() {
     return leaderId;
   }

@@ -2,7 +2,7 @@ package org.wuhollow.orderer.assembly;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,8 +36,11 @@ public final class ProposalChecker {
   private final PayloadFetcher fetcher;
   private final LaneAllocator allocator;
 
-  /** No budget bounds these, so they are discarded with their proposal. */
-  private final Set<BatchDescriptor> fetchedEarlyBatches = new LinkedHashSet<>();
+  /**
+   * No budget bounds these, so they are discarded with their proposal, once the mapped sequence
+   * number of this orderer's last vote for them is decided.
+   */
+  private final Map<BatchDescriptor, Long> fetchedEarlyBatches = new LinkedHashMap<>();
 
   /** A deferred value is checked repeatedly, but its signatures only once. */
   private ByteString lastVerifiedValue = ByteString.EMPTY;
@@ -90,6 +93,10 @@ public final class ProposalChecker {
       return ProposalVerdict.DEFERRED;
     }
     for (BatchDescriptor batch : earlyBatches) {
+      fetchedEarlyBatches.computeIfPresent(
+          batch,
+          (_, sequence) ->
+              Math.max(sequence, pendingWork.getDecidedSequence() + undecidedValues.size() + 1));
       allocator.chargeEarlyBatch(
           LaneBatch.of(
               batch, Objects.requireNonNull(payloads.findPayload(batch)), /* isEarly= */ true),
@@ -121,7 +128,6 @@ public final class ProposalChecker {
                     > EarlyBatches.MAX_LANE_BYTES);
   }
 
-  /** A vote of this orderer can now decide only these values. */
   private void discardAbandonedBatches(OrderingValue value, List<ByteString> undecidedValues) {
     if (fetchedEarlyBatches.isEmpty()) {
       return;
@@ -132,13 +138,21 @@ public final class ProposalChecker {
             .flatMap(each -> each.getCertificatesList().stream())
             .map(BatchCertificate::getBatch)
             .collect(Collectors.toSet());
-    for (BatchDescriptor batch : fetchedEarlyBatches) {
-      if (!proposed.contains(batch) && !pendingWork.isPendingOrDecided(batch)) {
+    List<BatchDescriptor> abandoned =
+        fetchedEarlyBatches.entrySet().stream()
+            .filter(
+                entry ->
+                    !proposed.contains(entry.getKey())
+                        && entry.getValue() <= pendingWork.getDecidedSequence())
+            .map(Map.Entry::getKey)
+            .toList();
+    for (BatchDescriptor batch : abandoned) {
+      fetchedEarlyBatches.remove(batch);
+      if (!pendingWork.isPendingOrDecided(batch)) {
         payloads.discardBatch(batch);
         fetcher.cancelUndecidedFetch(batch);
       }
     }
-    fetchedEarlyBatches.retainAll(proposed);
   }
 
   private ProposalVerdict refuseProposal() {
@@ -198,7 +212,7 @@ public final class ProposalChecker {
         isComplete = false;
         fetcher.fetchUndecidedPayload(certificate, pendingWork.getLeaderId());
         if (certificates.isEarlyBatch(certificate)) {
-          fetchedEarlyBatches.add(batch);
+          fetchedEarlyBatches.putIfAbsent(batch, 0L);
         }
       } else {
         if (!certificates.isEarlyBatch(certificate)) {
