@@ -19,7 +19,9 @@ import org.wuhollow.peer.state.StateKey;
  * of {@link KeyClaims}.
  */
 final class KeyQueue {
-  /** Equal for all attempts of one operation. */
+  private static final int MAX_READERS_PER_DRAIN = 6;
+
+/** Equal for all attempts of one operation. */
   record OperationId(int organizationId, int hash) {}
 
   /** What an operation gets when its turn comes. */
@@ -62,6 +64,11 @@ final class KeyQueue {
     Requester requester;
     Hash transactionId;
     long expiryNanos;
+
+/** From then on, an exact read directly follows the one before it. */
+long overdueNanos;
+
+
     @Nullable Claim turn;
 
     Waiter(
@@ -88,6 +95,7 @@ final class KeyQueue {
   private @Nullable WaitLists waitLists;
 
   private boolean isSharedPhaseNext;
+ private int consecutiveReaderCount;
   private boolean hasSeenDelta;
   private long decidedHeight;
 
@@ -131,8 +139,8 @@ final class KeyQueue {
     if (isExclusive) {
       exclusiveClaim = claim;
       isSharedPhaseNext = true;
-      return;
-    }
+ return; }
+ consecutiveReaderCount = 0;
     hasSeenDelta = true;
     claim.next = newestDelta;
     if (newestDelta != null) {
@@ -214,7 +222,7 @@ final class KeyQueue {
     if (hasSeenDelta ? excludesDeltas(nowNanos) : hasLiveClaim(nowNanos)) {
       return List.of();
     }
-    boolean isSharedPhase = isSharedPhaseNext || !hasExclusiveWaiters();
+    boolean isSharedPhase = !hasExclusiveWaiters() || (isSharedPhaseNext && !mayShareDrain(nowNanos));
     isSharedPhaseNext = false;
     if (isSharedPhase && !lists.shared().isEmpty()) {
       List<Waiter> turns = List.copyOf(lists.shared());
@@ -229,7 +237,14 @@ final class KeyQueue {
     if (!organization.getValue().isEmpty()) {
       lists.exclusive().putLast(organization.getKey(), organization.getValue());
     }
-    return List.of(first);
+    consecutiveReaderCount++;
+return List.of(first);
+  }
+
+  /** With a drain of the deltas for each reader, a backlog of readers would hardly shrink. */
+  private boolean mayShareDrain(long nowNanos) {
+    Waiter next = getWaitLists().exclusive().firstEntry().getValue().getFirst();
+    return consecutiveReaderCount < MAX_READERS_PER_DRAIN && nowNanos - next.overdueNanos > 0;
   }
 
   private boolean excludesDeltas(long nowNanos) {

@@ -143,6 +143,23 @@ class KeyClaimsTest {
   }
 
   @Test
+  void upToSixOverdueReadersShareOneDrain() {
+    tryClaim(100, "deltaA", DELTA);
+    for (int id = 1; id <= 7; id++) {
+      tryClaim(id, "count" + id, UPDATE);
+    }
+    tryClaim(101, "deltaB", DELTA);
+    advanceTime(700);
+    commitTransaction(100);
+    for (int id = 1; id <= 6; id++) {
+      assertTurns(id);
+      assertThat(tryClaim(10 + id, "count" + id, UPDATE)).isTrue();
+      commitTransaction(10 + id);
+    }
+    assertTurns(101);
+  }
+
+  @Test
   void releasesDeltasOnceTheExactReadIsHalfwayToItsCommit() {
     tryClaim(1, "count", UPDATE);
     assertThat(tryClaim(2, "delta", DELTA)).isFalse();
