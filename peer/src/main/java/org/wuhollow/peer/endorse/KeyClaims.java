@@ -245,8 +245,12 @@ public final class KeyClaims {
       }
       Waiter replaced = waiter;
       waiter = new Waiter(key, operation, mode, attempt.requester(), attempt.transactionId());
-      waiter.overdueNanos = nowNanos + (operation.organizationId() == organizationId ? 2 * meanCommitNanos : MAX_TIMEOUT_NANOS);
-key.addWaiter(waiter);
+      waiter.overdueNanos =
+          nowNanos
+              + (operation.organizationId() == organizationId
+                  ? 2 * meanCommitNanos
+                  : MAX_TIMEOUT_NANOS);
+      key.addWaiter(waiter);
       member.waiterCount++;
       removeWaiter(replaced);
     }

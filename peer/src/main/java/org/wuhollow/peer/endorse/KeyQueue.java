@@ -21,7 +21,7 @@ import org.wuhollow.peer.state.StateKey;
 final class KeyQueue {
   private static final int MAX_READERS_PER_DRAIN = 6;
 
-/** Equal for all attempts of one operation. */
+  /** Equal for all attempts of one operation. */
   record OperationId(int organizationId, int hash) {}
 
   /** What an operation gets when its turn comes. */
@@ -65,9 +65,8 @@ final class KeyQueue {
     Hash transactionId;
     long expiryNanos;
 
-/** From then on, an exact read directly follows the one before it. */
-long overdueNanos;
-
+    /** From then on, an exact read directly follows the one before it. */
+    long overdueNanos;
 
     @Nullable Claim turn;
 
@@ -95,7 +94,7 @@ long overdueNanos;
   private @Nullable WaitLists waitLists;
 
   private boolean isSharedPhaseNext;
- private int consecutiveReaderCount;
+  private int consecutiveReaderCount;
   private boolean hasSeenDelta;
   private long decidedHeight;
 
@@ -139,8 +138,9 @@ long overdueNanos;
     if (isExclusive) {
       exclusiveClaim = claim;
       isSharedPhaseNext = true;
- return; }
- consecutiveReaderCount = 0;
+      return;
+    }
+    consecutiveReaderCount = 0;
     hasSeenDelta = true;
     claim.next = newestDelta;
     if (newestDelta != null) {
@@ -222,7 +222,8 @@ long overdueNanos;
     if (hasSeenDelta ? excludesDeltas(nowNanos) : hasLiveClaim(nowNanos)) {
       return List.of();
     }
-    boolean isSharedPhase = !hasExclusiveWaiters() || (isSharedPhaseNext && !mayShareDrain(nowNanos));
+    boolean isSharedPhase =
+        !hasExclusiveWaiters() || (isSharedPhaseNext && !mayShareDrain(nowNanos));
     isSharedPhaseNext = false;
     if (isSharedPhase && !lists.shared().isEmpty()) {
       List<Waiter> turns = List.copyOf(lists.shared());
@@ -238,7 +239,7 @@ long overdueNanos;
       lists.exclusive().putLast(organization.getKey(), organization.getValue());
     }
     consecutiveReaderCount++;
-return List.of(first);
+    return List.of(first);
   }
 
   /** With a drain of the deltas for each reader, a backlog of readers would hardly shrink. */
