@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.wuhollow</groupId>
     <artifactId>wuhollow-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>wuhollow-cli</artifactId>
   <description>The wuhollow command</description>
@@ -47,8 +47,12 @@
       <artifactId>wuhollow-gateway</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-csv</artifactId>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-governance</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-csv</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

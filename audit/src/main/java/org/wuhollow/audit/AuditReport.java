@@ -3,6 +3,7 @@ package org.wuhollow.audit;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.StringJoiner;
+import org.wuhollow.audit.check.Finding;
 
 /**
  * The outcome of an audit.

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.format.SignatureVerifier;

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.format.SignatureVerifier;

@@ -12,6 +12,8 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.check.AuditObserver;
+import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.FieldWriter;
 import org.wuhollow.audit.format.Header;

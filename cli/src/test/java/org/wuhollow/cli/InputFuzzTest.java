@@ -14,14 +14,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.bench.workload.WorkloadParser;
 import org.wuhollow.cli.cluster.HostsFile;
-import org.wuhollow.cli.csv.CsvTable;
-import org.wuhollow.cli.csv.ImportKind;
-import org.wuhollow.cli.csv.ReadOptions;
-import org.wuhollow.cli.governance.MemberBundle;
-import org.wuhollow.cli.governance.ProposalFile;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UnsupportedVersionException;
+import org.wuhollow.csv.CsvTable;
+import org.wuhollow.csv.ImportKind;
+import org.wuhollow.csv.ReadOptions;
+import org.wuhollow.governance.MemberBundle;
+import org.wuhollow.governance.ProposalFile;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.protocol.Configuration;
@@ -39,9 +39,9 @@ final class InputFuzzTest {
   void refusesMutatedCsv() throws IOException {
     var options = new ReadOptions(ImportKind.TICKETS, UTF_8, null, Map.of(), List.of(), Map.of());
 
-    try (var input = getClass().getResourceAsStream("/csv/tickets.csv")) {
-      fuzzText(new String(input.readAllBytes(), UTF_8), file -> CsvTable.read(file, options));
-    }
+    fuzzText(
+        Files.readString(Path.of("../csv/src/test/resources/csv/tickets.csv")),
+        file -> CsvTable.read(file, options));
   }
 
   @Test

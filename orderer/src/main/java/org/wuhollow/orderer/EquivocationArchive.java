@@ -16,13 +16,13 @@ import org.wuhollow.storage.DamagedFileException;
  * Keeps the first proof against each orderer, because the plugin's files end with their epoch. One
  * thread adds proofs; any thread reads them.
  */
-final class EquivocationArchive {
+public final class EquivocationArchive {
   static final String FILE_NAME = "equivocations";
 
   private static final Logger LOG = LoggerFactory.getLogger(EquivocationArchive.class);
 
   /** The proof's signatures cover {@code epoch}. */
-  record Entry(long epoch, EquivocationProof proof) {
+  public record Entry(long epoch, EquivocationProof proof) {
     static Entry decode(ByteReader reader) {
       return new Entry(
           reader.readUvarint(),

@@ -154,7 +154,7 @@ public final class Orderer implements AutoCloseable {
   }
 
   /** May be called from any thread. */
-  List<EquivocationArchive.Entry> getEquivocations() {
+  public List<EquivocationArchive.Entry> getEquivocations() {
     return equivocations.getEntries();
   }
 

@@ -3,3 +3,5 @@
  * OrdererNode} runs that core on real threads, files and gRPC.
  */
 package org.wuhollow.orderer;
+
+import org.wuhollow.orderer.node.OrdererNode;

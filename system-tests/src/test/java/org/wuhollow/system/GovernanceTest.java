@@ -10,8 +10,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.wuhollow.cli.governance.Endpoint;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.governance.Endpoint;
 import org.wuhollow.node.ClusterDirectory;
 
 /**

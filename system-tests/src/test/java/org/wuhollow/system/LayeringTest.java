@@ -1,6 +1,9 @@
 package org.wuhollow.system;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -30,6 +33,8 @@ class LayeringTest {
     "peer, protocol core storage transport node contract",
     "client, protocol core transport",
     "gateway, protocol core transport client contract",
+    "governance, protocol core storage transport node contract peer.contract client",
+    "csv, protocol core client contract grain",
     "audit, protocol",
     "bench, protocol core storage transport node client contract grain"
   })
@@ -44,6 +49,42 @@ class LayeringTest {
         .should()
         .dependOnClassesThat()
         .haveNameMatching(forbiddenPackages)
+        .check(CLASSES);
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices()
+        .matching("org.wuhollow.(**)")
+        .should()
+        .beFreeOfCycles()
+        // The static factories of the SDK's public types create internal ones.
+        .ignoreDependency(
+            "org.wuhollow.client.LedgerClient", "org.wuhollow.client.internal.grpc.ClientFactory")
+        .ignoreDependency(
+            "org.wuhollow.client.Operation", "org.wuhollow.client.internal.GeneratedReference")
+        // Installed contract JARs are linked against these package names.
+        .ignoreDependency(
+            name("org.wuhollow.contract.Contract"),
+            resideInAPackage("org.wuhollow.contract.report"))
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTestToolsUseTestTools() {
+    String[] testTools = {
+      "org.wuhollow.chaos..",
+      "org.wuhollow.simulation..",
+      "org.wuhollow.testsupport..",
+      "org.wuhollow.microbenchmarks.."
+    };
+
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(testTools)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(testTools)
         .check(CLASSES);
   }
 

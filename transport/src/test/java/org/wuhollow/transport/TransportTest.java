@@ -299,7 +299,7 @@ class TransportTest {
     startServer(issueNode(north, "orderer1"));
 
     assertThatThrownBy(() -> startServer(issueNode(north, "orderer1")))
-        .hasMessageContaining("cannot listen on 127.0.0.1:" + port);
+        .hasMessageContaining("cannot listen on localhost:" + port);
   }
 
   @Test

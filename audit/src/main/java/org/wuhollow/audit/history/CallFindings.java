@@ -3,7 +3,7 @@ package org.wuhollow.audit.history;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.audit.Findings;
+import org.wuhollow.audit.check.Findings;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.FunctionDefinition;
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.audit.CheckQueue;
+import org.wuhollow.audit.check.CheckQueue;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.grain.QueryAnswers;
 

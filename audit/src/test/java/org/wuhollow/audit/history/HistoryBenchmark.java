@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import org.wuhollow.audit.Findings;
+import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Proposal;
 import org.wuhollow.protocol.Configuration;

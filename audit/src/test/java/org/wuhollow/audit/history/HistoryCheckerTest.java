@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.wuhollow.audit.Findings;
+import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.Authorization;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Proposal;

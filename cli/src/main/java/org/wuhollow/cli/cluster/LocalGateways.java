@@ -23,8 +23,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.wuhollow.bench.load.Gateways;
-import org.wuhollow.cli.governance.Endpoint;
 import org.wuhollow.gateway.access.TokenStore;
+import org.wuhollow.governance.Endpoint;
 
 /** Gateway processes of one organization on loopback. Closing kills them and revokes the tokens. */
 public final class LocalGateways implements Gateways, AutoCloseable {

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.wuhollow.cli.cluster.LocalCluster;
-import org.wuhollow.cli.governance.ReleaseUpgrade;
+import org.wuhollow.governance.ReleaseUpgrade;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.cli.csv.ControlTotal;
+import org.wuhollow.csv.ControlTotal;
 import picocli.CommandLine.Option;
 
 /** The totals that the user expects of an import file. */

@@ -7,9 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.cli.csv.DecimalSeparator;
-import org.wuhollow.cli.csv.ImportKind;
-import org.wuhollow.cli.csv.ReadOptions;
+import org.wuhollow.csv.DecimalSeparator;
+import org.wuhollow.csv.ImportKind;
+import org.wuhollow.csv.ReadOptions;
 import picocli.CommandLine.Option;
 
 /** The options that describe the notation and columns of an import file. */

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.cli.LoggingConfigurator;
+import org.wuhollow.cli.logging.LoggingConfigurator;
 import org.wuhollow.gateway.Gateway;
 import org.wuhollow.gateway.GatewaySettings;
 import org.wuhollow.gateway.TlsFiles;

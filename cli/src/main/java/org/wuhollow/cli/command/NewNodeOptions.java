@@ -5,8 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.wuhollow.cli.governance.Endpoint;
-import org.wuhollow.cli.governance.NodeRequest;
+import org.wuhollow.governance.Endpoint;
+import org.wuhollow.governance.NodeRequest;
 import org.wuhollow.node.NodeRole;
 import picocli.CommandLine.Option;
 

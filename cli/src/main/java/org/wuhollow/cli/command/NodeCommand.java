@@ -9,7 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
-import org.wuhollow.cli.LoggingConfigurator;
+import org.wuhollow.cli.logging.LoggingConfigurator;
 import org.wuhollow.cli.warmup.WarmUp;
 import org.wuhollow.core.crypto.Ed25519Provider;
 import org.wuhollow.node.FailureText;

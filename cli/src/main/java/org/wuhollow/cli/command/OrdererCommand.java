@@ -3,7 +3,7 @@ package org.wuhollow.cli.command;
 import java.io.IOException;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeRole;
-import org.wuhollow.orderer.OrdererNode;
+import org.wuhollow.orderer.node.OrdererNode;
 import picocli.CommandLine.Command;
 
 @Command(name = "orderer", description = "Runs one orderer in the foreground.")

@@ -3,10 +3,10 @@ package org.wuhollow.cli.command;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.wuhollow.cli.governance.ConfigurationDraft;
-import org.wuhollow.cli.governance.Member;
-import org.wuhollow.cli.governance.ProposalFile;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.governance.ConfigurationDraft;
+import org.wuhollow.governance.Member;
+import org.wuhollow.governance.ProposalFile;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

@@ -26,7 +26,7 @@ import org.wuhollow.node.NodeRole;
 import org.wuhollow.node.ResourceStack;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
-import org.wuhollow.orderer.OrdererNode;
+import org.wuhollow.orderer.node.OrdererNode;
 import org.wuhollow.peer.PeerNode;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.storage.LocalFileSystem;

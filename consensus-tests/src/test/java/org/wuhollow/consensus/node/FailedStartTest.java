@@ -18,11 +18,11 @@ import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
-import org.wuhollow.orderer.OrdererNode;
 import org.wuhollow.orderer.consensus.Consensus;
 import org.wuhollow.orderer.consensus.ConsensusApplication;
 import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
+import org.wuhollow.orderer.node.OrdererNode;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 
 class FailedStartTest {

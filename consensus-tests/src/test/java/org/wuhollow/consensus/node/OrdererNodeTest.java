@@ -45,7 +45,7 @@ import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
-import org.wuhollow.orderer.OrdererNode;
+import org.wuhollow.orderer.node.OrdererNode;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.DeliverRequest;

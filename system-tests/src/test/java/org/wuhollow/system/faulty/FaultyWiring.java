@@ -2,11 +2,11 @@ package org.wuhollow.system.faulty;
 
 import java.util.List;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.orderer.OrdererNode;
 import org.wuhollow.orderer.consensus.Consensus;
 import org.wuhollow.orderer.consensus.ConsensusApplication;
 import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
+import org.wuhollow.orderer.node.OrdererNode;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockSource;
 

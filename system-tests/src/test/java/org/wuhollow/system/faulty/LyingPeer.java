@@ -12,7 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
-import org.wuhollow.cli.LoggingConfigurator;
+import org.wuhollow.cli.logging.LoggingConfigurator;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;

@@ -34,7 +34,7 @@ import org.wuhollow.node.NodeRole;
 import org.wuhollow.node.NodeStatus;
 import org.wuhollow.node.ResourceStack;
 import org.wuhollow.node.generator.FreePorts;
-import org.wuhollow.orderer.OrdererNode;
+import org.wuhollow.orderer.node.OrdererNode;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.peer.PeerNode;
 import org.wuhollow.system.TestCluster;

@@ -1,0 +1,26 @@
+package org.wuhollow.audit.check;
+
+import org.wuhollow.audit.state.StateView;
+import org.wuhollow.audit.validate.ValidatedTransaction;
+import org.wuhollow.protocol.Configuration;
+
+/** A check that follows the replay. All methods are called on one thread, in ledger order. */
+public interface AuditObserver {
+  /**
+   * Called first, at height 0 or at a checkpoint. Both arguments stay usable in the later
+   * callbacks.
+   */
+  void onStart(StateView state, Findings findings);
+
+  /** Called with the genesis configuration, and with each update before its block's end. */
+  default void onConfiguration(Configuration configuration) {}
+
+  /** Called for every transaction, valid or not, with the state right after it. */
+  default void onTransaction(ValidatedTransaction transaction) {}
+
+  /** Called with the state at {@code height}, starting at 0 or at a checkpoint. */
+  default void onBlockEnd(long height) {}
+
+  /** Called last, with the state at the highest validated height. */
+  default void onFinish(long height) {}
+}

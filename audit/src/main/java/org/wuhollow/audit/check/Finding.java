@@ -1,0 +1,18 @@
+package org.wuhollow.audit.check;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A failed check, or a warning.
+ *
+ * @param peer the peer whose copy is at fault, or null if the ledger itself is
+ * @param height the block, or null if the finding concerns no single block
+ */
+public record Finding(@Nullable String peer, @Nullable Long height, String message) {
+  @Override
+  public String toString() {
+    return (peer == null ? "" : "peer " + peer + ": ")
+        + (height == null ? "" : "block " + height + ": ")
+        + message;
+  }
+}

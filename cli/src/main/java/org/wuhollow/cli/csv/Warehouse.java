@@ -1,8 +1,0 @@
-package org.wuhollow.cli.csv;
-
-import java.util.List;
-import java.util.Map;
-
-/** What the rows of an import are checked against, apart from earlier tickets and receipts. */
-public record Warehouse(
-    String name, Map<String, String> unitsBySite, List<String> organizationNames) {}

@@ -1,2 +1,0 @@
-/** Forms a network from the public files of its members, and changes its configuration. */
-package org.wuhollow.cli.governance;

@@ -1,0 +1,2 @@
+/** Configures the logs of commands and nodes. */
+package org.wuhollow.cli.logging;

@@ -1,0 +1,153 @@
+package org.wuhollow.csv;
+
+import com.google.common.base.CharMatcher;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/** The rows below the header of an import file, and the errors of those with a wrong shape. */
+public record CsvTable(List<Row> rows, List<RowError> errors) {
+  private static final int MAX_FILE_BYTES = 64 << 20;
+  private static final int MAX_ROW_COUNT = 250_000;
+  private static final int MAX_HEADER_ROW_NUMBER = 50;
+  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+
+  /** One row, whose {@code cells} are trimmed and keyed by column. */
+  public record Row(long number, Map<String, String> cells) {}
+
+  public static CsvTable read(Path file, ReadOptions options) throws IOException {
+    String text = readText(file, options);
+    Header header = findHeader(text, options);
+    header.checkColumns(options);
+    var table = new CsvTable(new ArrayList<>(), new ArrayList<>());
+    try (CSVParser parser = openParser(text, header.delimiter())) {
+      for (CSVRecord record : parser) {
+        if (record.getRecordNumber() > header.rowNumber()
+            && !record.stream().map(CsvTable::trimCell).allMatch(String::isEmpty)) {
+          table.addRow(record, header, options);
+        }
+      }
+    } catch (UncheckedIOException e) {
+      throw new IllegalArgumentException(
+          "%s is not valid CSV: %s; close each quoted cell, and double the quotes inside it"
+              .formatted(file, Objects.requireNonNull(e.getCause()).getMessage()));
+    }
+    if (table.rows.isEmpty() && table.errors.isEmpty()) {
+      throw new IllegalArgumentException(file + " has no rows below its header");
+    }
+    return table;
+  }
+
+  static String trimCell(String cell) {
+    return CharMatcher.whitespace().trimFrom(cell);
+  }
+
+  private void addRow(CSVRecord record, Header header, ReadOptions options) {
+    if (rows.size() + errors.size() == MAX_ROW_COUNT) {
+      throw new IllegalArgumentException(
+          "the file has more than " + MAX_ROW_COUNT + " rows; split it");
+    }
+    long rowNumber = record.getRecordNumber();
+    List<List<String>> columns = header.columns();
+    // An unquoted delimiter in a number shifts the later cells, even if the last is then empty.
+    if (record.size() != columns.size()) {
+      errors.add(
+          new RowError(
+              rowNumber,
+              "",
+              String.format(
+                  Locale.ROOT,
+                  "it has %d cells, but the header has %d; quote each cell that contains '%s', and delete rows of notes or totals",
+                  record.size(),
+                  columns.size(),
+                  header.delimiter())));
+      return;
+    }
+    Map<String, String> cells = new HashMap<>(options.constantsByColumn());
+    for (int index = 0; index < columns.size(); index++) {
+      String cell = trimCell(record.get(index));
+      List<String> names = columns.get(index);
+      if (names.contains("") && !cell.isEmpty()) {
+        errors.add(
+            new RowError(
+                rowNumber,
+                String.valueOf(index + 1),
+                "'" + cell + "' has no header; name the column, or pass --ignore-column ''"));
+        return;
+      }
+      names.stream()
+          .filter(options.kind().getColumns()::contains)
+          .forEach(column -> cells.put(column, cell.replace("\r\n", "\n")));
+    }
+    rows.add(new Row(rowNumber, Map.copyOf(cells)));
+  }
+
+  /** The header is the row, under any delimiter, that names the most columns. */
+  private static Header findHeader(String text, ReadOptions options) throws IOException {
+    List<Header> candidates = new ArrayList<>();
+    for (char delimiter : DELIMITERS) {
+      try (CSVParser parser = openParser(text, delimiter)) {
+        parser.stream()
+            .limit(MAX_HEADER_ROW_NUMBER)
+            .map(row -> Header.parse(row.getRecordNumber(), delimiter, row.toList(), options))
+            .forEachOrdered(candidates::add);
+      } catch (UncheckedIOException e) {
+        // Quoted cells are malformed under a wrong delimiter. The full pass reports a real error.
+      }
+    }
+    return candidates.stream()
+        .filter(header -> header.countKnownColumns(options.kind()) > 0)
+        .max(Comparator.comparingLong(header -> header.countKnownColumns(options.kind())))
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    String.format(
+                        Locale.ROOT,
+                        "none of the first %d rows is a header with the columns %s; save the sheet as CSV, and pass --column 'HEADER=NAME' for other headers or --encoding for UTF-16",
+                        MAX_HEADER_ROW_NUMBER,
+                        String.join(", ", options.kind().getRequiredColumns()))));
+  }
+
+  private static CSVParser openParser(String text, char delimiter) throws IOException {
+    return CSVParser.parse(
+        text,
+        CSVFormat.RFC4180.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(true).get());
+  }
+
+  private static String readText(Path file, ReadOptions options) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IllegalArgumentException(file + " is a directory; name a CSV file");
+    }
+    byte[] bytes;
+    try (InputStream input = Files.newInputStream(file)) {
+      bytes = input.readNBytes(MAX_FILE_BYTES + 1);
+    }
+    if (bytes.length > MAX_FILE_BYTES) {
+      throw new IllegalArgumentException(
+          String.format(
+              Locale.ROOT, "%s is larger than %d MiB; split it", file, MAX_FILE_BYTES >> 20));
+    }
+    try {
+      return CharMatcher.is('\uFEFF')
+          .trimLeadingFrom(options.encoding().newDecoder().decode(ByteBuffer.wrap(bytes)));
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(
+          "%s is not %s text; save it as CSV UTF-8, or pass --encoding, such as windows-1252 or UTF-16"
+              .formatted(file, options.encoding()));
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package org.wuhollow.csv;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A kind of import file, and its columns. Each row of either kind issues one receipt. */
+public enum ImportKind {
+  TICKETS(
+      List.of("ticket", "serial", "site", "owner", "commodity", "grade", "gross", "tare"),
+      List.of("moisture", "base_moisture", "shrink", "crop_year", "unit", "memo")),
+  RECEIPTS(
+      List.of("serial", "site", "holder", "commodity", "grade", "quantity"),
+      List.of("ticket", "crop_year", "unit", "memo"));
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  private final List<String> requiredColumns;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Stream.toList is immutable.
+  private final List<String> columns;
+
+  ImportKind(List<String> requiredColumns, List<String> optionalColumns) {
+    this.requiredColumns = requiredColumns;
+    this.columns = Stream.concat(requiredColumns.stream(), optionalColumns.stream()).toList();
+  }
+
+  List<String> getRequiredColumns() {
+    return requiredColumns;
+  }
+
+  List<String> getColumns() {
+    return columns;
+  }
+
+  /** Returns the argument of issue_receipt that {@code column} supplies. */
+  static String getArgumentName(String column) {
+    return switch (column) {
+      case "holder" -> "owner";
+      case "quantity" -> "gross";
+      default -> column;
+    };
+  }
+
+  /** Returns the column that supplies {@code argumentName}, or the empty string. */
+  String getColumnName(String argumentName) {
+    return columns.stream()
+        .filter(column -> getArgumentName(column).equals(argumentName))
+        .findFirst()
+        .orElse("");
+  }
+}

@@ -1,0 +1,136 @@
+package org.wuhollow.csv;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+
+/**
+ * Writes the rows of a grain report as CSV in which a spreadsheet evaluates and converts no text.
+ */
+public final class ReportWriter {
+  private static final String RECEIPT_COLUMNS =
+      "warehouse serial site commodity grade quantity unit bushels holder status ticket memo";
+
+  /** Columns are paths into a row's JSON. */
+  private static final Map<String, String> COLUMNS_BY_REPORT =
+      Map.of(
+          "holdings",
+          RECEIPT_COLUMNS
+              + " bank loan credit parents shipper shipment destination destination_site note site_shortfall",
+          "offers",
+          RECEIPT_COLUMNS
+              + " offer.buyer offer.price offer.currency offer.bank offer.account offer.expires note",
+          "collateral",
+          RECEIPT_COLUMNS
+              + " bank loan credit shipper shipment destination destination_site note site_shortfall",
+          "receipt_history",
+          "height index transaction_id time function organization identity arguments"
+              + " receipt.warehouse receipt.serial receipt.quantity receipt.unit receipt.holder"
+              + " receipt.status receipt.bank receipt.memo receipt.note",
+          "daily_position",
+          "start end warehouse site commodity unit opening issued delivered redeemed shipped adjusted closing corrected receipted shortfall",
+          "accounts",
+          "bank owner account currency balance",
+          "loans",
+          "bank loan borrower status overdue principal repayment repaid outstanding currency maturity account receipts",
+          "credits",
+          "bank credit applicant beneficiary status expired amount currency commodity quantity unit tolerance expires account",
+          "shipments",
+          "shipper shipment warehouse serial site commodity grade quantity unit bushels holder status destination destination_site ticket outturn loss");
+
+  private static final Set<String> NUMBER_FIELDS =
+      Set.of(
+          "serial",
+          "quantity",
+          "bushels",
+          "price",
+          "height",
+          "index",
+          "opening",
+          "issued",
+          "delivered",
+          "redeemed",
+          "shipped",
+          "adjusted",
+          "closing",
+          "corrected",
+          "receipted",
+          "shortfall",
+          "site_shortfall",
+          "balance",
+          "principal",
+          "repayment",
+          "repaid",
+          "outstanding",
+          "amount",
+          "tolerance",
+          "outturn",
+          "loss");
+  private static final Set<String> TIME_FIELDS =
+      Set.of("time", "expires", "start", "end", "maturity");
+
+  /** Text that a spreadsheet keeps: a short integer, or a word that is no date or boolean. */
+  private static final Pattern INERT_TEXT =
+      Pattern.compile(
+          "|0|[1-9]\\d{0,10}|(?!(true|false)$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(r?uary|ch|il|e|y|ust|t|(tem|em|o)?ber)?[ ./-]?\\d)[\\p{L}\\[{].*",
+          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
+  /** A spreadsheet that assumes another delimiter ignores the quotes, and starts a cell here. */
+  private static final Pattern EMBEDDED_FORMULA = Pattern.compile("([,;\\t\\r\\n])(?=\"*[=+@-])");
+
+  private final List<String> columns;
+  private final DecimalSeparator separator;
+  private final CSVPrinter printer;
+
+  /** Writes the header, after the byte order mark by which Excel recognizes UTF-8. */
+  public ReportWriter(String report, DecimalSeparator separator, Appendable output)
+      throws IOException {
+    String paths = COLUMNS_BY_REPORT.get(report);
+    if (paths == null) {
+      throw new IllegalArgumentException(
+          "report '%s' must be one of %s"
+              .formatted(report, new TreeSet<>(COLUMNS_BY_REPORT.keySet())));
+    }
+    this.columns = List.of(paths.split(" ", -1));
+    this.separator = separator;
+    char delimiter = separator == DecimalSeparator.COMMA ? ';' : ',';
+    output.append('\uFEFF');
+    printer = CSVFormat.RFC4180.builder().setDelimiter(delimiter).get().print(output);
+    printer.printRecord(columns.stream().map(path -> path.replace('.', '_')));
+  }
+
+  /** Returns the number of rows in {@code page}. A row inherits the page's own fields. */
+  public int writePage(JsonNode page) throws IOException {
+    for (JsonNode row : page.path("rows")) {
+      List<String> cells = new ArrayList<>();
+      for (String path : columns) {
+        JsonNode value = row.at("/" + path.replace('.', '/'));
+        cells.add(
+            formatCell(
+                path.substring(path.indexOf('.') + 1),
+                value.isMissingNode() ? page.path(path) : value));
+      }
+      printer.printRecord(cells);
+    }
+    return page.path("rows").size();
+  }
+
+  private String formatCell(String fieldName, JsonNode value) {
+    String text = value.isContainerNode() ? value.toString() : value.asText();
+    if (NUMBER_FIELDS.contains(fieldName)) {
+      return separator == DecimalSeparator.COMMA ? text.replace('.', ',') : text;
+    }
+    if (TIME_FIELDS.contains(fieldName) || value.isBoolean()) {
+      return text;
+    }
+    String escaped = EMBEDDED_FORMULA.matcher(text).replaceAll("$1'");
+    return INERT_TEXT.matcher(text).matches() ? escaped : "'" + escaped;
+  }
+}

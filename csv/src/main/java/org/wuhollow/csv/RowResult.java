@@ -1,0 +1,18 @@
+package org.wuhollow.csv;
+
+/** The state of a valid row on the ledger. */
+public sealed interface RowResult {
+  /** Neither its ticket nor its serial is used. */
+  record Absent(PlannedReceipt receipt) implements RowResult {}
+
+  /** It was on the ledger already, with equal values. */
+  record Present() implements RowResult {}
+
+  record Imported() implements RowResult {}
+
+  /** It contradicts the ledger, or was not applied. */
+  record Failed(RowError error) implements RowResult {}
+
+  /** Its transaction can still commit. */
+  record Unresolved(RowError error) implements RowResult {}
+}

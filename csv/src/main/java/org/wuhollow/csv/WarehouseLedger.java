@@ -1,0 +1,237 @@
+package org.wuhollow.csv;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletionException;
+import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.Operation;
+import org.wuhollow.client.Outcome;
+import org.wuhollow.client.Query;
+import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.client.reader.ReportPage;
+import org.wuhollow.client.reader.ReportQuery;
+import org.wuhollow.grain.GrainContract;
+import org.wuhollow.protocol.Organization;
+
+/**
+ * Compares rows with the ledger, and issues their receipts. The contract accepts a ticket once, so
+ * the ledger itself is the only record of an import's progress. Methods block and are thread-safe.
+ */
+public final class WarehouseLedger {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
+  private final LedgerClient client;
+  private final LedgerReader reader;
+  private final ClientIdentity identity;
+  private final ImportKind kind;
+  private final Duration timeout;
+  private final String warehouseName;
+
+  public WarehouseLedger(
+      LedgerClient client,
+      LedgerReader reader,
+      ClientIdentity identity,
+      ImportKind kind,
+      Duration timeout) {
+    this.client = client;
+    this.reader = reader;
+    this.identity = identity;
+    this.kind = kind;
+    this.timeout = timeout;
+    this.warehouseName = client.getConfiguration().getOrganizationName(client.getOrganizationId());
+  }
+
+  public Warehouse fetchWarehouse() {
+    Map<String, String> unitsBySite = new HashMap<>();
+    Map<String, String> arguments = new HashMap<>(Map.of("warehouse", warehouseName));
+    String nextSite;
+    do {
+      JsonNode page = parseJson(runQuery("list_sites", arguments, 0));
+      page.path("sites")
+          .forEach(site -> unitsBySite.put(site.path("site").asText(), site.path("unit").asText()));
+      nextSite = page.path("next_site").asText();
+      arguments.put("from_site", nextSite);
+    } while (!nextSite.isEmpty());
+    if (unitsBySite.isEmpty()) {
+      throw new IllegalArgumentException(
+          warehouseName
+              + " has no sites; import as the warehouse, after 'wuhollow invoke grain register_site'");
+    }
+    return new Warehouse(
+        warehouseName,
+        unitsBySite,
+        client.refreshConfiguration().join().getOrganizations().stream()
+            .map(Organization::getName)
+            .toList());
+  }
+
+  /** Returns {@code Absent}, {@code Present} or {@code Failed}. */
+  public RowResult compareRow(PlannedReceipt row) {
+    return compareRow(row, 0);
+  }
+
+  /** Each run takes a new reference, so that a recorded rejection never blocks a corrected row. */
+  public RowResult importRow(PlannedReceipt row) {
+    Operation operation =
+        Operation.of(identity, GrainContract.NAME, "issue_receipt", row.arguments())
+            .withTimeout(timeout)
+            .withGeneratedReference();
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Outcome outcome = client.submit(operation).join();
+    while (outcome instanceof Outcome.Refused && System.nanoTime() - deadlineNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      outcome = client.submit(operation).join();
+    }
+    return switch (outcome) {
+      case Outcome.Committed _ -> new RowResult.Imported();
+      case Outcome.AlreadyCommitted _ -> new RowResult.Present();
+      case Outcome.Rejected rejected -> {
+        // A transaction of a killed or concurrent import can commit after the comparison.
+        RowResult result = compareRow(row, rejected.height());
+        yield result instanceof RowResult.Absent
+            ? createFailure(row, "", rejected.message())
+            : result;
+      }
+      case Outcome.Failed failed -> createFailure(row, "", failed.message());
+      case Outcome.Unsettled unsettled ->
+          new RowResult.Unresolved(
+              new RowError(
+                  row.rowNumber(),
+                  "",
+                  "not settled under reference "
+                      + operation.reference()
+                      + ": "
+                      + unsettled.message()));
+    };
+  }
+
+  private RowResult compareRow(PlannedReceipt row, long minHeight) {
+    // The receipt is read first: if the row commits between the reads, its lot is then found too.
+    Optional<JsonNode> receipt = findRecord("get_receipt", "serial", row, minHeight);
+    Optional<JsonNode> lot = findRecord("get_lot", "ticket", row, minHeight);
+    if (lot.isEmpty()) {
+      return receipt.isEmpty()
+          ? new RowResult.Absent(row)
+          : createFailure(
+              row,
+              "serial",
+              "serial %s is already used by ticket '%s'"
+                  .formatted(row.getLotField("serial"), receipt.get().path("ticket").asText()));
+    }
+    var fieldNames = new TreeSet<>(row.lot().keySet());
+    lot.get().fieldNames().forEachRemaining(fieldNames::add);
+    fieldNames.remove("bushels");
+    // The ledger found the lot under another spelling of the same ticket, or under this one.
+    fieldNames.remove("ticket");
+    // The net weight is derived, so any input that explains its difference is reported instead.
+    fieldNames.remove("quantity");
+    for (String name : fieldNames) {
+      if (!lot.get().path(name).asText().equals(row.getLotField(name))) {
+        return createDifference(row, name, lot.get().path(name).asText(), row.getLotField(name));
+      }
+    }
+    String net = lot.get().path("quantity").asText();
+    if (!net.equals(row.getLotField("quantity"))) {
+      return createDifference(row, "net", net, row.getLotField("quantity"));
+    }
+    String memo = row.arguments().getOrDefault("memo", "");
+    if (receipt.isPresent() && receipt.get().path("memo").asText().equals(memo)) {
+      return new RowResult.Present();
+    }
+    String issuedMemo = fetchIssuedMemo(row);
+    return issuedMemo.equals(memo)
+        ? new RowResult.Present()
+        : createDifference(row, "memo", issuedMemo, memo);
+  }
+
+  /** Version 1 let holders replace a memo, so the first one is in the oldest row of the history. */
+  private String fetchIssuedMemo(PlannedReceipt row) {
+    ReportQuery query =
+        ReportQuery.of(GrainContract.NAME, "receipt_history", selectRecord("serial", row))
+            .withMinHeight(client.getHeight())
+            .withTimeout(timeout);
+    String memo = "";
+    // A peer serves reports on one thread, with a short queue.
+    synchronized (reader) {
+      do {
+        ReportPage page = reader.runReport(query);
+        for (JsonNode change : parseJson(page.json()).path("rows")) {
+          memo = change.path("receipt").path("memo").asText();
+        }
+        query = query.withCursor(page.nextCursor());
+      } while (!query.cursor().isEmpty());
+    }
+    return memo;
+  }
+
+  private Optional<JsonNode> findRecord(
+      String function, String keyName, PlannedReceipt row, long minHeight) {
+    try {
+      return Optional.of(parseJson(runQuery(function, selectRecord(keyName, row), minHeight)));
+    } catch (LedgerException e) {
+      // The planner has validated the key, so absence is the only reason for a rejection.
+      if (e.getCode() == ErrorCode.REJECTED) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  private Map<String, String> selectRecord(String keyName, PlannedReceipt row) {
+    return Map.of("warehouse", warehouseName, keyName, row.getLotField(keyName));
+  }
+
+  private String runQuery(String function, Map<String, String> arguments, long minHeight) {
+    Query query =
+        Query.of(identity, GrainContract.NAME, function, arguments)
+            .withMinHeight(minHeight)
+            .withTimeout(timeout);
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      try {
+        return client.evaluate(query).join().getText();
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof LedgerException cause)) {
+          throw e;
+        }
+        if (cause.getCode() != ErrorCode.OVERLOADED || System.nanoTime() - deadlineNanos > 0) {
+          throw cause;
+        }
+        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      }
+    }
+  }
+
+  private RowResult createDifference(
+      PlannedReceipt row, String fieldName, String ledgerValue, String fileValue) {
+    return createFailure(
+        row,
+        kind.getColumnName(fieldName),
+        "ticket %s is on the ledger with %s '%s', but the row has '%s'; an issued ticket cannot change"
+            .formatted(row.getLotField("ticket"), fieldName, ledgerValue, fileValue));
+  }
+
+  private static RowResult createFailure(PlannedReceipt row, String column, String message) {
+    return new RowResult.Failed(new RowError(row.rowNumber(), column, message));
+  }
+
+  private static JsonNode parseJson(String text) {
+    try {
+      return JSON.readTree(text);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

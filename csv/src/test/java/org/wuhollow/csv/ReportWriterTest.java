@@ -1,0 +1,71 @@
+package org.wuhollow.csv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ReportWriterTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "=1+1",
+        "+1",
+        "-1",
+        "@SUM(A1)",
+        "\t1",
+        " =1",
+        "＝1",
+        "007",
+        "1-2",
+        "1E5",
+        "MAR1",
+        "true",
+        "'a",
+        "1234567890123456"
+      })
+  void marksTextThatASpreadsheetWouldEvaluateOrConvert(String memo) throws IOException {
+    assertThat(exportMemo(memo)).isEqualTo("'" + memo);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "2", "T-17", "Müller, \"north\"\nfield", "market 5"})
+  void keepsOtherText(String memo) throws IOException {
+    assertThat(exportMemo(memo)).isEqualTo(memo);
+  }
+
+  @Test
+  void marksAFormulaAfterAnotherDelimiter() throws IOException {
+    assertThat(exportMemo("\t=1")).isEqualTo("'\t'=1");
+    assertThat(exportMemo("a;=1+1\n=2")).isEqualTo("a;'=1+1\n'=2");
+  }
+
+  @Test
+  void writesNegativeNumbersAsNumbers() throws IOException {
+    assertThat(writeRow("daily_position", DecimalSeparator.COMMA, Map.of("redeemed", "-1200.500")))
+        .startsWith("\uFEFFstart;end;")
+        .contains(";-1200,500;");
+  }
+
+  private static String exportMemo(String memo) throws IOException {
+    String text = writeRow("holdings", DecimalSeparator.POINT, Map.of("memo", memo));
+    try (CSVParser parser = CSVParser.parse(text, CSVFormat.RFC4180.builder().setHeader().get())) {
+      return parser.getRecords().getFirst().get("memo");
+    }
+  }
+
+  private static String writeRow(String report, DecimalSeparator separator, Map<String, String> row)
+      throws IOException {
+    var text = new StringBuilder();
+    new ReportWriter(report, separator, text)
+        .writePage(new ObjectMapper().valueToTree(Map.of("rows", List.of(row))));
+    return text.toString();
+  }
+}

@@ -1,0 +1,133 @@
+package org.wuhollow.governance;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.HeadRequest;
+import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.transport.Transport;
+
+/** Orders a signed proposal. */
+public final class UpdateSubmitter {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
+
+  /** The update is in block {@code height}. */
+  public record Result(long height, NetworkConfiguration configuration) {}
+
+  private final Member member;
+
+  public UpdateSubmitter(Member member) {
+    this.member = member;
+  }
+
+  /** Can be repeated: an update that is already in force is reported with its height. */
+  public Result submitProposal(ProposalFile proposal) throws IOException, InterruptedException {
+    return submitUpdate(proposal.base(), proposal.collectApprovals());
+  }
+
+  Result submitUpdate(NetworkConfiguration base, SignedConfigurationUpdate update)
+      throws IOException, InterruptedException {
+    member.checkNetwork(base);
+    NetworkConfiguration next = base.applyUpdate(update);
+    if (!canConnect(next)) {
+      throw new IOException(
+          "the certificate of %s is not valid under this update, so no answer could reach it; another member must submit it"
+              .formatted(member.getName()));
+    }
+    NetworkConfiguration current = member.fetchConfiguration(base.getNumber());
+    if (!next.isReachedBy(current.listUpdates())) {
+      checkRunningOrderers(current, current.applyUpdate(update));
+    }
+    long height;
+    try (LedgerClient client = LedgerClient.open(member.getPath())) {
+      height = client.submitConfigurationUpdate(update).join();
+    }
+
+    // One orderer's answer does not justify retiring a key.
+    NetworkConfiguration confirmed = member.fetchConfiguration(next.getNumber());
+    if (!next.isReachedBy(confirmed.listUpdates())) {
+      throw new IOException(
+          String.format(
+              Locale.ROOT,
+              "an orderer reported the update in block %d, but the peers have another configuration %d",
+              height,
+              next.getNumber()));
+    }
+    return new Result(height, confirmed);
+  }
+
+  /**
+   * Returns whether the TLS root of the member's current credential is still listed in {@code
+   * next}.
+   */
+  private boolean canConnect(NetworkConfiguration next) throws IOException {
+    try (Transport transport = member.organization().openTransport(() -> next)) {
+      return transport.isOwnCertificateAccepted();
+    }
+  }
+
+  /** The update rules count the unchanged orderers, but cannot know whether they run. */
+  private void checkRunningOrderers(NetworkConfiguration current, NetworkConfiguration next)
+      throws IOException, InterruptedException {
+    if (current.getOrderers().equals(next.getOrderers())) {
+      return;
+    }
+    List<NodeDefinition> unready =
+        new ArrayList<>(
+            next.getOrderers().stream().filter(current.getOrderers()::contains).toList());
+    int toleratedCount = unready.size() - next.getOrdererQuorum();
+    long deadlineNanos = System.nanoTime() + PROBE_TIMEOUT.toNanos();
+    try (Transport transport = member.organization().openTransport(() -> current)) {
+      while (true) {
+        unready.removeAll(findCurrentOrderers(transport, unready));
+        if (unready.size() <= toleratedCount) {
+          return;
+        }
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IOException(
+              String.format(
+                  Locale.ROOT,
+                  "the update would lose the quorum: it needs %d running orderers that it does not change, but %s are not ready; start or replace those first",
+                  next.getOrdererQuorum(),
+                  unready.stream().map(NodeDefinition::getName).toList()));
+        }
+        Thread.sleep(PROBE_INTERVAL);
+      }
+    }
+  }
+
+  private static List<NodeDefinition> findCurrentOrderers(
+      Transport transport, List<NodeDefinition> orderers) throws InterruptedException {
+    Map<NodeDefinition, Future<HeadResponse>> responses = new LinkedHashMap<>();
+    for (NodeDefinition orderer : orderers) {
+      responses.put(
+          orderer,
+          DeliveryServiceGrpc.newFutureStub(transport.getChannel(orderer.getId()))
+              .withDeadlineAfter(PROBE_TIMEOUT.dividedBy(3))
+              .getHead(HeadRequest.getDefaultInstance()));
+    }
+    List<NodeDefinition> current = new ArrayList<>();
+    for (var response : responses.entrySet()) {
+      try {
+        if (response.getValue().get().getIsCurrent()) {
+          current.add(response.getKey());
+        }
+      } catch (ExecutionException e) {
+        // An orderer that does not answer is not ready.
+      }
+    }
+    return current;
+  }
+}

@@ -1,0 +1,75 @@
+package org.wuhollow.governance;
+
+import com.google.protobuf.ByteString;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
+
+/**
+ * Checks the values that validation never reads as strictly as the code that uses them. Proposers
+ * and signers apply these checks. They are no rule of the ledger, so earlier updates stay valid,
+ * and nodes confine a bad value to the node or organization that has it.
+ */
+final class ValueChecks {
+  private static final Pattern ROLE = Pattern.compile("[a-z][a-z0-9_-]{0,31}");
+  private static final Pattern SITE = Pattern.compile("\\P{Cc}{0,64}");
+
+  private ValueChecks() {}
+
+  /** Checks only what differs from {@code current}, so that an old bad value blocks no update. */
+  static void checkNewValues(Configuration current, Configuration next) {
+    List<NodeDefinition> nodes = new ArrayList<>(next.getOrderersList());
+    nodes.addAll(next.getPeersList());
+    nodes.removeAll(Set.copyOf(current.getOrderersList()));
+    nodes.removeAll(Set.copyOf(current.getPeersList()));
+    for (NodeDefinition node : nodes) {
+      var _ = new Endpoint(node.getHost(), node.getPort());
+      requireMatch("the site of " + node.getName(), node.getSite(), SITE);
+    }
+    for (Organization member : next.getOrganizationsList()) {
+      Organization old =
+          current.getOrganizationsList().stream()
+              .filter(candidate -> candidate.getId() == member.getId())
+              .findFirst()
+              .orElse(Organization.getDefaultInstance());
+      member.getRolesList().stream()
+          .filter(role -> !old.getRolesList().contains(role))
+          .forEach(role -> requireMatch("a role of " + member.getName(), role, ROLE));
+      if (!member.getTlsRootsList().equals(old.getTlsRootsList()) || old.getId() == 0) {
+        checkTlsRoots(member);
+      }
+    }
+  }
+
+  private static void checkTlsRoots(Organization member) {
+    if (member.getTlsRootsCount() == 0) {
+      throw new IllegalArgumentException(member.getName() + " has no TLS root");
+    }
+    for (ByteString root : member.getTlsRootsList()) {
+      try {
+        var _ = CertificateFactory.getInstance("X.509").generateCertificate(root.newInput());
+      } catch (CertificateException e) {
+        throw new IllegalArgumentException(
+            "a TLS root of " + member.getName() + " is not an X.509 certificate: " + e.getMessage(),
+            e);
+      }
+    }
+  }
+
+  private static void requireMatch(String description, String value, Pattern pattern) {
+    if (!pattern.matcher(value).matches()) {
+      throw new IllegalArgumentException(
+          description
+              + " is '"
+              + ConfigurationText.escapeText(value)
+              + "', which does not match "
+              + pattern);
+    }
+  }
+}
