@@ -1,6 +1,6 @@
 # The baseline
 
-Tag `baseline` is commit `2ecd318`, the first that starts a cluster, carries the benchmark and audits
+The baseline is commit `2ecd318`, the first that starts a cluster, carries the benchmark and audits
 it. Later versions are measured against it.
 
 Both runs used virtual machines, one node each, 40 million keys and default settings. They are single

@@ -27,7 +27,7 @@ The options below were compared on paper, except where a figure is given.
 ## Cost
 
 `Simulation.run` on an in-memory state, in the benchmark's mix without issues and load-outs, 2.6 million
-calls after as many for warm-up, three alternating runs on an idle AMD EPYC sandbox:
+calls after as many for warm-up, three alternating runs on an idle AMD EPYC machine:
 
 | Commit | ns per call |
 |---|---|

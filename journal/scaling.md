@@ -157,7 +157,6 @@ because the random one made `RecoveryTest` fail at times.
 
 One run at `20d9280`, after the one on 967 machines. **It has no audit, so it does not count.** The audit refused an
 empty summary, probably copied while its peer was writing it, and the machines were released before that was noticed.
-The machine budget did not allow another run.
 
 In the measured 60 s, all 722,269 operations committed, at a p50 of 494 ms and a p99 of 887 ms. No orderer had more
 than 2 streams. The last 16 s of the warm-up still had 4,613 refusals, and seconds with a p99 of 3.4 s. So staggering
@@ -178,7 +177,7 @@ operations that needed one waited until their timeout of 30 s. 40 operations end
 - More than 128 blocks behind, a peer no longer uses its standby, and walks up to an orderer.
 - Ordering was not the limit: 95 ms per decision, on machines that were 54% busy.
 
-Not tried, for lack of machine time: a root window that follows the measured root rate, staying with the parent
+Not tried: a root window that follows the measured root rate, staying with the parent
 while a peer's own CPU is the limit, and peers with 2 cores, which is the size that the manual recommends.
 
 ## Runs
