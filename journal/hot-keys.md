@@ -44,3 +44,23 @@ contention, and was not made. Claims remove the wasted ordering but add no capac
 In the first run, claims still cost 4.95 attempts per commit. All operations on a key had equal
 arguments, so the endorser took each for a retry of the one in flight. The benchmark now adds an ID; the
 limit remains for callers whose operations are identical and have no reference.
+
+## A queue instead of polling
+
+Polling left the key idle between turns, and made deltas wait for every queued reader. A buyer could
+also keep a receipt claimed by asking for endorsements in a loop. Parking the request would hold up the
+rest of its bundle, so the endorser answers `KEY_BUSY` and later pushes a notification.
+
+A queue model with Poisson adjustments, one a second, and a time to commit of 250 or 330 ms:
+
+| Turns | Hot p99, s | Exact p99, s |
+|---|---|---|
+| Strict alternation | 0.89, 1.15 | 3.4, 7.4 |
+| and deltas resume halfway through the reader's commit | 0.76, 0.97 | 2.1, 3.5 |
+| and all waiting readers share a drain | 1.02, 1.63 | 1.1, 1.6 |
+| instead only readers that have waited two commits, up to 9 (built with 6) | 0.78, 1.14 | 1.3, 1.9 |
+
+The second row was built first. One run on the reference setup gave 865 ms and 2.7 s.
+
+A wrong guess: treating every read as exclusive. An import whose 400 rows all tried to create one
+balance then took one turn each, although they had become deltas, and 68 timed out.

@@ -1,0 +1,32 @@
+# Budgets per member
+
+## Problem
+
+Commit 1733ee2 had a separate limit for connections, calls, partial requests, sessions, queue cost and
+cached keys, each per organization or per stream. Their product did not fit the heap, and responses,
+idle sockets and the real cost of a request had none. One member could crash every other member's peer
+in 30 s by not reading responses, and eight slow queries raised a deposit's latency from 28 ms to 5 s.
+
+## Options
+
+These were compared on paper only.
+
+| Rule | Why not |
+|---|---|
+| A fixed equal share | With 64 organizations a share is smaller than one block, and the busiest organization sends 30% of the load. |
+| Refuse above a dynamic threshold | Unread responses are never released, so each further hog halves what is left. And a response that is already computed cannot be refused. |
+| Use anything free, and evict from the largest holder (chosen) | It closes a whole connection, but only when the total is exhausted, and only of an account above an equal share. |
+
+One class, `Budget`, then serves handshakes, connections, memory, queued requests and caches. Time
+cannot be taken back, so it is a token bucket that is charged after the work.
+
+## What was not obvious
+
+- gRPC does not tell how much of a response is unsent: "ready" means below 512 KiB per stream. A handler
+  at the tail of Netty's pipeline sees each frame and its promise.
+- Closing a channel through gRPC waits for those frames. The eviction closes the socket below TLS.
+- Cost estimated from the item count was the cause of the slow-query fault. The queue now orders by measured
+  time, and refuses by the age of an organization's oldest request. That needs no estimate, and so no
+  exception for a cold JVM.
+- Netty 4.2.17, inside the newest `grpc-netty-shaded`, precedes the HTTP/2 fixes of 4.2.18
+  ([apache/pulsar#26514](https://github.com/apache/pulsar/pull/26514)), so the transport uses `grpc-netty` with 4.2.21.
