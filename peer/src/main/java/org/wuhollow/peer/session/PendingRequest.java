@@ -6,6 +6,9 @@ import org.wuhollow.protocol.SessionRequest;
 record PendingRequest(Session session, SessionRequest message, long arrivalNanos) {
   private static final int HEAP_BYTES_PER_ITEM = 256;
 
+  /** Above the real size, to keep the queues short that a commit or a closed session searches. */
+  private static final int BYTES_PER_REQUEST = 4_096;
+
   /** Returns the number of proposals, queries or transactions, and at least 1. */
   int countItems() {
     return Math.max(
@@ -26,6 +29,8 @@ record PendingRequest(Session session, SessionRequest message, long arrivalNanos
   }
 
   long estimateHeapBytes() {
-    return message.getSerializedSize() + (long) HEAP_BYTES_PER_ITEM * countItems();
+    return BYTES_PER_REQUEST
+        + message.getSerializedSize()
+        + (long) HEAP_BYTES_PER_ITEM * countItems();
   }
 }

@@ -159,7 +159,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     }
     // gRPC ends the call by itself after a malformed request.
     ((ServerCallStreamObserver<SessionResponse>) responses).setOnCloseHandler(session::discard);
-    session.setOnClose(() -> scheduleTask(() -> removeSession(session), 0));
+    session.setOnClose(() -> removeSession(session));
     return new StreamObserver<>() {
       @Override
       public void onNext(SessionRequest message) {
