@@ -149,6 +149,9 @@ class BadInputTest {
     cluster
         .invokeGrain("warehouse1", createSiteCall(), "--identity", "clerk")
         .assertInvalidRequest("clerk", "revoked");
+    cluster
+        .runCommand("identity enroll --as warehouse1 clerk --roles warehouse")
+        .assertFailure("this key of identity clerk is revoked");
   }
 
   @Test

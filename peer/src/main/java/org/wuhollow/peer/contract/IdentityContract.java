@@ -72,6 +72,13 @@ public final class IdentityContract implements Contract {
       throw new ContractRejection(
           "identity " + getName(key) + " is enrolled with another key; revoke it first");
     }
+    if (existing.isPresent()
+        && existing.get().getIsRevoked()
+        && existing.get().getPublicKey().equals(publicKey)) {
+      throw new ContractRejection(
+          "this key of identity %1$s is revoked; enroll a new one, which the command generates once identities/%1$s.key is deleted"
+              .formatted(getName(key)));
+    }
     context.put(
         key,
         ClientRecord.newBuilder()

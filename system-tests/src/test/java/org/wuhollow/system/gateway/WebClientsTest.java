@@ -114,6 +114,8 @@ class WebClientsTest {
       sendToBank(readOnlyToken, "/v1/" + path).assertProblem(403, "forbidden", "revoked");
     }
     cluster.runCommand("identity revoke teller --as bank1").assertSuccess();
+    Files.delete(
+        cluster.getDirectory().getOrganizationPath("bank1").resolve("identities/teller.key"));
     cluster.runCommand("identity enroll teller --roles trader --as bank1").assertSuccess();
     sendToBank(readOnlyToken, "/v1/blocks").assertProblem(401, "unauthenticated", "revoked");
     cluster.runCommand("token create nobody --as bank1").assertFailure("identity enroll");
