@@ -104,7 +104,7 @@ public final class MarkerProtocol implements DiskAttestor {
     running.sendQuestions();
     if (running.isDiskCurrent() && context.getTimeMs() - startTimeMs >= REJOIN_WAIT_MS) {
       if (!hasVouched) {
-        LOG.info("The peers' markers show that this disk is current; vouching for it");
+        LOG.info("The peers' markers show that this disk is current");
       }
       hasVouched = true;
       onDiskCurrent.run();
