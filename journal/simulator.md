@@ -89,4 +89,6 @@ invariant `AuthenticEvidence`. Seeds 0 to 9,999 passed, 11 of them after vouchin
 PIT on `consensus-bft` with that module's tests left 234 of 960 mutations. Those that touch safety included
 unverified view changes, votes for different entries in one certificate, an unwritten view, a missing fsync at a
 checkpoint, and a misaligned decision log after a skip. Each has a scripted test now. The rest change timeouts,
-retransmission, pruning of memory or status, or are equivalent.
+retransmission, pruning of memory or status, or are equivalent. On the orderer's assembly, certificate, clock and
+rejoin classes it left 96 of 405, among them the block's byte limit, the marker quorums and the `disk_lost` file,
+which got unit tests too. `consensus-raft` was not run.

@@ -93,6 +93,16 @@ class BlockTimeTest {
     cluster.assertAllAcceptedBundlesOrdered();
   }
 
+  @Test
+  void leaderWithAWrongClockFollowsTheRestOfAQuorum() {
+    SimulatedCluster cluster = SimulatedCluster.startByzantine();
+    cluster.crash(4);
+    cluster.clockOffsetsMs.put(1, THIRTY_DAYS_MS);
+    cluster.events.runFor(120_000);
+    cluster.orderBlocks(2, 1, 0);
+    assertThat(getErrorMs(cluster)).isBetween(-MAX_ERROR_MS, 0L);
+  }
+
   private static void setOrdererClocks(SimulatedCluster cluster, long offsetMs) {
     cluster.orderers.keySet().forEach(id -> cluster.clockOffsetsMs.put(id, offsetMs));
     cluster.events.runFor(2_000);

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.block.Batches;
@@ -73,6 +74,42 @@ class LyingOrdererTest {
     sendBatch(batch.build());
     cluster.events.runFor(100);
     assertThat(listAcknowledgedBatches()).isEmpty();
+  }
+
+  @Test
+  void doesNotAcknowledgeABatchThatFitsNoBlock() {
+    List<BatchPayload> batches =
+        List.of(
+            createBatch(1, 1, cluster.genesis.getLimits().getMaxBlockBytes()),
+            createBatch(0, 1, 0),
+            createBatch(1, 1, 0).toBuilder().setPayload(ByteString.fromHex("00")).build());
+    for (BatchPayload batch : batches) {
+      sendBatch(batch);
+      cluster.events.runFor(1_100);
+    }
+    assertThat(listAcknowledgedBatches()).isEmpty();
+  }
+
+  @Test
+  void earlyBatchesAreBoundedForEachValueAndOverTime() {
+    OrderingValue.Builder value = cluster.createUndecidedValue().toBuilder().clearCertificates();
+    cluster.agreement.isProposing = false;
+    for (int sequence = 1; sequence <= 2; sequence++) {
+      BatchPayload batch = createBatch(sequence, sequence, 1 << 20);
+      sendBatch(batch);
+      value
+          .addCertificatesBuilder()
+          .setBatch(batch.getBatch())
+          .addAcksBuilder()
+          .setOrdererId(LIAR_ID);
+    }
+    cluster.events.runFor(100);
+    assertThat(cluster.checkProposal(1, value.build().toByteString()))
+        .isEqualTo(ProposalVerdict.REFUSED);
+    ByteString oneMib = value.removeCertificates(1).build().toByteString();
+    assertThat(Stream.generate(() -> cluster.checkProposal(1, oneMib)).limit(70).toList())
+        .startsWith(ProposalVerdict.ACCEPTED)
+        .endsWith(ProposalVerdict.DEFERRED);
   }
 
   @Test

@@ -43,13 +43,7 @@ class SuspensionRecordTest {
     cluster.events.runFor(delayMs);
     exchange(true, 0);
     for (int step = 0; step < 50; step++) {
-      InMemoryFileSystem disk = cluster.disks.get(1).copy();
-      disk.crash();
-      assertThat(
-              new AtomicFile(disk, SimulatedCluster.DATA_DIRECTORY.resolve("marking_orderers"))
-                  .read()
-                  .orElseThrow())
-          .containsExactly(0);
+      assertThat(readDurableRecords()).containsExactly(0);
       cluster.events.runFor(1);
     }
   }
@@ -61,6 +55,23 @@ class SuspensionRecordTest {
     cluster.crash(1);
     cluster.start(1);
     assertThat(exchange(false, 0)).isNotZero();
+    assertThat(readDurableRecords()).containsExactly(1, 4);
+
+    cluster
+        .orderers
+        .get(2)
+        .submitConfigurationUpdate(
+            1, TestNetworks.createUpdate(cluster.genesis, next -> next), _ -> {});
+    cluster.assertConvergence();
+    assertThat(readDurableRecords()).as("after the epoch's end").containsExactly(0);
+  }
+
+  private byte[] readDurableRecords() {
+    InMemoryFileSystem disk = cluster.disks.get(1).copy();
+    disk.crash();
+    return new AtomicFile(disk, SimulatedCluster.DATA_DIRECTORY.resolve("marking_orderers"))
+        .read()
+        .orElseThrow();
   }
 
   private long exchange(boolean suspends, long endedToken) {

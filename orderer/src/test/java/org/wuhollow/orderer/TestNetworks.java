@@ -25,7 +25,7 @@ public final class TestNetworks {
     return SigningKey.fromSeed(new Hash(number, 0, 0, 0).toByteArray());
   }
 
-  static NodeDefinition createNode(int id, int organizationId) {
+  public static NodeDefinition createNode(int id, int organizationId) {
     return NodeDefinition.newBuilder()
         .setId(id)
         .setName("node" + id)

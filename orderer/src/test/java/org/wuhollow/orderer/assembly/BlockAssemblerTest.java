@@ -15,7 +15,9 @@ import org.wuhollow.orderer.chain.BatchId;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.consensus.DecisionPosition;
 import org.wuhollow.orderer.lane.Certificates;
+import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.replication.BatchCertificate;
+import org.wuhollow.protocol.replication.BatchDescriptor;
 import org.wuhollow.protocol.replication.OrderingValue;
 import org.wuhollow.protocol.replication.StorageReceipt;
 
@@ -63,6 +65,33 @@ class BlockAssemblerTest {
                 new DecisionPosition(1, ByteString.EMPTY), value.setTimeMs(7).build()))
         .hasSize(1);
     assertThat(assembler.getTip().timeMs()).isEqualTo(500);
+  }
+
+  @Test
+  void blockMayReachButNotExceedTheByteLimit() {
+    Limits limits = configuration.getLimits();
+    BlockFill full =
+        BlockFill.EMPTY.add(
+            BatchDescriptor.newBuilder().setSizeBytes(limits.getMaxBlockBytes()).build());
+    assertThat(full.exceeds(limits)).isFalse();
+    assertThat(full.add(BatchDescriptor.newBuilder().setSizeBytes(1).build()).exceeds(limits))
+        .isTrue();
+  }
+
+  @Test
+  void skippedAndCompletedDecisionsAreNotNeededAgain() {
+    ChainTip genesisTip = ChainTip.ofGenesis(configuration);
+    BlockAssembler ahead = new BlockAssembler(configuration, genesisTip);
+    Random random = new Random(1);
+    DecisionPosition position = new DecisionPosition(1, ByteString.EMPTY);
+    while (ahead.getTip().height() == 0) {
+      var _ = ahead.applyDecision(position, createRandomValue(random));
+    }
+    BlockAssembler assembler = new BlockAssembler(configuration, genesisTip);
+    assembler.skipTo(ahead.getTip());
+    assembler.skipTo(genesisTip);
+    assertThat(assembler.getTip()).isEqualTo(ahead.getTip());
+    assertThat(assembler.needsDecision(position)).isFalse();
   }
 
   /** Applies what a plugin redelivers: the decisions after the tip's completed position. */

@@ -98,4 +98,18 @@ final class RejoinRoundTest {
       RejoinStatus rejoinStatus, boolean provesDecision) {
     return new RejoinAnswer<>(rejoinStatus, provesDecision, "content");
   }
+
+  @Test
+  void exposesItsNonceThresholdAndAnswers() {
+    RejoinRound<String> sevenOrderers =
+        new RejoinRound<>(1, List.of(1, 2, 3, 4, 5, 6, 7), 5, 2, 42);
+    assertThat(
+            sevenOrderers.addAnswer(
+                2,
+                sevenOrderers.getNonce(),
+                new RejoinAnswer<>(RejoinStatus.ESTABLISHED, false, "lock")))
+        .isTrue();
+    assertThat(sevenOrderers.getContents()).containsExactly("lock");
+    assertThat(sevenOrderers.getRequiredAnswerCount()).isEqualTo(5);
+  }
 }

@@ -1,0 +1,55 @@
+package org.wuhollow.orderer.marker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.orderer.TestNetworks;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.Genesis;
+
+class MarkerQuorumsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "bft, 7, 6, 5, 4, 2, 3",
+    "bft, 4, 3, 3, 2, 2, 2",
+    "raft, 7, 2, 4, 3, 1, 2",
+    "raft, 3, 4, 2, 1, 2, 3",
+    "bft, 7, 1, 4, 4, 1, 1",
+    "raft, 7, 1, 3, 4, 1, 1"
+  })
+  void quorumsAreThoseOfTheModel(
+      String plugin,
+      int ordererCount,
+      int peerCount,
+      int recorderCount,
+      int readerCount,
+      int writeCount,
+      int readCount) {
+    Configuration.Builder builder =
+        TestNetworks.createGenesis(plugin, ordererCount, limits -> limits).getMessage().toBuilder();
+    IntStream.range(1, peerCount)
+        .forEach(index -> builder.addPeers(TestNetworks.createNode(150 + index, 1)));
+    MarkerQuorums quorums =
+        MarkerQuorums.of(
+            NetworkConfiguration.fromGenesis(
+                Genesis.newBuilder()
+                    .setFormatVersion(1)
+                    .setConfiguration(builder)
+                    .build()
+                    .toByteString()),
+            1);
+
+    assertThat(quorums.otherOrdererIds()).hasSize(ordererCount - 1).doesNotContain(1);
+    assertThat(
+            List.of(
+                quorums.recorderCount(),
+                quorums.readerCount(),
+                quorums.getPeerWriteCount(),
+                quorums.getPeerReadCount()))
+        .containsExactly(recorderCount, readerCount, writeCount, readCount);
+  }
+}
