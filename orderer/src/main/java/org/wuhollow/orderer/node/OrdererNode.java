@@ -87,6 +87,7 @@ public final class OrdererNode implements AutoCloseable {
             environment, new GrpcMarkerClient(context.getTransport(), loop), new Listener());
     delivery =
         new DeliveryEndpoint(
+            context.getNodeId(),
             wiring.deliveryDecorator().apply(orderer.getBlockSource()),
             orderer,
             wiring.wasteDecorator(),

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.StreamAdmission;
 import org.wuhollow.orderer.Orderer;
 import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.orderer.runtime.OrdererMetrics;
@@ -42,6 +43,7 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
   private static final int MAX_NONCE_BYTES = 64;
   private static final long MAX_WAITING_REPORT_BYTES = 64 << 10;
 
+  private final StreamAdmission admission;
   private final BlockSource source;
   private final Orderer orderer;
   private final UnaryOperator<List<PayloadWaste>> wasteDecorator;
@@ -58,12 +60,14 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
   private final TokenBucket historyRate;
 
   public DeliveryEndpoint(
+      int ordererId,
       BlockSource source,
       Orderer orderer,
       UnaryOperator<List<PayloadWaste>> wasteDecorator,
       Supplier<NetworkConfiguration> configurationSupplier,
       Scheduler scheduler,
       OrdererMetrics metrics) {
+    admission = new StreamAdmission(ordererId);
     this.source = source;
     this.orderer = orderer;
     this.wasteDecorator = wasteDecorator;
@@ -108,7 +112,7 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
     CallerIdentity caller = CallerIdentity.getCurrent();
     long height = request.getCommittedHeight();
     boolean isPeer = configurationSupplier.get().findPeer(caller.nodeId()) != null;
-    if (height >= 0 && isPeer) {
+    if (height >= 0 && isPeer && !request.getNeedsReceivedHead()) {
       var _ =
           reportInbox.offer(
               caller.organizationId(),
@@ -153,9 +157,8 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
   }
 
   @Override
-  public void deliver(DeliverRequest request, StreamObserver<Block> responses) {
-    Subscriber subscriber =
-        new Subscriber(CallerIdentity.getCurrent().organizationId(), request, responses);
+  public synchronized void deliver(DeliverRequest request, StreamObserver<Block> responses) {
+    Subscriber subscriber = new Subscriber(CallerIdentity.getCurrent(), request, responses);
     if (!CallerIdentity.getCurrent().isNode()) {
       subscriber.fail(
           Status.PERMISSION_DENIED.withDescription(
@@ -164,6 +167,11 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
       subscriber.fail(
           Status.INVALID_ARGUMENT.withDescription(
               "start_height must be at least 1 and at most end_height"));
+    } else if (!admission.isAdmitted(
+        configurationSupplier.get(),
+        subscriber.nodeId,
+        subscribers.stream().map(other -> other.nodeId).toList())) {
+      subscriber.fail(Status.RESOURCE_EXHAUSTED.withDescription(StreamAdmission.REFUSAL));
     } else if (!addSubscriber(subscriber)) {
       subscriber.fail(
           Status.RESOURCE_EXHAUSTED.withDescription(
@@ -178,7 +186,7 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
     }
   }
 
-  private synchronized boolean addSubscriber(Subscriber added) {
+  private boolean addSubscriber(Subscriber added) {
     long organizationCount =
         subscribers.stream().filter(other -> other.organizationId == added.organizationId).count();
     if (subscribers.size() >= MAX_SUBSCRIBERS
@@ -199,13 +207,15 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
   /** Its mutable fields belong to the live executor. */
   private final class Subscriber {
     private final int organizationId;
+    private final int nodeId;
     private final long endHeight;
     private final StreamWriter<Block> writer;
     private long nextHeight;
     private boolean isReading;
 
-    Subscriber(int organizationId, DeliverRequest request, StreamObserver<Block> responses) {
-      this.organizationId = organizationId;
+    Subscriber(CallerIdentity caller, DeliverRequest request, StreamObserver<Block> responses) {
+      organizationId = caller.organizationId();
+      nodeId = caller.nodeId();
       nextHeight = request.getStartHeight();
       endHeight = request.getEndHeight() == 0 ? Long.MAX_VALUE : request.getEndHeight();
       // A block is offered only to a ready stream, so at most one is ever queued.

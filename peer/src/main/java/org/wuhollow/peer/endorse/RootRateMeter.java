@@ -10,17 +10,17 @@ import org.wuhollow.core.rate.DecayingRate;
  * the organization signs one root per window, however its clients spread their requests. Rare
  * requests to further peers hardly count. Not thread-safe.
  */
-final class RootRateMeter {
+public final class RootRateMeter {
   private static final double TIME_CONSTANT_MS = 1_000;
 
   private final Map<Integer, DecayingRate> ratesByPeer = new HashMap<>();
 
-  void recordRoot(int peerId, long nowMs) {
+  public void recordRoot(int peerId, long nowMs) {
     ratesByPeer.computeIfAbsent(peerId, _ -> new DecayingRate(TIME_CONSTANT_MS)).add(1, nowMs);
   }
 
   /** Returns at least 1. */
-  double estimateSignerCount(long nowMs) {
+  public double estimateSignerCount(long nowMs) {
     double totalRate = 0;
     double maxRate = 1;
     for (DecayingRate rate : ratesByPeer.values()) {

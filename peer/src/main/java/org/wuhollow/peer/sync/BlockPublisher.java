@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.core.config.StreamAdmission;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.StoredBlock;
@@ -41,6 +42,7 @@ final class BlockPublisher<T extends MessageLite> {
     }
   }
 
+  private final StreamAdmission admission;
   private final Ledger ledger;
   private final HistoryReader history;
   private final RecentBlocks<T> recentBlocks;
@@ -48,10 +50,12 @@ final class BlockPublisher<T extends MessageLite> {
   private final List<Subscription> subscriptions = new CopyOnWriteArrayList<>();
 
   BlockPublisher(
+      int peerId,
       Ledger ledger,
       HistoryReader history,
       long maxRecentBytes,
       Function<StoredBlock, T> fromStoredBlock) {
+    this.admission = new StreamAdmission(peerId);
     this.ledger = ledger;
     this.history = history;
     this.recentBlocks = new RecentBlocks<>(ledger.getHeight(), maxRecentBytes);
@@ -78,7 +82,7 @@ final class BlockPublisher<T extends MessageLite> {
       responses.onError(status.asRuntimeException());
       return;
     }
-    var subscription = new Subscription(Account.of(caller, request), request, responses);
+    var subscription = new Subscription(caller, request, responses);
     subscriptions.add(subscription);
     subscription.sendBlocks();
   }
@@ -105,18 +109,23 @@ final class BlockPublisher<T extends MessageLite> {
       return Status.RESOURCE_EXHAUSTED.withDescription(
           "the organization has " + streamCount + " block streams at this peer; close one first");
     }
-    return Status.OK;
+    List<Integer> subscriberIds = subscriptions.stream().map(open -> open.nodeId).toList();
+    return admission.isAdmitted(ledger.getConfiguration(), caller.nodeId(), subscriberIds)
+        ? Status.OK
+        : Status.RESOURCE_EXHAUSTED.withDescription(StreamAdmission.REFUSAL);
   }
 
   private final class Subscription {
     private final Account account;
+    private final int nodeId;
     private final long endHeight;
     private final StreamWriter<T> writer;
     private long nextHeight;
     private boolean isReadingHistory;
 
-    Subscription(Account account, DeliverRequest request, StreamObserver<T> responses) {
-      this.account = account;
+    Subscription(CallerIdentity caller, DeliverRequest request, StreamObserver<T> responses) {
+      this.account = Account.of(caller, request);
+      this.nodeId = caller.nodeId();
       this.nextHeight = request.getStartHeight();
       this.endHeight = request.getEndHeight();
       this.writer = StreamWriter.forServer(responses, 0, () -> subscriptions.remove(this));

@@ -34,4 +34,7 @@ public interface DeliveryClient {
 
   /** The future always completes, exceptionally if the node does not answer in time. */
   CompletableFuture<HeadResponse> getHead(int nodeId, HeadRequest request);
+
+  /** Closes the connections. */
+  default void close() {}
 }

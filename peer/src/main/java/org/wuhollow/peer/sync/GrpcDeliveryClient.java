@@ -8,12 +8,17 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.transport.Transport;
 
 /** Reaches delivery services over a node's transport. */
@@ -21,9 +26,16 @@ public final class GrpcDeliveryClient implements DeliveryClient {
   private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(5);
 
   private final Transport transport;
+  private final ChannelCache headChannels;
+
+  /** Separate connections, because head checks must not queue behind blocks. */
+  private final ChannelCache streamChannels;
 
   public GrpcDeliveryClient(Transport transport) {
     this.transport = transport;
+    LongSupplier clockMs = () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    headChannels = new ChannelCache(transport::createChannel, clockMs);
+    streamChannels = new ChannelCache(transport::createChannel, clockMs);
   }
 
   @Override
@@ -33,8 +45,16 @@ public final class GrpcDeliveryClient implements DeliveryClient {
 
   @Override
   public BlockStream openStream(int nodeId, long startHeight, BlockObserver observer) {
-    // A connection of its own: head checks must not queue behind blocks.
-    ManagedChannel channel = transport.createChannel(nodeId);
+    NodeDefinition node;
+    ManagedChannel channel;
+    try {
+      node = getNode(nodeId);
+      channel = streamChannels.acquireChannel(node);
+    } catch (IllegalArgumentException nodeWasRemoved) {
+      observer.onEnd("node " + nodeId + " is not in the configuration");
+      return new CallStream(_ -> {}, () -> {});
+    }
+    var hasFailed = new AtomicBoolean();
     ClientCall<DeliverRequest, Block> call =
         channel.newCall(DeliveryServiceGrpc.getDeliverMethod(), CallOptions.DEFAULT);
     call.start(
@@ -46,36 +66,79 @@ public final class GrpcDeliveryClient implements DeliveryClient {
 
           @Override
           public void onClose(Status status, Metadata trailers) {
+            hasFailed.set(status.getCode() != Status.Code.RESOURCE_EXHAUSTED);
             observer.onEnd(status.getCode() + ": " + status.getDescription());
           }
         },
         new Metadata());
     call.sendMessage(DeliverRequest.newBuilder().setStartHeight(startHeight).build());
     call.halfClose();
-    return new BlockStream() {
-      @Override
-      public void requestBlocks(int count) {
-        call.request(count);
-      }
-
-      @Override
-      public void close() {
-        channel.shutdownNow();
-      }
-    };
+    return new CallStream(
+        call::request,
+        () -> {
+          if (hasFailed.get()) {
+            channel.shutdownNow();
+          } else {
+            call.cancel("the peer has changed its source", null);
+            streamChannels.releaseChannel(node, channel);
+          }
+        });
   }
 
   @Override
   public CompletableFuture<HeadResponse> getHead(int nodeId, HeadRequest request) {
-    CompletableFuture<HeadResponse> result = new CompletableFuture<>();
+    headChannels.closeIdleChannels();
+    streamChannels.closeIdleChannels();
+    NodeDefinition node;
+    ManagedChannel channel;
     try {
-      DeliveryServiceGrpc.newStub(transport.getChannel(nodeId))
-          .withDeadlineAfter(HEAD_TIMEOUT)
-          .getHead(request, new CompletingObserver(result));
+      node = getNode(nodeId);
+      channel = headChannels.acquireChannel(node);
     } catch (IllegalArgumentException nodeWasRemoved) {
-      result.completeExceptionally(nodeWasRemoved);
+      return CompletableFuture.failedFuture(nodeWasRemoved);
     }
-    return result;
+    CompletableFuture<HeadResponse> result = new CompletableFuture<>();
+    DeliveryServiceGrpc.newStub(channel)
+        .withDeadlineAfter(HEAD_TIMEOUT)
+        .getHead(request, new CompletingObserver(result));
+    return result.whenComplete(
+        (_, error) -> {
+          // Only a new channel presents a renewed certificate.
+          if (error != null
+              && Status.fromThrowable(error).getCode() == Status.Code.UNAUTHENTICATED) {
+            channel.shutdownNow();
+          } else {
+            headChannels.releaseChannel(node, channel);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    headChannels.close();
+    streamChannels.close();
+  }
+
+  private NodeDefinition getNode(int nodeId) {
+    NetworkConfiguration configuration = transport.getConfiguration();
+    NodeDefinition peer = configuration.findPeer(nodeId);
+    NodeDefinition node = peer != null ? peer : configuration.findOrderer(nodeId);
+    if (node == null) {
+      throw new IllegalArgumentException("node " + nodeId + " is not in the configuration");
+    }
+    return node;
+  }
+
+  private record CallStream(IntConsumer onRequest, Runnable onClose) implements BlockStream {
+    @Override
+    public void requestBlocks(int count) {
+      onRequest.accept(count);
+    }
+
+    @Override
+    public void close() {
+      onClose.run();
+    }
   }
 
   private record CompletingObserver(CompletableFuture<HeadResponse> result)

@@ -1,74 +1,84 @@
 package org.wuhollow.peer.sync;
 
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import org.wuhollow.core.config.DeliveryTree;
 import org.wuhollow.protocol.NodeDefinition;
 
 /** Whom a peer asks for their heads, and how often, under one configuration. */
 final class HeadCheckPlan {
-  /** How often each orderer should hear from each organization, whose peers share that work. */
+  private static final long MIN_READINESS_INTERVAL_MS = 200;
+
+  /** How often each orderer should hear from each organization, whose reporters share that work. */
   private static final long ORGANIZATION_REPORT_INTERVAL_MS = 500;
 
   private static final long MIN_ORDERER_INTERVAL_MS = 50;
 
-  /** Beyond this many peers, each asks less often, so that the orderers' load stops growing. */
-  private static final int FULL_RATE_PEER_COUNT = 256;
+  /**
+   * The organizations share this many reporters. If they are more, each has one, which asks less
+   * often, so that the request rate of an orderer stops growing.
+   */
+  private static final int REPORTER_COUNT = 64;
 
   /** Bounds the connections that exist only to compare commit hashes. */
-  private static final int MAX_WITNESS_COUNT = 3;
+  private static final int MAX_PROBE_TARGET_COUNT = 3;
 
   private final List<Integer> ordererIds;
-  private final List<Integer> witnessIds = new ArrayList<>();
-  private final Optional<Integer> parentId;
-  private final Optional<Integer> standbyId;
-  private final Duration ordererInterval;
+  private final List<Integer> probeTargetIds = new ArrayList<>();
+  private final OptionalInt delegateId;
+  private final long ordererIntervalMs;
+  private final long readinessIntervalMs;
   private long ordererTurn;
-  private long witnessTurn;
+  private long probeTargetTurn;
 
   HeadCheckPlan(int peerId, List<NodeDefinition> orderers, List<NodeDefinition> peers) {
     NodeDefinition self = DeliveryTree.findPeer(peers, peerId);
     ordererIds = orderers.stream().map(NodeDefinition::getId).toList();
     ordererTurn = self.getId();
-    long ownPeerCount =
-        peers.stream().filter(peer -> peer.getOrganizationId() == self.getOrganizationId()).count();
+    int[] ownPeerIds =
+        peers.stream()
+            .filter(peer -> peer.getOrganizationId() == self.getOrganizationId())
+            .mapToInt(NodeDefinition::getId)
+            .toArray();
+    long organizationCount =
+        Math.max(1, peers.stream().map(NodeDefinition::getOrganizationId).distinct().count());
+    long reporterCount =
+        Math.min(ownPeerIds.length, Math.ceilDiv(REPORTER_COUNT, organizationCount));
+    int[] higherIds = Arrays.stream(ownPeerIds).filter(id -> id > peerId).toArray();
+    delegateId =
+        higherIds.length < reporterCount ? OptionalInt.empty() : Arrays.stream(higherIds).min();
     long intervalMs =
         Math.clamp(
-            ORGANIZATION_REPORT_INTERVAL_MS * ownPeerCount / orderers.size(),
+            ORGANIZATION_REPORT_INTERVAL_MS * reporterCount / orderers.size(),
             MIN_ORDERER_INTERVAL_MS,
             ORGANIZATION_REPORT_INTERVAL_MS);
-    var tree = new DeliveryTree(orderers, peers);
-    parentId = tree.getAncestors(peerId).stream().findFirst().map(NodeDefinition::getId);
-    standbyId = tree.findStandby(peerId).map(NodeDefinition::getId);
-    boolean isFullRate = isFedByOrderer() || peers.size() <= FULL_RATE_PEER_COUNT;
-    ordererInterval =
-        Duration.ofMillis(
-            isFullRate ? intervalMs : intervalMs * peers.size() / FULL_RATE_PEER_COUNT);
-    selectWitnesses(self, peers);
+    ordererIntervalMs = Math.max(intervalMs, intervalMs * organizationCount / REPORTER_COUNT);
+    // If all peers start at once, an orderer gets at most one such request per millisecond.
+    readinessIntervalMs = Math.max(MIN_READINESS_INTERVAL_MS, peers.size());
+    selectProbeTargets(self, peers);
   }
 
-  /** Returns the interval between two requests to orderers while blocks arrive. */
-  Duration getOrdererInterval() {
-    return ordererInterval;
+  /** Returns the interval between two reports to orderers while blocks arrive. */
+  long getOrdererIntervalMs() {
+    return ordererIntervalMs;
   }
 
-  /** Returns whether the parent is an orderer, which makes every other orderer a standby too. */
-  boolean isFedByOrderer() {
-    return parentId.filter(ordererIds::contains).isPresent();
+  /** Returns the interval between two requests to an orderer whose answer readiness needs. */
+  long getReadinessIntervalMs() {
+    return readinessIntervalMs;
   }
 
-  boolean isParent(int nodeId) {
-    return parentId.equals(Optional.of(nodeId));
-  }
-
-  /** Returns the node to compare {@code sourceId} with: the standby, or the parent in its stead. */
-  Optional<Integer> findStandbyId(int sourceId) {
-    return standbyId.equals(Optional.of(sourceId)) ? parentId : standbyId;
+  /**
+   * Returns the next higher-numbered peer of the organization, unless this peer is a reporter.
+   * While that peer is ready, it or its own delegate reports to the orderers.
+   */
+  OptionalInt findDelegateId() {
+    return delegateId;
   }
 
   int takeNextOrdererId() {
@@ -76,19 +86,21 @@ final class HeadCheckPlan {
   }
 
   /** Returns a peer of another organization, if there is one. */
-  OptionalInt takeNextWitnessId() {
-    return witnessIds.isEmpty()
+  OptionalInt takeNextProbeTargetId() {
+    return probeTargetIds.isEmpty()
         ? OptionalInt.empty()
-        : OptionalInt.of(witnessIds.get(Math.floorMod(witnessTurn++, witnessIds.size())));
+        : OptionalInt.of(
+            probeTargetIds.get(Math.floorMod(probeTargetTurn++, probeTargetIds.size())));
   }
 
-  private void selectWitnesses(NodeDefinition self, List<NodeDefinition> peers) {
+  private void selectProbeTargets(NodeDefinition self, List<NodeDefinition> peers) {
     List<NodeDefinition> candidates = new ArrayList<>(peers);
     Collections.rotate(candidates, -candidates.indexOf(self));
     Set<Integer> organizationIds = new HashSet<>(Set.of(self.getOrganizationId()));
     for (NodeDefinition peer : candidates) {
-      if (witnessIds.size() < MAX_WITNESS_COUNT && organizationIds.add(peer.getOrganizationId())) {
-        witnessIds.add(peer.getId());
+      if (probeTargetIds.size() < MAX_PROBE_TARGET_COUNT
+          && organizationIds.add(peer.getOrganizationId())) {
+        probeTargetIds.add(peer.getId());
       }
     }
   }

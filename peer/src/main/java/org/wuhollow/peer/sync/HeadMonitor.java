@@ -1,334 +1,170 @@
 package org.wuhollow.peer.sync;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.wuhollow.peer.sync.SourceMonitor.SLOW_INTERVAL_MS;
 
-import com.google.protobuf.ByteString;
-import java.security.SecureRandom;
-import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.peer.commit.Ledger;
-import org.wuhollow.peer.sync.SourceSelector.Failure;
-import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
 
 /**
- * Asks other nodes for their heads. The answers expose a source that withholds blocks, establish
- * readiness, and carry commit hashes; the requests report this peer's progress to the orderers. All
- * state but that of the collaborators is confined to the scheduler's thread.
+ * Asks orderers and distant peers for their heads. The answers establish readiness, carry commit
+ * hashes, and expose neighbors that all withhold blocks; the requests report this peer's progress
+ * to the orderers. Confined to the scheduler.
  */
 final class HeadMonitor {
-  private static final int NONCE_BYTES = 16;
-  private static final Duration NOT_READY_INTERVAL = Duration.ofMillis(200);
-  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(2);
-  private static final Duration IDLE_WITNESS_INTERVAL = Duration.ofSeconds(10);
-  private static final Duration IDLE_THRESHOLD = Duration.ofSeconds(5);
-  private static final Duration PEER_CHECK_INTERVAL = Duration.ofSeconds(2);
-  private static final Duration STANDBY_INTERVAL = Duration.ofMillis(100);
-
-  /** Under one interval, so that two consecutive answers of a standby suffice for a switch. */
-  private static final Duration STANDBY_GRACE = Duration.ofMillis(70);
-
-  /** Longer, so that an orderer gains a stream only if the standby is behind too. */
-  private static final Duration ORDERER_STANDBY_GRACE = Duration.ofMillis(200);
-
-  /** Less than a standby's lead at a switch, so that a peer does not return to a slow source. */
-  private static final int MAX_PREFERRED_SOURCE_GAP_BLOCKS = 2;
-
-  /** A response whose nonce matches, and whose head is final or is not ahead of this peer. */
-  private record Head(long height, HeadResponse response) {}
-
-  private enum Purpose {
-    /** Reports progress to an orderer, or fetches a peer's committed head with its commit hash. */
-    ROUTINE,
-    STANDBY,
-    PREFERRED_SOURCE
-  }
-
-  private record Check(int nodeId, Purpose purpose) {}
+  private static final long IDLE_PROBE_INTERVAL_MS = 10_000;
+  private static final long NOT_READY_INTERVAL_MS = 50;
 
   private final int peerId;
-  private final Ledger ledger;
-  private final ChainVerifier verifier;
-  private final DeliveryClient client;
-  private final BlockReceiver receiver;
-  private final SourceSelector selector;
+  private final LocalPeer peer;
+  private final SyncScheduler scheduler;
+  private final SourceMonitor source;
   private final CommitHashComparator comparator;
-  private final ScheduledExecutorService scheduler;
-  private final Consumer<Throwable> onFatalError;
+  private final RecentWaste recentWaste;
+  private final HeadPoller poller;
   private final ReadinessTracker readiness;
-  private final RecentWaste recentWaste = new RecentWaste();
-  private final SecureRandom random = new SecureRandom();
-  private final StandbyComparator standbyComparator = new StandbyComparator();
-  private final Set<Check> pendingChecks = new HashSet<>();
 
   private NetworkConfiguration configuration;
   private HeadCheckPlan plan;
-  private long lastPeerCheckNanos = System.nanoTime();
-  private long lastWitnessCheckNanos = System.nanoTime();
-  private long lastUnprovenHeadNanos = System.nanoTime();
+
+  /** Until this time, the delegate asks the orderers on this peer's behalf. */
+  private long delegationEndMs;
+
+  private long nextReadinessRequestMs;
 
   HeadMonitor(
       int peerId,
-      Ledger ledger,
-      ChainVerifier verifier,
+      LocalPeer peer,
       DeliveryClient client,
-      BlockReceiver receiver,
-      SourceSelector selector,
+      SyncScheduler scheduler,
+      SourceMonitor source,
       CommitHashComparator comparator,
-      ScheduledExecutorService scheduler,
-      Consumer<Throwable> onFatalError) {
+      RecentWaste recentWaste) {
     this.peerId = peerId;
-    this.ledger = ledger;
-    this.verifier = verifier;
-    this.client = client;
-    this.receiver = receiver;
-    this.selector = selector;
-    this.comparator = comparator;
+    this.peer = peer;
     this.scheduler = scheduler;
-    this.onFatalError = onFatalError;
-    configuration = verifier.getConfiguration();
+    this.source = source;
+    this.comparator = comparator;
+    this.recentWaste = recentWaste;
+    poller = new HeadPoller(peer, client, scheduler, source::suspectSource);
+    configuration = peer.getConfiguration();
     plan = new HeadCheckPlan(peerId, configuration.getOrderers(), configuration.getPeers());
     readiness =
         new ReadinessTracker(
-            System::nanoTime, configuration.getNumber(), configuration.getOrdererQuorum());
+            () -> MILLISECONDS.toNanos(scheduler.getTimeMs()),
+            configuration.getNumber(),
+            configuration.getOrdererQuorum());
+    delegationEndMs = scheduler.getTimeMs();
+    nextReadinessRequestMs = scheduler.getTimeMs();
   }
 
   void start() {
-    ledger.addCommitListener(block -> recentWaste.recordBlock(block.height(), block.storedBlock()));
-    schedule(this::checkHeads, Duration.ZERO);
-    schedule(this::checkStandby, Duration.ZERO);
+    scheduler.schedule(0, this::checkReadiness);
+    scheduler.schedule(0, this::reportProgress);
+    scheduler.schedule(0, this::checkDelegate);
+    scheduler.schedule(SLOW_INTERVAL_MS, this::checkProbeTarget);
   }
 
   /** Returns the orderers that could complete the quorum for readiness. Thread-safe. */
   List<NodeDefinition> listAwaitedOrderers() {
-    return verifier.getConfiguration().getOrderers().stream()
+    return peer.getConfiguration().getOrderers().stream()
         .filter(orderer -> readiness.isWaitingFor(orderer.getId()))
         .toList();
   }
 
-  private void checkHeads() {
+  private void checkReadiness() {
     updateReadiness();
-    List<NodeDefinition> awaitedOrderers = listAwaitedOrderers();
-    if (awaitedOrderers.isEmpty()) {
+    // The answers to a peer that is far behind would be stale before it reached them.
+    if (peer.getKnownHeight() - peer.getCommittedHeight() <= SourceSelector.MAX_LIVE_GAP_BLOCKS
+        && scheduler.getTimeMs() >= nextReadinessRequestMs) {
+      nextReadinessRequestMs = scheduler.getTimeMs() + plan.getReadinessIntervalMs();
+      listAwaitedOrderers().forEach(orderer -> checkOrderer(orderer.getId()));
+    }
+    long readyIntervalMs = source.isIdle() ? SLOW_INTERVAL_MS : plan.getReadinessIntervalMs();
+    scheduler.schedule(
+        readiness.isReady() ? readyIntervalMs : NOT_READY_INTERVAL_MS, this::checkReadiness);
+  }
+
+  private void reportProgress() {
+    boolean isDelegated = scheduler.getTimeMs() < delegationEndMs;
+    if (!isDelegated) {
       checkOrderer(plan.takeNextOrdererId());
     }
-    awaitedOrderers.forEach(orderer -> checkOrderer(orderer.getId()));
-    if (System.nanoTime() - lastPeerCheckNanos >= PEER_CHECK_INTERVAL.toNanos()) {
-      lastPeerCheckNanos = System.nanoTime();
-      if (!isIdle()
-          || lastPeerCheckNanos - lastWitnessCheckNanos >= IDLE_WITNESS_INTERVAL.toNanos()) {
-        lastWitnessCheckNanos = lastPeerCheckNanos;
-        plan.takeNextWitnessId().ifPresent(this::checkWitness);
-      }
-      // Only the parent is better than a standby: any other ancestor would exceed its fan-out.
-      selector
-          .findPreferredSource(receiver.getSourceId())
-          .filter(nodeId -> plan.isParent(nodeId) || !receiver.isOnStandby())
-          .ifPresent(this::checkPreferredSource);
-    }
-    schedule(this::checkHeads, getCheckInterval());
+    scheduler.schedule(
+        Math.max(plan.getOrdererIntervalMs(), source.isIdle() ? SLOW_INTERVAL_MS : 0),
+        this::reportProgress);
   }
 
-  private void checkStandby() {
-    if (!isIdle()) {
-      plan.findStandbyId(receiver.getSourceId())
-          .ifPresent(
-              nodeId ->
-                  requestHead(
-                      new Check(nodeId, Purpose.STANDBY),
-                      answer ->
-                          answer.ifPresent(head -> compareSource(nodeId, head, STANDBY_GRACE))));
-    }
-    schedule(this::checkStandby, isIdle() ? IDLE_INTERVAL : STANDBY_INTERVAL);
+  private void checkDelegate() {
+    plan.findDelegateId()
+        .ifPresent(
+            delegateId ->
+                poller.requestHead(
+                    delegateId,
+                    HeadRequest.newBuilder(),
+                    head -> {
+                      source.recordHead(delegateId, head.height());
+                      // A peer that lags as much as its delegate has nothing to add.
+                      if (head.response().getIsCurrent() || !readiness.isReady()) {
+                        delegationEndMs = scheduler.getTimeMs() + 2 * SLOW_INTERVAL_MS;
+                      }
+                    }));
+    scheduler.schedule(SLOW_INTERVAL_MS, this::checkDelegate);
   }
 
-  private void compareSource(int standbyId, Head head, Duration grace) {
-    var sample =
-        new StandbyComparator.Sample(
-            head.height(), verifier.getHeight(), receiver.getWaitedNanos());
-    if (standbyId != receiver.getSourceId()
-        && receiver.isNearHead()
-        && canServe(head)
-        && selector.isUsableStandby(standbyId)
-        && standbyComparator.recordSample(sample, grace)) {
-      receiver.switchToStandby(standbyId);
-    }
-  }
-
-  private boolean canServe(Head head) {
-    return head.response().getIsCurrent()
-        && head.response().getFirstHeight() <= verifier.getHeight() + 1;
-  }
-
-  private boolean isIdle() {
-    return receiver.getNanosSinceLastBlock() > IDLE_THRESHOLD.toNanos();
-  }
-
-  private Duration getCheckInterval() {
-    if (!readiness.isReady()) {
-      return NOT_READY_INTERVAL;
-    }
-
-    Duration busyInterval = plan.getOrdererInterval();
-    return isIdle() && busyInterval.compareTo(IDLE_INTERVAL) < 0 ? IDLE_INTERVAL : busyInterval;
+  private void checkProbeTarget() {
+    plan.takeNextProbeTargetId()
+        .ifPresent(
+            probeTargetId ->
+                poller.requestHead(
+                    probeTargetId,
+                    HeadRequest.newBuilder(),
+                    head -> {
+                      source.recordHead(probeTargetId, head.height());
+                      comparator.recordReport(
+                          probeTargetId, head.height(), head.response().getCommitHash());
+                    }));
+    scheduler.schedule(
+        source.isIdle() ? IDLE_PROBE_INTERVAL_MS : SLOW_INTERVAL_MS, this::checkProbeTarget);
   }
 
   private void updateReadiness() {
     // Read first: the configuration is then at least as new as this height.
-    long committedHeight = ledger.getHeight();
-    NetworkConfiguration latest = verifier.getConfiguration();
+    long committedHeight = peer.getCommittedHeight();
+    NetworkConfiguration latest = peer.getConfiguration();
     if (latest.getNumber() != configuration.getNumber()) {
       configuration = latest;
       plan = new HeadCheckPlan(peerId, latest.getOrderers(), latest.getPeers());
       readiness.setConfiguration(latest.getNumber(), latest.getOrdererQuorum());
     }
-    ledger.setReady(readiness.updateProgress(committedHeight, receiver.getKnownHeight()));
+    peer.setReady(readiness.updateProgress(committedHeight, peer.getKnownHeight()));
   }
 
   private void checkOrderer(int ordererId) {
-    if (configuration.getOrderers().stream().noneMatch(orderer -> orderer.getId() == ordererId)) {
+    if (configuration.findOrderer(ordererId) == null) {
       return;
     }
     long round = readiness.getRound();
     boolean isAwaited = readiness.isWaitingFor(ordererId);
-    requestHead(
-        new Check(ordererId, Purpose.ROUTINE),
-        answer -> {
-          if (answer.isPresent() && answer.get().response().getIsCurrent()) {
-            HeadResponse response = answer.get().response();
-            if (isAwaited
-                && readiness.isSettled(
-                    round,
-                    ordererId,
-                    response.getAcceptedSequence(),
-                    response.getFinalSequence())) {
-              readiness.recordAnswer(round, ordererId, answer.get().height());
-            }
-            updateReadiness();
-            if (plan.isFedByOrderer()) {
-              compareSource(ordererId, answer.get(), ORDERER_STANDBY_GRACE);
-            }
+    poller.requestHead(
+        ordererId,
+        HeadRequest.newBuilder()
+            .setCommittedHeight(peer.getCommittedHeight())
+            .addAllWaste(recentWaste.listPayloads())
+            .setNeedsSequences(isAwaited),
+        head -> {
+          source.recordHead(ordererId, head.height());
+          HeadResponse response = head.response();
+          if (isAwaited
+              && response.getIsCurrent()
+              && readiness.isSettled(
+                  round, ordererId, response.getAcceptedSequence(), response.getFinalSequence())) {
+            readiness.recordAnswer(round, ordererId, head.height());
           }
+          updateReadiness();
         });
-  }
-
-  private void checkWitness(int witnessId) {
-    requestHead(
-        new Check(witnessId, Purpose.ROUTINE),
-        answer ->
-            answer.ifPresent(
-                head ->
-                    comparator.recordReport(
-                        witnessId, head.height(), head.response().getCommitHash())));
-  }
-
-  private void checkPreferredSource(int nodeId) {
-    long minHeight = verifier.getHeight() - MAX_PREFERRED_SOURCE_GAP_BLOCKS;
-    requestHead(
-        new Check(nodeId, Purpose.PREFERRED_SOURCE),
-        answer -> {
-          if (answer.isPresent() && canServe(answer.get()) && answer.get().height() >= minHeight) {
-            receiver.reselectSource(null, "node " + nodeId + " is preferred and current");
-          } else {
-            selector.penalize(nodeId, Failure.UNAVAILABLE);
-          }
-        });
-  }
-
-  /** Does nothing while an equal check is pending. */
-  private void requestHead(Check check, Consumer<Optional<Head>> onAnswer) {
-    if (!pendingChecks.add(check)) {
-      return;
-    }
-    HeadRequest request = createRequest(check);
-    var _ =
-        client
-            .getHead(check.nodeId(), request)
-            .whenComplete(
-                (response, _) ->
-                    schedule(
-                        () -> {
-                          pendingChecks.remove(check);
-                          onAnswer.accept(verifyResponse(check.purpose(), request, response));
-                        },
-                        Duration.ZERO));
-  }
-
-  private HeadRequest createRequest(Check check) {
-    byte[] nonce = new byte[NONCE_BYTES];
-    random.nextBytes(nonce);
-    boolean isOrderer = configuration.findOrderer(check.nodeId()) != null;
-    boolean isRoutine = check.purpose() == Purpose.ROUTINE;
-    return HeadRequest.newBuilder()
-        .setNonce(ByteString.copyFrom(nonce))
-        .setCommittedHeight(ledger.getHeight())
-        .setWallTimeMs(System.currentTimeMillis())
-        .addAllWaste(isOrderer ? recentWaste.listPayloads() : List.of())
-        .setNeedsSequences(isRoutine && readiness.isWaitingFor(check.nodeId()))
-        .setNeedsReceivedHead(!isRoutine)
-        .build();
-  }
-
-  private Optional<Head> verifyResponse(
-      Purpose purpose, HeadRequest request, @Nullable HeadResponse response) {
-    if (response == null || !response.getNonce().equals(request.getNonce())) {
-      return Optional.empty();
-    }
-    if (!response.hasHead()) {
-      return Optional.of(new Head(0, response));
-    }
-    return switch (verifier.verifyHead(response.getHead())) {
-      case ChainVerifier.FinalHead(long height) -> {
-        receiver.reportFinalHeight(height);
-        yield Optional.of(new Head(height, response));
-      }
-      case ChainVerifier.LaterConfigurationHead _ -> {
-        // A standby is asked so often that its false claim would displace every source in turn.
-        if (purpose != Purpose.STANDBY) {
-          suspectSource();
-        }
-        yield Optional.empty();
-      }
-      case ChainVerifier.InvalidHead _ -> Optional.empty();
-    };
-  }
-
-  /**
-   * A head of a later configuration cannot be verified, but the source may be withholding the
-   * update. Trying another source while none delivers is harmless even if the claim is false.
-   */
-  private void suspectSource() {
-    long silenceNanos =
-        Math.min(receiver.getNanosSinceLastBlock(), System.nanoTime() - lastUnprovenHeadNanos);
-    if (silenceNanos > PEER_CHECK_INTERVAL.toNanos()) {
-      lastUnprovenHeadNanos = System.nanoTime();
-      receiver.reselectSource(Failure.LAGGING, "another node reports a later configuration");
-    }
-  }
-
-  private void schedule(Runnable task, Duration delay) {
-    Runnable guardedTask =
-        () -> {
-          try {
-            task.run();
-          } catch (RuntimeException | Error e) {
-            onFatalError.accept(e);
-          }
-        };
-    try {
-      var _ = scheduler.schedule(guardedTask, delay.toNanos(), NANOSECONDS);
-    } catch (RejectedExecutionException e) {
-      // The peer is stopping.
-    }
   }
 }

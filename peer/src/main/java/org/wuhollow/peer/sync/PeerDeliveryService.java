@@ -25,11 +25,13 @@ final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplB
   private final BlockPublisher<StoredBlock> committedBlocks;
 
   /** {@code maxRecentBytes} is needed once: both publishers refer to the same payloads. */
-  PeerDeliveryService(Ledger ledger, long maxRecentBytes) {
+  PeerDeliveryService(int peerId, Ledger ledger, long maxRecentBytes) {
     this.ledger = ledger;
     history = new HistoryReader(ledger);
-    verifiedBlocks = new BlockPublisher<>(ledger, history, maxRecentBytes, StoredBlock::getBlock);
-    committedBlocks = new BlockPublisher<>(ledger, history, maxRecentBytes, Function.identity());
+    verifiedBlocks =
+        new BlockPublisher<>(peerId, ledger, history, maxRecentBytes, StoredBlock::getBlock);
+    committedBlocks =
+        new BlockPublisher<>(peerId, ledger, history, maxRecentBytes, Function.identity());
     ledger.addCommitListener(
         block -> committedBlocks.publishBlock(block.height(), block.storedBlock()));
   }

@@ -1,108 +1,203 @@
 package org.wuhollow.peer.sync;
 
-import java.time.Duration;
+import static java.util.Comparator.comparingLong;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
-/** Chooses the most preferred source of blocks that is not penalized for a failure. Thread-safe. */
+/**
+ * Chooses the source of blocks by one score and one backoff. Not thread-safe.
+ *
+ * <p>A node's score is its <i>lead</i>: how long this peer has waited for a block that the node has
+ * proven to hold, without the source gaining on it. Only waiting counts, so a peer whose own
+ * validation is the limit stays with its source. A node whose lead reaches its threshold becomes
+ * the source, and the previous one enters its backoff. Each node in backoff doubles all thresholds:
+ * if changes do not help, the cause is this peer or its link.
+ */
 final class SourceSelector {
-  /** A source that has not failed for this long after its penalty starts again at the minimum. */
-  private static final Duration PENALTY_RESET_INTERVAL = Duration.ofSeconds(30);
+  /** A stream that is further behind than this may be served at the rate limit for history. */
+  static final int MAX_LIVE_GAP_BLOCKS = 128;
 
-  /** Why a source was abandoned. A penalty doubles with each repetition, between its bounds. */
-  enum Failure {
-    /** It is down, refused the request, or served history slowly. Probing it costs nothing. */
-    UNAVAILABLE(Duration.ofSeconds(2), Duration.ofSeconds(30)),
-    /** A standby had its blocks earlier. A return risks only the time until the next comparison. */
-    BEHIND_STANDBY(Duration.ofSeconds(2), Duration.ofSeconds(60)),
-    /** It delayed live blocks, and no standby had them. Each return risks another long stall. */
-    LAGGING(Duration.ofSeconds(15), Duration.ofMinutes(30)),
-    /** It proved to be ahead and then delayed live blocks, so its head is no reason to switch. */
-    LAGGING_STANDBY(Duration.ofSeconds(15), Duration.ofMinutes(30)),
-    INVALID_BLOCK(Duration.ofMinutes(30), Duration.ofMinutes(30));
+  /** Under one polling interval, so that the first check after a neighbor's answer suffices. */
+  private static final long MIN_THRESHOLD_MS = 70;
 
-    private final long minPenaltyNanos;
-    private final long maxPenaltyNanos;
+  /** Added for orderers and peers that are not neighbors, so that a subtree's root moves first. */
+  private static final long THRESHOLD_PER_LEVEL_MS = 200;
 
-    Failure(Duration minPenalty, Duration maxPenalty) {
-      this.minPenaltyNanos = minPenalty.toNanos();
-      this.maxPenaltyNanos = maxPenalty.toNanos();
+  private static final long CONNECT_ALLOWANCE_MS = 300;
+  private static final long MIN_BACKOFF_MS = 2_000;
+  static final long MAX_BACKOFF_MS = 32_000;
+  private static final int MAX_DOUBLING_COUNT = 6;
+
+  /** Why a source is left. */
+  enum Reason {
+    /** A preferred node is level with it, or the configuration has changed. No backoff. */
+    PREFERRED,
+    /** The stream failed. A return costs little, so the backoff does not grow. */
+    UNAVAILABLE,
+    /** Each return risks another stall, so the backoff doubles. */
+    LAGGING,
+    INVALID_BLOCK
+  }
+
+  /**
+   * Restarts when the source reaches {@code targetHeight} or narrows the gap.
+   *
+   * @param provenHeight the node's latest answer
+   * @param targetHeight its proven height at {@code startWaitedMs}
+   * @param gapBlocks how far the source was behind {@code targetHeight} then
+   */
+  private record Lead(long provenHeight, long targetHeight, long gapBlocks, long startWaitedMs) {}
+
+  private record Backoff(long startMs, long durationMs) {
+    long getEndMs() {
+      return startMs + durationMs;
     }
   }
 
-  private record Penalty(Failure failure, long startNanos, long durationNanos) {}
+  private final LongSupplier clockMs;
+  private final LongSupplier receivedHeight;
+  private final LongSupplier waitedMs;
+  private final Map<Integer, Lead> leadByNodeId = new HashMap<>();
+  private final Map<Integer, Backoff> backoffByNodeId = new HashMap<>();
+  private final Sources sources;
+  private int sourceId;
 
-  private final LongSupplier nanoClock;
-  private final Map<Integer, Penalty> penaltyByNodeId = new HashMap<>();
-  private List<Integer> sourceIds = List.of();
+  /** The connect allowance applies until the source has delivered a block above this height. */
+  private long connectHeight;
 
-  SourceSelector(LongSupplier nanoClock) {
-    this.nanoClock = nanoClock;
+  private long failureHeight = -1;
+  private int previousSourceId;
+  private long changeTimeMs;
+
+  SourceSelector(
+      Sources sources, LongSupplier clockMs, LongSupplier receivedHeight, LongSupplier waitedMs) {
+    this.sources = sources;
+    this.clockMs = clockMs;
+    this.receivedHeight = receivedHeight;
+    this.waitedMs = waitedMs;
+    sourceId = sources.getParentId();
+    connectHeight = receivedHeight.getAsLong();
   }
 
-  /** Replaces the candidates, which are in order of preference and not empty. */
-  synchronized void setSources(List<Integer> sourceIds) {
-    this.sourceIds = List.copyOf(sourceIds);
-    penaltyByNodeId.keySet().retainAll(sourceIds);
+  int getSourceId() {
+    return sourceId;
   }
 
-  /** If all sources are penalized, returns the one that failed least recently. */
-  synchronized int selectSource() {
-    long nowNanos = nanoClock.getAsLong();
-    int oldestId = sourceIds.getFirst();
-    long oldestAgeNanos = -1;
-    for (int sourceId : sourceIds) {
-      Penalty penalty = findActivePenalty(sourceId, nowNanos);
-      if (penalty == null) {
-        return sourceId;
-      }
-      if (nowNanos - penalty.startNanos() > oldestAgeNanos) {
-        oldestAgeNanos = nowNanos - penalty.startNanos();
-        oldestId = sourceId;
-      }
+  /** Records that {@code nodeId} has shown a final header at {@code height}. */
+  void recordHead(int nodeId, long height) {
+    leadByNodeId.merge(
+        nodeId,
+        startLead(height),
+        (lead, _) -> new Lead(height, lead.targetHeight(), lead.gapBlocks(), lead.startWaitedMs()));
+  }
+
+  /** Returns the node with the lowest threshold among those whose lead has reached theirs. */
+  Optional<Integer> findLeadingNode() {
+    long height = receivedHeight.getAsLong();
+    leadByNodeId.remove(sourceId);
+    leadByNodeId.values().removeIf(lead -> lead.provenHeight() <= height);
+    leadByNodeId.replaceAll(
+        (_, lead) ->
+            height >= lead.targetHeight() || lead.provenHeight() - height < lead.gapBlocks()
+                ? startLead(lead.provenHeight())
+                : lead);
+    long nowWaitedMs = waitedMs.getAsLong() - (height == connectHeight ? CONNECT_ALLOWANCE_MS : 0);
+    return leadByNodeId.entrySet().stream()
+        .filter(entry -> nowWaitedMs - entry.getValue().startWaitedMs() >= getThresholdMs(entry))
+        .filter(entry -> sources.rankedIds().contains(entry.getKey()))
+        .min(comparingLong(this::getThresholdMs))
+        .map(Map.Entry::getKey);
+  }
+
+  /** Leaves the source for {@code nodeId}. */
+  void changeSource(Reason reason, int nodeId) {
+    leaveSource(reason);
+    previousSourceId = sourceId;
+    changeTimeMs = clockMs.getAsLong();
+    setSource(nodeId);
+  }
+
+  /**
+   * Leaves the source for the most preferred node outside its backoff. Until a block arrives, each
+   * further call continues down the ranking, so that every node gets its turn.
+   */
+  void changeSource(Reason reason) {
+    leaveSource(reason);
+    if (previousSourceId != 0 && clockMs.getAsLong() - changeTimeMs < MIN_BACKOFF_MS) {
+      // A leading node has refused the stream. A slow source is better than a search.
+      setSource(previousSourceId);
+      previousSourceId = 0;
+      connectHeight = -1;
+      return;
     }
-    return oldestId;
+    List<Integer> rankedIds = sources.rankedIds();
+    long height = receivedHeight.getAsLong();
+    int startIndex = height == failureHeight ? rankedIds.indexOf(sourceId) + 1 : 0;
+    failureHeight = height;
+    setSource(
+        IntStream.range(startIndex, startIndex + rankedIds.size())
+            .map(index -> rankedIds.get(index % rankedIds.size()))
+            .filter(nodeId -> !isInBackoff(nodeId))
+            .findFirst()
+            .orElse(rankedIds.get(startIndex % rankedIds.size())));
   }
 
-  /** Returns a source without a penalty that is preferred over {@code currentId}. */
-  synchronized Optional<Integer> findPreferredSource(int currentId) {
-    long nowNanos = nanoClock.getAsLong();
-    return sourceIds.stream()
-        .takeWhile(sourceId -> sourceId != currentId)
-        .filter(sourceId -> findActivePenalty(sourceId, nowNanos) == null)
-        .findFirst();
+  boolean isInBackoff(int nodeId) {
+    Backoff backoff = backoffByNodeId.get(nodeId);
+    return backoff != null && clockMs.getAsLong() < backoff.getEndMs();
   }
 
-  /** A proven head overrides a penalty, unless that is for an invalid block or a standby's lag. */
-  synchronized boolean isUsableStandby(int nodeId) {
-    Penalty penalty = findActivePenalty(nodeId, nanoClock.getAsLong());
-    return sourceIds.contains(nodeId)
-        && (penalty == null
-            || (penalty.failure() != Failure.INVALID_BLOCK
-                && penalty.failure() != Failure.LAGGING_STANDBY));
+  int countNodesInBackoff() {
+    return (int) backoffByNodeId.keySet().stream().filter(this::isInBackoff).count();
   }
 
-  synchronized void penalize(int sourceId, Failure failure) {
-    long nowNanos = nanoClock.getAsLong();
-    Penalty previous = penaltyByNodeId.get(sourceId);
-    long doubledNanos = 0;
-    if (previous != null
-        && nowNanos - previous.startNanos() - previous.durationNanos()
-            < PENALTY_RESET_INTERVAL.toNanos()) {
-      doubledNanos = 2 * previous.durationNanos();
+  private Lead startLead(long height) {
+    return new Lead(height, height, height - receivedHeight.getAsLong(), waitedMs.getAsLong());
+  }
+
+  private long getThresholdMs(Map.Entry<Integer, Lead> entry) {
+    int nodeId = entry.getKey();
+    boolean isLastResort =
+        entry.getValue().gapBlocks() > MAX_LIVE_GAP_BLOCKS
+            || (isInBackoff(nodeId) && nodeId != sources.getParentId());
+    int doublingCount =
+        isLastResort ? MAX_DOUBLING_COUNT : Math.min(MAX_DOUBLING_COUNT, countNodesInBackoff());
+    return (MIN_THRESHOLD_MS << doublingCount)
+        + (isDistant(nodeId) ? THRESHOLD_PER_LEVEL_MS * (sources.depth() + 1) : 0);
+  }
+
+  private boolean isDistant(int nodeId) {
+    return nodeId != sources.getParentId()
+        && (sources.ordererIds().contains(nodeId) || !sources.listNeighborIds().contains(nodeId));
+  }
+
+  /** Distant nodes keep their lead, so that neighbors cannot hold a peer by taking turns. */
+  private void setSource(int nodeId) {
+    sourceId = nodeId;
+    leadByNodeId.replaceAll(
+        (id, lead) -> isDistant(id) && !isDistant(nodeId) ? lead : startLead(lead.provenHeight()));
+  }
+
+  private void leaveSource(Reason reason) {
+    long nowMs = clockMs.getAsLong();
+    backoffByNodeId.values().removeIf(backoff -> nowMs - backoff.getEndMs() > MAX_BACKOFF_MS);
+    long previousMs = backoffByNodeId.getOrDefault(sourceId, new Backoff(0, 0)).durationMs();
+    long durationMs =
+        switch (reason) {
+          case PREFERRED -> 0;
+          case UNAVAILABLE -> Math.max(MIN_BACKOFF_MS, previousMs);
+          case LAGGING -> Math.clamp(2 * previousMs, MIN_BACKOFF_MS, MAX_BACKOFF_MS);
+          case INVALID_BLOCK -> MAX_BACKOFF_MS;
+        };
+    if (durationMs > 0) {
+      backoffByNodeId.put(sourceId, new Backoff(nowMs, durationMs));
     }
-    long durationNanos = Math.clamp(doubledNanos, failure.minPenaltyNanos, failure.maxPenaltyNanos);
-    penaltyByNodeId.put(sourceId, new Penalty(failure, nowNanos, durationNanos));
-  }
-
-  private @Nullable Penalty findActivePenalty(int nodeId, long nowNanos) {
-    Penalty penalty = penaltyByNodeId.get(nodeId);
-    return penalty != null && nowNanos - penalty.startNanos() < penalty.durationNanos()
-        ? penalty
-        : null;
+    // A return is voluntary, and must not give a withholding parent extra time.
+    connectHeight = reason == Reason.PREFERRED ? -1 : receivedHeight.getAsLong();
   }
 }

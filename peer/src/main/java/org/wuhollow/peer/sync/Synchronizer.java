@@ -4,13 +4,13 @@ import io.grpc.BindableService;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.Locale;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.concurrent.Threads;
-import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.peer.validate.VerifiedBlock;
 import org.wuhollow.protocol.NodeDefinition;
 
@@ -30,15 +30,23 @@ public final class Synchronizer implements AutoCloseable {
       List<String> awaitedOrderers,
       List<CommitHashComparator.Mismatch> commitHashMismatches) {}
 
-  private final ChainVerifier verifier;
+  private static final Logger LOG = LoggerFactory.getLogger(Synchronizer.class);
+
+  /** An outage is logged only at its start. */
+  private static final int MAX_LOGGED_CHANGES_PER_HEIGHT = 8;
+
+  private final DeliveryClient client;
+  private final MeterRegistry meters;
   private final PeerDeliveryService service;
   private final BlockReceiver receiver;
+  private final SourceMonitor sourceMonitor;
   private final HeadMonitor monitor;
   private final CommitHashComparator comparator = new CommitHashComparator();
-  private final ScheduledExecutorService scheduler =
-      Executors.newSingleThreadScheduledExecutor(Threads.createFactory("head-monitor"));
+  private final ThreadSyncScheduler scheduler;
   private final Thread receiverThread;
   private final Consumer<NetworkConfiguration> onConfiguration;
+  private long lastChangeHeight;
+  private int changeCountAtHeight;
 
   /**
    * Creates a synchronizer, which is the only submitter of the ledger's blocks.
@@ -55,30 +63,19 @@ public final class Synchronizer implements AutoCloseable {
       Consumer<Throwable> onFatalError) {
     this.onConfiguration = onConfiguration;
     var head = ledger.getHead();
-    verifier = ledger.createChainVerifier();
-    service = new PeerDeliveryService(ledger, maxRecentBytes);
-    var selector = new SourceSelector(System::nanoTime);
+    this.client = client;
+    this.meters = meters;
+    scheduler = new ThreadSyncScheduler(onFatalError);
+    service = new PeerDeliveryService(peerId, ledger, maxRecentBytes);
     receiver =
         new BlockReceiver(
-            peerId,
-            ledger,
-            verifier,
-            client,
-            selector,
-            this::announceBlock,
-            4 * maxRecentBytes,
-            meters);
+            ledger, client, scheduler::getTimeMs, this::announceBlock, 4 * maxRecentBytes);
+    sourceMonitor = new SourceMonitor(peerId, receiver, client, scheduler, this::recordChange);
+    var recentWaste = new RecentWaste();
+    ledger.addCommitListener(block -> recentWaste.recordBlock(block.height(), block.storedBlock()));
     monitor =
         new HeadMonitor(
-            peerId,
-            ledger,
-            verifier,
-            client,
-            receiver,
-            selector,
-            comparator,
-            scheduler,
-            onFatalError);
+            peerId, receiver, client, scheduler, sourceMonitor, comparator, recentWaste);
     receiverThread = Threads.createLoop("block-receiver", receiver::receiveBlocks, onFatalError);
     comparator.recordLocalHash(head.height(), head.commitHash().toByteString());
     ledger.addCommitListener(
@@ -98,12 +95,13 @@ public final class Synchronizer implements AutoCloseable {
   public void start(HistorySource history) {
     receiver.setHistorySource(history);
     receiverThread.start();
+    sourceMonitor.start();
     monitor.start();
   }
 
   public SyncStatus getStatus() {
     return new SyncStatus(
-        verifier.getHeight(),
+        receiver.getReceivedHeight(),
         receiver.getKnownHeight(),
         receiver.getSourceId(),
         service.getSubscriberCount(),
@@ -113,9 +111,9 @@ public final class Synchronizer implements AutoCloseable {
 
   @Override
   public void close() {
-    scheduler.shutdownNow();
     scheduler.close();
     Threads.stopLoop(receiverThread);
+    client.close();
     service.close();
   }
 
@@ -126,10 +124,23 @@ public final class Synchronizer implements AutoCloseable {
     }
   }
 
+  private void recordChange(int sourceId, SourceSelector.Reason reason, String description) {
+    long height = receiver.getReceivedHeight();
+    changeCountAtHeight = height == lastChangeHeight ? changeCountAtHeight + 1 : 1;
+    lastChangeHeight = height;
+    if (changeCountAtHeight <= MAX_LOGGED_CHANGES_PER_HEIGHT
+        || reason == SourceSelector.Reason.INVALID_BLOCK) {
+      LOG.info("Leaving source {} at height {}: {}", sourceId, height, description);
+    }
+    String tag = reason.name().toLowerCase(Locale.ROOT);
+    meters.counter("wuhollow.delivery.source.changes", "reason", tag).increment();
+  }
+
   private void registerGauges(MeterRegistry meters) {
-    Gauge.builder("wuhollow.delivery.received.height", verifier::getHeight).register(meters);
+    Gauge.builder("wuhollow.delivery.received.height", receiver::getReceivedHeight)
+        .register(meters);
     Gauge.builder("wuhollow.delivery.known.height", receiver::getKnownHeight).register(meters);
-    Gauge.builder("wuhollow.delivery.tree.depth", receiver::getTreeDepth).register(meters);
+    Gauge.builder("wuhollow.delivery.tree.depth", sourceMonitor::getTreeDepth).register(meters);
     Gauge.builder("wuhollow.delivery.subscribers", service::getSubscriberCount).register(meters);
     Gauge.builder("wuhollow.commit.hash.mismatches", () -> comparator.listMismatches().size())
         .register(meters);

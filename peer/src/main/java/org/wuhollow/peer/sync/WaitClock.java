@@ -1,25 +1,29 @@
 package org.wuhollow.peer.sync;
 
+import java.util.function.LongSupplier;
+
 /** Totals the time that one thread spends waiting, its current wait included. Thread-safe. */
 final class WaitClock {
-  private long completedNanos;
-  private long startNanos;
+  private final LongSupplier clockMs;
+  private long completedMs;
+  private long startMs;
   private boolean isWaiting;
 
+  WaitClock(LongSupplier clockMs) {
+    this.clockMs = clockMs;
+  }
+
   synchronized void startWait() {
-    startNanos = System.nanoTime();
+    startMs = clockMs.getAsLong();
     isWaiting = true;
   }
 
-  /** Returns the duration of the wait. */
-  synchronized long endWait() {
-    long durationNanos = System.nanoTime() - startNanos;
-    completedNanos += durationNanos;
+  synchronized void endWait() {
+    completedMs = getTotalMs();
     isWaiting = false;
-    return durationNanos;
   }
 
-  synchronized long getTotalNanos() {
-    return completedNanos + (isWaiting ? System.nanoTime() - startNanos : 0);
+  synchronized long getTotalMs() {
+    return completedMs + (isWaiting ? clockMs.getAsLong() - startMs : 0);
   }
 }

@@ -129,7 +129,7 @@ class SynchronizerTest {
     appendBlocks(3);
 
     waitUntilCurrent();
-    assertThat(getSourceChangeCount("behind_standby")).isPositive();
+    assertThat(getSourceChangeCount("lagging")).isPositive();
     network.getNode(PARENT_ID).maxDeliveredHeight = Long.MAX_VALUE;
     waitUntil("the parent is the source", () -> synchronizer.getStatus().sourceId() == PARENT_ID);
   }
@@ -146,26 +146,7 @@ class SynchronizerTest {
     synchronizer.start();
 
     waitUntil("the standby is asked repeatedly", () -> standby.headRequestCount.get() > 8);
-    assertThat(getSourceChangeCount("behind_standby")).isZero();
-  }
-
-  @Test
-  void standbyThatClaimsALaterConfigurationDoesNotDisplaceTheSource() throws Exception {
-    var fork = new TestChain();
-    fork.appendWindowUpdate(30);
-    fork.appendEmptyBlocks(5);
-    var standby = network.getNode(STANDBY_ID);
-    standby.receivedHeadFilter = head -> head.setHead(fork.getBlock(6).getSignedHeader());
-    appendBlocks(2);
-    synchronizer.start();
-    waitUntilCurrent();
-    waitUntil("the standby is asked", () -> standby.headRequestCount.get() > 0);
-
-    // A claim has an effect only after 2 s without a block.
-    Thread.sleep(3_000);
-
     assertThat(getSourceChangeCount("lagging")).isZero();
-    assertThat(synchronizer.getStatus().sourceId()).isEqualTo(PARENT_ID);
   }
 
   @Test

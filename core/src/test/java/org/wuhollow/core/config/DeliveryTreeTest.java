@@ -1,4 +1,4 @@
-package org.wuhollow.peer.sync;
+package org.wuhollow.core.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package org.wuhollow.peer.sync;
+package org.wuhollow.core.config;
 
 import static java.util.Comparator.comparingInt;
 
@@ -28,7 +28,7 @@ import org.wuhollow.protocol.NodeDefinition;
  * stalled branch adds at most one stream to each peer of the other. Chains that have no partner in
  * their site are paired across sites.
  */
-final class DeliveryTree {
+public final class DeliveryTree {
   /** More peers of one organization form several chains, which keeps the depth logarithmic. */
   private static final int MAX_CHAIN_LENGTH = 4;
 
@@ -37,14 +37,14 @@ final class DeliveryTree {
   private final Map<Integer, NodeDefinition> parentByPeerId = new HashMap<>();
   private final Map<Integer, NodeDefinition> standbyByPeerId = new HashMap<>();
 
-  DeliveryTree(List<NodeDefinition> orderers, List<NodeDefinition> peers) {
+  public DeliveryTree(List<NodeDefinition> orderers, List<NodeDefinition> peers) {
     this.orderers = orderers.stream().sorted(comparingInt(NodeDefinition::getId)).toList();
     this.peers = peers.stream().sorted(comparingInt(NodeDefinition::getId)).toList();
     Map<String, Map<Integer, List<NodeDefinition>>> peersBySiteAndOrganization = new TreeMap<>();
     for (NodeDefinition peer : this.peers) {
       peersBySiteAndOrganization
-          .computeIfAbsent(peer.getSite(), _ -> new TreeMap<>())
-          .computeIfAbsent(peer.getOrganizationId(), _ -> new ArrayList<>())
+          .computeIfAbsent(peer.getSite(), key -> new TreeMap<>())
+          .computeIfAbsent(peer.getOrganizationId(), key -> new ArrayList<>())
           .add(peer);
     }
     List<List<NodeDefinition>> remoteSiteRoots = new ArrayList<>();
@@ -73,12 +73,12 @@ final class DeliveryTree {
   }
 
   /** Returns nothing if no chain was left to pair the peer's with. */
-  Optional<NodeDefinition> findStandby(int peerId) {
+  public Optional<NodeDefinition> findStandby(int peerId) {
     return Optional.ofNullable(standbyByPeerId.get(peerId));
   }
 
   /** Returns the parent first and an orderer last, or nothing for a peer outside the tree. */
-  List<NodeDefinition> getAncestors(int peerId) {
+  public List<NodeDefinition> getAncestors(int peerId) {
     List<NodeDefinition> ancestors = new ArrayList<>();
     for (NodeDefinition parent = parentByPeerId.get(peerId);
         parent != null;
@@ -93,7 +93,7 @@ final class DeliveryTree {
    * orderers, and then peers, which matter once the orderers have pruned. Nearer nodes come first,
    * and different peers start at different nodes so that a failure spreads its load.
    */
-  List<NodeDefinition> listSources(int peerId) {
+  public List<NodeDefinition> listSources(int peerId) {
     NodeDefinition self = findPeer(peers, peerId);
     Set<NodeDefinition> sources = new LinkedHashSet<>(getAncestors(self.getId()));
     sources.addAll(sortByProximity(orderers, self));
@@ -105,7 +105,7 @@ final class DeliveryTree {
   /**
    * A peer that joins later is not in the configurations that it replays first, and has no site.
    */
-  static NodeDefinition findPeer(List<NodeDefinition> peers, int peerId) {
+  public static NodeDefinition findPeer(List<NodeDefinition> peers, int peerId) {
     return peers.stream()
         .filter(peer -> peer.getId() == peerId)
         .findAny()

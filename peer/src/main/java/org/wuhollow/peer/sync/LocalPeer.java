@@ -1,0 +1,37 @@
+package org.wuhollow.peer.sync;
+
+import java.util.function.BiConsumer;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.peer.sync.SourceSelector.Reason;
+import org.wuhollow.peer.validate.ChainVerifier;
+import org.wuhollow.protocol.SignedHeader;
+
+/** What the monitors observe and control of their own peer. No method blocks. */
+interface LocalPeer {
+  /** Returns the configuration after the last received block. */
+  NetworkConfiguration getConfiguration();
+
+  /** Returns the highest height that is proven final. */
+  long getKnownHeight();
+
+  long getReceivedHeight();
+
+  long getCommittedHeight();
+
+  long getLastBlockTimeMs();
+
+  /** Returns the total time spent waiting for sources, which excludes the ledger's backpressure. */
+  long getWaitedMs();
+
+  /** Raises the known height if {@code head} is final. */
+  ChainVerifier.HeadVerdict verifyHead(SignedHeader head);
+
+  void setReady(boolean isReady);
+
+  /**
+   * Replaces the block stream by one from {@code sourceId}.
+   *
+   * @param onFailure called on any thread, with a description, if the stream ends by itself
+   */
+  void streamFrom(int sourceId, BiConsumer<Reason, String> onFailure);
+}

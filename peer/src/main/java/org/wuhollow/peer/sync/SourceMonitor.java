@@ -1,0 +1,220 @@
+package org.wuhollow.peer.sync;
+
+import java.util.List;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.peer.sync.SourceSelector.Reason;
+import org.wuhollow.protocol.HeadRequest;
+
+/**
+ * Feeds a {@link SourceSelector} with the heads of the peer's neighbors, and applies its choice.
+ * Confined to the scheduler.
+ */
+final class SourceMonitor {
+  /** Between checks that no stall depends on, and between all checks of an idle peer. */
+  static final long SLOW_INTERVAL_MS = 2_000;
+
+  private static final long INTERVAL_MS = 100;
+  private static final long IDLE_THRESHOLD_MS = 5_000;
+
+  /** Less than a neighbor's lead at a change, so that a peer does not return to a slow source. */
+  private static final int MAX_LEVEL_GAP_BLOCKS = 2;
+
+  /** Learns why the peer left {@code sourceId}. */
+  @FunctionalInterface
+  interface ChangeListener {
+    void onChange(int sourceId, Reason reason, String description);
+  }
+
+  private final int peerId;
+  private final LocalPeer peer;
+  private final DeliveryClient client;
+  private final SyncScheduler scheduler;
+  private final ChangeListener listener;
+  private final HeadPoller poller;
+
+  private volatile Sources sources;
+  private SourceSelector selector;
+  private long configurationNumber;
+  private long streamNumber;
+  private boolean isPolling;
+  private long polledHeight;
+  private long polledKnownHeight;
+  private long polledWaitedMs;
+  private int stalledPollCount;
+  private int preferredIndex;
+  private long lastSuspicionMs;
+
+  SourceMonitor(
+      int peerId,
+      LocalPeer peer,
+      DeliveryClient client,
+      SyncScheduler scheduler,
+      ChangeListener listener) {
+    this.peerId = peerId;
+    this.peer = peer;
+    this.client = client;
+    this.scheduler = scheduler;
+    this.listener = listener;
+    // A neighbor is asked so often that its false claim would displace every source in turn.
+    poller = new HeadPoller(peer, client, scheduler, () -> {});
+    lastSuspicionMs = scheduler.getTimeMs();
+    setConfiguration(client.getReachableConfiguration(peer.getConfiguration()));
+  }
+
+  void start() {
+    openStream(0);
+    scheduler.schedule(0, this::pollPreferredSource);
+  }
+
+  /** Returns the number of peers between this one and its orderer. Thread-safe. */
+  int getTreeDepth() {
+    return sources.depth();
+  }
+
+  boolean isIdle() {
+    return scheduler.getTimeMs() - peer.getLastBlockTimeMs() > IDLE_THRESHOLD_MS
+        && peer.getKnownHeight() <= peer.getReceivedHeight();
+  }
+
+  /** Records that {@code nodeId} has shown a final header at {@code height}. */
+  void recordHead(int nodeId, long height) {
+    compareSource();
+    selector.recordHead(nodeId, height);
+    resumePolling();
+  }
+
+  /**
+   * A head of a later configuration cannot be verified, but the source may be withholding the
+   * update. Trying another source while none delivers is harmless even if the claim is false.
+   */
+  void suspectSource() {
+    long nowMs = scheduler.getTimeMs();
+    if (nowMs - Math.max(peer.getLastBlockTimeMs(), lastSuspicionMs) > SLOW_INTERVAL_MS) {
+      lastSuspicionMs = nowMs;
+      abandonSource(Reason.LAGGING, "another node reports a later configuration");
+    }
+  }
+
+  private void setConfiguration(NetworkConfiguration configuration) {
+    configurationNumber = configuration.getNumber();
+    sources = Sources.forPeer(peerId, configuration.getOrderers(), configuration.getPeers());
+    selector =
+        new SourceSelector(
+            sources, scheduler::getTimeMs, peer::getReceivedHeight, peer::getWaitedMs);
+  }
+
+  private void updateConfiguration() {
+    NetworkConfiguration latest = client.getReachableConfiguration(peer.getConfiguration());
+    if (latest.getNumber() != configurationNumber) {
+      int sourceId = selector.getSourceId();
+      setConfiguration(latest);
+      if (selector.getSourceId() != sourceId) {
+        listener.onChange(sourceId, Reason.PREFERRED, "the configuration has changed");
+        openStream(0);
+      }
+    }
+  }
+
+  private void resumePolling() {
+    if (!isPolling && !isIdle()) {
+      isPolling = true;
+      scheduler.schedule(
+          INTERVAL_MS,
+          () -> {
+            isPolling = false;
+            pollNeighbor();
+          });
+    }
+  }
+
+  /**
+   * Asks one more neighbor for each interval of a stall, so that the children of a failed node
+   * reach its parent before their own children take the spare streams there.
+   */
+  private void pollNeighbor() {
+    updateConfiguration();
+    compareSource();
+    long height = peer.getReceivedHeight();
+    boolean isWaiting = peer.getWaitedMs() - polledWaitedMs > INTERVAL_MS / 2;
+    boolean isStalled = isWaiting && (height == polledHeight || height < polledKnownHeight);
+    polledWaitedMs = peer.getWaitedMs();
+    stalledPollCount = isStalled && !isIdle() ? stalledPollCount + 1 : 0;
+    polledHeight = height;
+    polledKnownHeight = peer.getKnownHeight();
+    sources.listNeighborIds().stream()
+        .filter(nodeId -> nodeId != selector.getSourceId())
+        .limit(Math.max(1, stalledPollCount))
+        .forEach(this::requestHead);
+    resumePolling();
+  }
+
+  private void pollPreferredSource() {
+    if (!isPolling) {
+      pollNeighbor();
+    }
+    List<Integer> preferredIds = sources.listPreferredIds(selector.getSourceId());
+    if (!preferredIds.isEmpty()) {
+      requestHead(preferredIds.get(preferredIndex++ % preferredIds.size()));
+    }
+    scheduler.schedule(SLOW_INTERVAL_MS, this::pollPreferredSource);
+  }
+
+  private void requestHead(int nodeId) {
+    long levelHeight = peer.getReceivedHeight() - MAX_LEVEL_GAP_BLOCKS;
+    poller.requestHead(
+        nodeId,
+        HeadRequest.newBuilder().setNeedsReceivedHead(true),
+        head -> {
+          recordHead(nodeId, head.height());
+          if (head.height() >= levelHeight
+              && head.response().getIsCurrent()
+              && head.response().getFirstHeight() <= peer.getReceivedHeight() + 1
+              && !selector.isInBackoff(nodeId)
+              && sources.listPreferredIds(selector.getSourceId()).contains(nodeId)) {
+            changeSource(Reason.PREFERRED, nodeId, "is preferred and current");
+          }
+        });
+  }
+
+  private void compareSource() {
+    selector.findLeadingNode().ifPresent(id -> changeSource(Reason.LAGGING, id, "is ahead of it"));
+  }
+
+  private void changeSource(Reason reason, int nodeId, String description) {
+    listener.onChange(selector.getSourceId(), reason, "node " + nodeId + " " + description);
+    selector.changeSource(reason, nodeId);
+    openStream(0);
+  }
+
+  private void abandonSource(Reason reason, String description) {
+    listener.onChange(selector.getSourceId(), reason, description);
+    selector.changeSource(reason);
+    // The first alternatives are tried at once; an outage is retried at a low rate.
+    boolean isOutage =
+        selector.countNodesInBackoff() > 2 || selector.isInBackoff(selector.getSourceId());
+    openStream(isOutage ? INTERVAL_MS : 0);
+  }
+
+  private void openStream(long delayMs) {
+    long number = ++streamNumber;
+    preferredIndex = 0;
+    scheduleForStream(
+        number,
+        delayMs,
+        () ->
+            peer.streamFrom(
+                selector.getSourceId(),
+                (reason, description) ->
+                    scheduleForStream(number, 0, () -> abandonSource(reason, description))));
+  }
+
+  private void scheduleForStream(long number, long delayMs, Runnable task) {
+    scheduler.schedule(
+        delayMs,
+        () -> {
+          if (streamNumber == number) {
+            task.run();
+          }
+        });
+  }
+}

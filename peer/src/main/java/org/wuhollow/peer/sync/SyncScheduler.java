@@ -1,0 +1,11 @@
+package org.wuhollow.peer.sync;
+
+/** The clocks and the single thread of the monitors. Thread-safe. */
+interface SyncScheduler {
+  /** Returns monotonic time. */
+  long getTimeMs();
+
+  long getWallTimeMs();
+
+  void schedule(long delayMs, Runnable task);
+}

@@ -1,0 +1,161 @@
+package org.wuhollow.peer.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.peer.sync.DeliverySimulation.Measurement;
+import org.wuhollow.peer.sync.DeliverySimulation.Reporter;
+import org.wuhollow.peer.sync.SourceSelector.Reason;
+
+/** Peers 3, 2, 1 and 0 of a simulation form a chain under an orderer. */
+class DeliverySimulationTest {
+  private static DeliverySimulation startNetwork(int organizationCount) {
+    var network = new DeliverySimulation(organizationCount, 1);
+    network.runIdleStart();
+    network.events.runFor(3_000);
+    network.peers.forEach(peer -> peer.sourceChanges.clear());
+    return network;
+  }
+
+  @Test
+  void thousandPeersSurviveThePowerLossOfFivePercentWithBoundedOrdererLoad() {
+    DeliverySimulation network = startNetwork(250);
+    assertThat(network.measureFor(2_000).maxOrdererStreamCount()).isEqualTo(2);
+    assertThat(network.peers).allMatch(peer -> peer.sourceChanges.isEmpty());
+
+    network.peers.stream()
+        .filter(_ -> network.random.nextDouble() < 0.05)
+        .forEach(peer -> peer.stop(true));
+    Measurement measurement = network.measureFor(10_000);
+
+    assertThat(measurement.deliveryMaxMs()).isLessThan(700);
+    assertThat(measurement.maxOrdererStreamCount()).isLessThanOrEqualTo(4);
+    assertThat(measurement.ordererRequestsPerSecond()).isLessThan(200);
+    assertThat(measurement.ordererConnectionCount()).isLessThan(320);
+    assertThat(measurement.peerConnectionCount()).isLessThan(40);
+    assertThat(measurement.unreadyPeerCount()).isZero();
+  }
+
+  @Test
+  void peerWithoutEnoughCpuKeepsItsSourceAndOpensNoConnection() {
+    DeliverySimulation network = startNetwork(60);
+    SimulatedPeer slowPeer = network.peers.get(1);
+    network.events.runFor(6_000);
+    long handshakeCount = slowPeer.node.handshakeCount;
+
+    slowPeer.node.speed = 0.47;
+    network.events.runFor(50_000);
+
+    assertThat(network.getLagMs(slowPeer.node.receivedHeight)).isGreaterThan(10_000);
+    assertThat(slowPeer.sourceChanges).isEmpty();
+    assertThat(slowPeer.node.handshakeCount).isEqualTo(handshakeCount);
+    assertThat(network.getLagMs(network.peers.getFirst().node.committedHeight)).isLessThan(200);
+    slowPeer.node.speed = 1;
+    assertThat(network.events.runUntil(() -> slowPeer.node.isReady, 30_000)).isTrue();
+    assertThat(slowPeer.sourceChanges).isEmpty();
+  }
+
+  @Test
+  void peerThatTakesBackpressureForWaitingKeepsChangingItsSource() {
+    DeliverySimulation network = startNetwork(14);
+    network.isBackpressureCountedAsWaiting = true;
+
+    network.peers.get(1).node.speed = 0.47;
+    network.events.runFor(50_000);
+
+    assertThat(network.peers.get(1).sourceChanges).hasSizeGreaterThan(10);
+  }
+
+  @Test
+  void spilloverAddsRootsOnlyIfTheWindowIgnoresTheSignerCount() {
+    for (boolean isUnscaled : List.of(false, true)) {
+      DeliverySimulation network = startNetwork(60);
+      network.isRootWindowUnscaled = isUnscaled;
+      network.drawSpeeds(0.75);
+      network.events.runFor(10_000);
+
+      assertThat(network.measureFor(5_000).rootsPerSecond())
+          .isBetween(isUnscaled ? 2_000L : 0, isUnscaled ? 4_000L : 1_100);
+    }
+  }
+
+  @Test
+  void laggingPeersDoNotPileOntoAnyNode() {
+    DeliverySimulation network = startNetwork(60);
+
+    network.drawSpeeds(0.56);
+    Measurement measurement = network.measureFor(90_000);
+
+    assertThat(measurement.unreadyPeerCount()).isGreaterThan(100);
+    assertThat(measurement.maxOrdererStreamCount()).isLessThanOrEqualTo(8);
+    assertThat(measurement.maxPeerStreamCount()).isLessThanOrEqualTo(6);
+  }
+
+  @Test
+  void eachSilentPeerDelaysBlocksByUnder400Ms() {
+    DeliverySimulation network = startNetwork(14);
+    for (int index = 0; index < network.peers.size(); index++) {
+      network.peers.get(index).stop(true);
+
+      assertThat(network.measureFor(1_000).deliveryMaxMs()).isLessThan(400);
+
+      network.restartStoppedPeers();
+      network.events.runFor(20_000 + index);
+    }
+  }
+
+  @Test
+  void withholdingParentIsRetriedLessAndLessAndPreferredOnceItDelivers() {
+    DeliverySimulation network = startNetwork(14);
+    SimulatedPeer child = network.peers.getFirst();
+    SimulatedNode parent = network.peers.get(1).node;
+
+    parent.isWithholding = true;
+    assertThat(network.measureFor(120_000).deliveryMaxMs()).isLessThan(400);
+
+    assertThat(child.sourceChanges).filteredOn(Reason.LAGGING::equals).hasSizeBetween(5, 7);
+    parent.isWithholding = false;
+    network.events.runFor(SourceSelector.MAX_BACKOFF_MS + 1_000);
+    assertThat(child.getSourceId()).isEqualTo(parent.getId());
+  }
+
+  @Test
+  void peerEscapesNeighborsThatAllWithhold() {
+    DeliverySimulation network = startNetwork(60);
+    SimulatedPeer victim = network.peers.get(200);
+
+    for (int nodeId : network.getSources(victim).listNeighborIds()) {
+      network.getNode(nodeId).isWithholding = true;
+    }
+
+    assertThat(network.measureFor(40_000).deliveryMaxMs()).isLessThan(10_000);
+    assertThat(victim.node.isReady).isTrue();
+  }
+
+  @Test
+  void standbyThatClaimsALaterConfigurationDoesNotDisplaceTheSource() {
+    DeliverySimulation network = startNetwork(14);
+    SimulatedPeer peer = network.peers.getFirst();
+    int standbyId = network.getSources(peer).standbyId().orElseThrow();
+
+    network.getNode(standbyId).claimsLaterConfigurationToNeighbors = true;
+    network.isIdle = true;
+    network.events.runFor(30_000);
+
+    assertThat(peer.sourceChanges).isEmpty();
+  }
+
+  @Test
+  void nextPeerReportsWhenTheReporterDies() {
+    DeliverySimulation network = startNetwork(64);
+
+    network.peers.get(3).stop(true);
+    network.events.runFor(6_000);
+
+    for (SimulatedNode orderer : network.orderers) {
+      assertThat(network.lastReportMs.get(new Reporter(1, orderer.getId())))
+          .isGreaterThan(network.events.getTimeMs() - 600);
+    }
+  }
+}
