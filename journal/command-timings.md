@@ -86,3 +86,54 @@ files, as editors and spreadsheets save them, gave no wrong number. Trying YAML'
 `duration_s: 060` was 48, settings after a `---` line were dropped, `state_store: 1` selected
 `rocksdb`, and `memory_budget_mib: ""` was 0. `YamlDocuments` now refuses all four. A network's name is
 not normalized, so founders who encode an accent differently get different network IDs, and `member join` refuses.
+
+## Timings of release 0.1.0
+
+`cli/benchmark/run KEY_COUNT ROW_COUNT` times these and other commands, requests and SDK calls on a new
+cluster of 4 organizations. The table has one run per column, on 20 AMD EPYC cores that other work
+overloaded. Commands show elapsed seconds, with their own CPU seconds in parentheses; requests and calls show the
+median of 20.
+
+| Keys; imported rows | 20,000; 100 | 200,000; 10,000 | 2,000,000; 100,000 |
+|---|---|---|---|
+| `cluster up` with the preload | 7.0 (8.8) | 7.0 (9.1) | 32.3 (20.8) |
+| `invoke` | 2.4 (2.4) | 1.7 (1.7) | 3.9 (2.1) |
+| `query` of 1,000 rows | 2.1 (2.3) | 1.9 (1.8) | 5.2 (1.9) |
+| `report holdings`, which builds the index | 2.5 (2.5) | 2.2 (1.9) | 3.4 (2.1) |
+| `import` | 4.1 (4.1) | 9.5 (10.4) | 28.6 (41.9) |
+| `export` of those rows | 2.2 (2.4) | 3.4 (2.4) | 5.3 (5.1) |
+| `events` from the start | 2.2 (2.4) | 4.0 (3.0) | 4.9 (5.7) |
+| `audit` | 1.7 (7.7) | 2.9 (20.6) | 5.4 (30.9) |
+| `backup` | 3.3 (2.8) | 3.8 (3.6) | 7.2 (6.2) |
+| Gateway: a transaction | 60 ms | 65 ms | 27 ms |
+| Gateway: a query of 1,000 rows | 33 ms | 23 ms | 14 ms |
+| Gateway: a page of `holdings` | 18 ms | 15 ms | 11 ms |
+| SDK: `open` and `close`; the first takes 1 s | 3.2 ms | 2.3 ms | 2.3 ms |
+| SDK: `submit`; the first takes 1.3 s | 46 ms | 45 ms | 35 ms |
+| SDK: an operation per row, 1,000 open at a time | 0.14 s | 1.5 s | 8.8 s |
+| SDK: the events of those | 0.09 s | 0.17 s | 0.37 s |
+| SDK: `evaluate` of one row; of 1,000 | 4.7; 18 ms | 2.8; 6.7 ms | 2.5; 5.2 ms |
+| SDK: `getStatus`; `runReport` | 3.7; 5.9 ms | 2.3; 3.5 ms | 2.2; 2.6 ms |
+| SDK: exporting a receipt's proof; verifying it | 38; 3.9 ms | 21; 2.9 ms | 15; 2.9 ms |
+
+The next table has elapsed seconds of single runs on the same cores. Its first five rows are from
+`cli/benchmark/run-formation MEMBER_COUNT OPENING_LINE_COUNT`.
+
+| Command | Inputs | Seconds |
+|---|---|---|
+| `member init` | One orderer and 4 peers | 2.0 to 3.5 |
+| `member join`, without an opening state | 4; 14; 140 members | 2.1; 2.3; 2.1 |
+| `genesis create` | Those, with 100; 100,000; 1,000,000 opening lines | 2.3; 7.8; 37 |
+| `genesis sign` | The same | 2.5; 5.6; 36 |
+| `genesis state` | The same | 1.5; 2.9; 9.3 |
+| `member export` | 2 million keys | 2.5 |
+| `contract install` | A JAR of 3 kB; 1 MB; 10 MB | 0.8; 0.9; 1.2 |
+| `vouch` | | 4.9 |
+| `fetch-snapshot` | 2 million keys | 17 |
+| `bench` for 1 s | After 786,000 transactions | 10 |
+| `bench merge` | One report of a minute; 14; 140 of 21 minutes | 1.8; 15; 82 |
+| `bench plot` | The same | 1.5; 10; 72 |
+| `chaos` | 1; 13 rounds | 24; 164 |
+| Gateway: a list of blocks | 20 blocks of 1,700 transactions | 0.2 |
+
+A peer serves old blocks at 40 MiB/s, which bounds that list and the start of `bench`.

@@ -55,3 +55,27 @@ transactions of the default workload, a peer's merged base held 2,175,558 record
 replay to the same height gives exactly as many: 2,000,000 initial keys, 146,338 from splits and 29,220
 from issues. Their keys and values are 8.5 bytes per transaction, and the base grew by 11.1. Existing
 values did not grow in sum.
+
+## Figures of release 0.1.0
+
+| Transactions | 5 million | 20 million | 60 million | 120 million |
+|---|---|---|---|---|
+| Blocks, GB | 0.9 | 3.5 | 10.5 | 21.0 |
+| Status index files | 4 | 4 | 4 | 5 |
+| Start to first answer, s | 14.0 | 16.6 | 15.8 | 7.2 |
+| Start, CPU-s | 14.6 | 12.3 | 12.9 | 13.4 |
+| Resident memory (PSS), MiB | 1,100 | 1,015 | 1,105 | 1,074 |
+| Live heap, MiB | 32 | 23 | 25 | 29 |
+| Open files | 165 | 165 | 165 | 165 |
+| Mapped data files | 4 | 4 | 4 | 4 |
+| Status of a recent ID, µs | 123 | 248 | 113 | 50 |
+| Of one of the oldest, µs | 269 | 244 | 259 | 188 |
+| Of an absent ID, µs | 145 | 127 | 111 | 60 |
+| Oldest, without `expiry_height`, µs | 395 | 709 | 246 | 293 |
+| Absent, without `expiry_height`, µs | 115 | 283 | 121 | 124 |
+
+Each value is the median of three starts of a peer process after a clean stop, with ZGC, a heap of 2 GiB,
+2 visible processors and the page cache not dropped. The machine was shared, with a load average of 20 to
+260 on 20 cores, so elapsed times vary by a factor of 4; the last and quietest starts took 5.7 to 7.2 s.
+The state is a million keys at every length, and blocks hold 300 transactions with real endorsements and
+no client signatures. Status times are per ID, in session requests of 100.

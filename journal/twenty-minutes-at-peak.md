@@ -121,3 +121,31 @@ The audit was too slow for this ledger: on 8 cores, 1.5 million transactions too
 `audit --history` then **passed** on the whole first run in 524 s: 63,881 blocks, 18,302,696 valid
 transactions, 18,302,694 operations and 9,425,222 reads from the histories, and the summaries of all 54
 running peers. The two recovering peers and the second run were not part of it.
+
+## Use of resources in release 0.1.0
+
+One run of [harvest-peak-reads.yaml](../workloads/harvest-peak-reads.yaml) with peers on ZGC instead of G1, on
+virtual machines of 2 cores and 8 GiB in four sites. Values are means over 17 minutes: the median
+node, and the highest in parentheses. CPU is the node's process, in percent of one core. The virtual
+machines' networking and other kernel work took 20 to 30 more on a peer, and 60 on an orderer. The
+fastest machine needed less than half of the median's CPU time for the same work.
+
+| | First peer of an organization | Third peer | Last peer, the relay | Orderer |
+|---|---|---|---|---|
+| CPU | 77 (88) | 51 (66) | 54 (62) | 60 (68) |
+| Resident memory without mapped files, GiB | 2.0 | 2.0 | 2.0 | 1.7 (1.8) |
+| Mapped state, GiB | 2.1 | 2.1 | 2.1 | |
+| Received, MB/s | 4.0 | 3.6 | 3.6 | 4.1 |
+| Sent, MB/s | 0.3 (0.5) | 0.1 (3.6) | 14 (22) | 10 (16) |
+| Disk writes, MB/s | 8.5 | 8.5 | 8.4 | 7.8 |
+| Disk writes a second | 160 | 160 | 160 | 1,300 |
+| TCP connections | 37 | 23 | 19 (24) | 73 |
+
+Clients send endorsements to an organization's first peers. The relay sends one block stream of
+3.6 MB/s to each child. Every peer verifies about 1,660 endorsement signatures a second, and every
+orderer 1,970 signatures. An orderer syncs about 280 times a second, so its disk's latency matters
+more than its bandwidth.
+
+The JVM takes a quarter of the machine's memory as its heap, and can fill it between collections. Live
+data stayed under 400 MB on a busy peer and near 150 MB on an orderer. The rest of a peer's memory is
+the page cache that holds the [state](../docs/state-store.md).

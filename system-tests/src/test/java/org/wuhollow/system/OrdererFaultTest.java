@@ -76,7 +76,7 @@ final class OrdererFaultTest {
     startCluster(plugin, ordererCount, peersPerOrganization);
     String restored = orderers.getFirst();
     String uninformed = orderers.getLast();
-    List<String> witnesses = orderers.subList(1, ordererCount - 1);
+    List<String> responders = orderers.subList(1, ordererCount - 1);
     Path oldCopy = directory.resolve("old-data");
     cluster.getProcesses().killNodes(List.of(restored));
     copyTree(getDataDirectory(restored), oldCopy);
@@ -88,7 +88,7 @@ final class OrdererFaultTest {
     Files.move(getDataDirectory(restored), directory.resolve("lost-data"));
     Files.move(oldCopy, getDataDirectory(restored));
     cluster.getProcesses().startNodes(List.of(restored, uninformed));
-    waitUntilWaitingFor(restored, witnesses);
+    waitUntilWaitingFor(restored, responders);
     assertDepositStalls("after-restore");
     assertThat(cluster.getProcesses().fetchStatus(List.of(restored, uninformed)))
         .allSatisfy(report -> assertThat(report.height()).isLessThan(decidedHeight));

@@ -8,7 +8,7 @@ final class WasteAccount {
   /** About a second of peak load, which leaves room for the resubmissions after an outage. */
   private static final double FLOODING_DEBT = 20_000;
 
-  private static final double FORGIVEN_COST_PER_SECOND = 500;
+  private static final double DEBT_DECAY_PER_SECOND = 500;
 
   private final DecayingRate usefulCost = new DecayingRate(/* timeConstantMs= */ 500);
 
@@ -46,6 +46,6 @@ final class WasteAccount {
   }
 
   private double getDebt(long nowMs) {
-    return Math.max(0, debt - (nowMs - updateTimeMs) * FORGIVEN_COST_PER_SECOND / 1000);
+    return Math.max(0, debt - (nowMs - updateTimeMs) * DEBT_DECAY_PER_SECOND / 1000);
   }
 }

@@ -113,7 +113,7 @@ final class SnapshotDownload {
       }
       SnapshotRange range = SnapshotHeights.getRange(staged.getManifest());
       long height = range.getHeight();
-      if (range.getFirstHeight() > maxFirstHeight || !isWorthTrying(range, committedHeight)) {
+      if (range.getFirstHeight() > maxFirstHeight || !isNewCandidate(range, committedHeight)) {
         return 0;
       }
       List<NodeDefinition> holders =
@@ -151,7 +151,7 @@ final class SnapshotDownload {
     };
   }
 
-  private boolean isWorthTrying(SnapshotRange range, long committedHeight) {
+  private boolean isNewCandidate(SnapshotRange range, long committedHeight) {
     return range.getHeight() > committedHeight
         && range.getHeight() >= lastAttempt.getHeight()
         && !range.equals(lastAttempt);
@@ -180,7 +180,7 @@ final class SnapshotDownload {
     long servedFirstHeight = isIncremental ? firstHeight : 0;
     SnapshotRange range =
         SnapshotHeights.findSharedSnapshot(
-                ledgers, rule, servedFirstHeight, shared -> isWorthTrying(shared, committedHeight))
+                ledgers, rule, servedFirstHeight, shared -> isNewCandidate(shared, committedHeight))
             .orElse(null);
     List<NodeDefinition> candidates;
     if (range != null) {

@@ -102,7 +102,7 @@ final class EndorsementCollector {
     if (complete.isEmpty()) {
       return;
     }
-    if (openRequests.values().stream().noneMatch(OrganizationRequest::isWorthWaitingFor)) {
+    if (openRequests.values().stream().noneMatch(OrganizationRequest::isResponsive)) {
       submitComplete();
     } else if (stragglerTimer == null) {
       long elapsedMs = loop.getTimeMs() - startTimeMs;
@@ -218,7 +218,7 @@ final class EndorsementCollector {
       return isUnneeded;
     }
 
-    boolean isWorthWaitingFor() {
+    boolean isResponsive() {
       return group.checkAvailability() && !group.isMuchSlowerThan(topology.getOwnGroup());
     }
 
