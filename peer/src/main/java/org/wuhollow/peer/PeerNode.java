@@ -149,6 +149,7 @@ public final class PeerNode implements AutoCloseable {
             context.getNodeId(),
             ledger,
             new GrpcDeliveryClient(context.getTransport()),
+            context.getClock(),
             Math.clamp(Runtime.getRuntime().maxMemory() / 64, 2 * MIB, 16 * MIB),
             context.getMeterRegistry(),
             context::setConfiguration,

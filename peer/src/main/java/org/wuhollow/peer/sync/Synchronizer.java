@@ -3,6 +3,7 @@ package org.wuhollow.peer.sync;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Clock;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -57,6 +58,7 @@ public final class Synchronizer implements AutoCloseable {
       int peerId,
       Ledger ledger,
       DeliveryClient client,
+      Clock wallClock,
       long maxRecentBytes,
       MeterRegistry meters,
       Consumer<NetworkConfiguration> onConfiguration,
@@ -65,7 +67,7 @@ public final class Synchronizer implements AutoCloseable {
     var head = ledger.getHead();
     this.client = client;
     this.meters = meters;
-    scheduler = new ThreadSyncScheduler(onFatalError);
+    scheduler = new ThreadSyncScheduler(wallClock, onFatalError);
     service = new PeerDeliveryService(peerId, ledger, maxRecentBytes);
     receiver =
         new BlockReceiver(

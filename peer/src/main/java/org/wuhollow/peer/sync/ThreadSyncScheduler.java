@@ -3,6 +3,7 @@ package org.wuhollow.peer.sync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.time.Clock;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -14,9 +15,11 @@ final class ThreadSyncScheduler implements SyncScheduler, AutoCloseable {
   private final ScheduledExecutorService executor =
       new ScheduledThreadPoolExecutor(
           1, Threads.createFactory("head-monitor"), new ThreadPoolExecutor.DiscardPolicy());
+  private final Clock wallClock;
   private final Consumer<Throwable> onFatalError;
 
-  ThreadSyncScheduler(Consumer<Throwable> onFatalError) {
+  ThreadSyncScheduler(Clock wallClock, Consumer<Throwable> onFatalError) {
+    this.wallClock = wallClock;
     this.onFatalError = onFatalError;
   }
 
@@ -27,7 +30,7 @@ final class ThreadSyncScheduler implements SyncScheduler, AutoCloseable {
 
   @Override
   public long getWallTimeMs() {
-    return System.currentTimeMillis();
+    return wallClock.millis();
   }
 
   @Override

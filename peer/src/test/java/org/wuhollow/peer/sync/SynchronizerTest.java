@@ -5,6 +5,7 @@ import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -38,7 +39,14 @@ class SynchronizerTest {
     ledger = TestLedger.openInMemory(chain);
     synchronizer =
         new Synchronizer(
-            6, ledger.get(), network, 1 << 20, meters, _ -> {}, ledger.getFatalErrors()::add);
+            6,
+            ledger.get(),
+            network,
+            Clock.systemUTC(),
+            1 << 20,
+            meters,
+            _ -> {},
+            ledger.getFatalErrors()::add);
   }
 
   @AfterEach
