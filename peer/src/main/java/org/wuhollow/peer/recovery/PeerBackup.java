@@ -73,11 +73,13 @@ public final class PeerBackup {
       files.copyFile(peer.path().resolve(GENESIS_NAME), backupDirectory.resolve(GENESIS_NAME));
       NetworkConfiguration configuration =
           readConfiguration(peer, backup.path().resolve("configurations"), files);
-      long height = stageOwnSnapshot(peer, configuration, backup, throttle);
+      // First, so that the index never describes blocks that the backup lacks.
+files.updateReferenceIndex(peer.getDataDirectory(), backup.getDataDirectory());
+long height = stageOwnSnapshot(peer, configuration, backup, throttle);
       files.appendBlocks(
           peer.getDataDirectory(), backup.getDataDirectory().resolve("blocks"), height);
       replaceSnapshot(backup);
-      files.updateReferenceIndex(peer.getDataDirectory(), backup.getDataDirectory());
+      
       if (Files.exists(peer.getInitialStateFile()) && !Files.exists(backup.getInitialStateFile())) {
         files.copyFile(peer.getInitialStateFile(), backup.getInitialStateFile());
       }
