@@ -74,12 +74,12 @@ public final class PeerBackup {
       NetworkConfiguration configuration =
           readConfiguration(peer, backup.path().resolve("configurations"), files);
       // First, so that the index never describes blocks that the backup lacks.
-files.updateReferenceIndex(peer.getDataDirectory(), backup.getDataDirectory());
-long height = stageOwnSnapshot(peer, configuration, backup, throttle);
+      files.updateReferenceIndex(peer.getDataDirectory(), backup.getDataDirectory());
+      long height = stageOwnSnapshot(peer, configuration, backup, throttle);
       files.appendBlocks(
           peer.getDataDirectory(), backup.getDataDirectory().resolve("blocks"), height);
       replaceSnapshot(backup);
-      
+
       if (Files.exists(peer.getInitialStateFile()) && !Files.exists(backup.getInitialStateFile())) {
         files.copyFile(peer.getInitialStateFile(), backup.getInitialStateFile());
       }

@@ -1,0 +1,53 @@
+# Incremental snapshots and backups
+
+## Problem
+
+A peer that was 25 s behind after a slow disk chose a snapshot, by a replay rate that it had measured on
+that disk. It took 100 s, while seven other peers each hashed their whole state.
+
+## Options
+
+Only the last was built. The figures of the others are estimates.
+
+| Option | Upkeep at every peer | Objection |
+|---|---|---|
+| A Merkle tree over key ranges | A hash per changed leaf | Changes are uniform: 10 million of them among 40 million keys touch every leaf of 64 rows. |
+| A lattice set hash | Two expansions of 2 KiB per write, and a read of the old value | Doubles the store's CPU time, brings values back into validation, and verifies no single chunk. |
+| Bases at agreed heights, hashed during their merge | 35 ns per merged row | All peers merge at once, and sources must keep a second base. |
+| The rows whose version is above the requester's height | Deletions keep their height | An empty peer gains nothing. |
+
+Versions are part of the state, so that set of rows is the same on every peer, and plain SHA-256 over its
+chunks keeps the manifest collision-resistant. It applies to a state at any height from its base on, so the
+replay can continue during the download. A peer whose state had diverged would take the right commit hash
+over wrong rows, so the manifest binds the commit hash at the base.
+
+An empty peer loads `initial-state.bin` and takes the changes from there, if that is predicted to be faster.
+Otherwise its sources still hash all that it downloads.
+
+## Measurements
+
+[The sizing page](../docs/sizing.md#growth-of-the-state) has the runs, all on a shared machine. After 380,000
+transactions a source hashed 15 MiB in 1.0 s instead of 842 MiB in 46 s, and on four times the keys 16 MiB
+instead of 3,359. Compressed chunks by themselves cut the whole state of 40 million keys from 2,170 MiB to 842.
+
+The whole state of 160 million keys took 383 s, at a load average of up to 120. A source counts waiting for a
+core as work, so it backs off on such a machine: minutes later, one source alone gave a backup the same
+snapshot in 136 s. The same path has not been timed on separate machines.
+
+## Choosing
+
+The planner compares the time of each method to the present head, with the higher of the replay rates over 2 s
+and 15 s. A measured rate can start a download, but only the nominal rate pauses the replay, since a paused
+replay could never show that its disk has recovered. A snapshot includes the window's blocks, so a peer within
+the window never takes one.
+
+## Backups
+
+A chain of incremental snapshots would repeat the window's blocks in each link. The blocks already are the
+increment, so a backup appends them, and replaces its one snapshot once they are as large as the state. It
+appends block by block, since two peers' segments can have different boundaries.
+
+## What failed
+
+After `fetch-snapshot` with the organization's other peer down, a peer never became ready: its reference index
+needed the old blocks, and their backfill needed that other peer's word. The admin's word now covers the backfill.
