@@ -1,5 +1,14 @@
 package org.wuhollow.peer.validate;
 
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.peer.ledger.CommittedBlock;
+import org.wuhollow.peer.ledger.CommittedTransaction;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.wuhollow.core.transaction.Event;
+import org.wuhollow.protocol.Limits;
+import org.wuhollow.core.transaction.TimeBounds;
+import org.wuhollow.core.transaction.TransactionResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.protocol.ValidityFlag.BAD_ENDORSEMENT;
 import static org.wuhollow.protocol.ValidityFlag.CANCELLED;
@@ -324,6 +333,89 @@ class ValidityRulesTest {
   }
 
   @Test
+  void eachIdentityHasItsOwnVersion() throws Exception {
+    String longestName = "n".repeat(64);
+    long version = Versions.of(1, 0);
+
+    assertThat(ledger.commit(
+        createTransaction().setCreator(2).setEnrollment(longestName, TestChain.getKey(300)),
+        createTransaction().setCreator(2).setIdentity(longestName).setIdentityVersion(version),
+        createTransaction().setCreator(2).setIdentity(longestName),
+        createTransaction().setCreator(2).setIdentity("n").setIdentityVersion(version),
+        createTransaction().setIdentity(longestName).setIdentityVersion(version)))
+      .containsExactly(VALID, VALID, IDENTITY_CHANGED, IDENTITY_CHANGED, IDENTITY_CHANGED);
+  }
+
+  @Test
+  void identityNameHasOneTo64Characters() throws Exception {
+    BundleEntry.Transaction valid = createTransaction().setIdentity("n").toEntry(chain.getGenesis().getNetworkId());
+    List<BundleEntry.Transaction> entries = new ArrayList<>();
+    for (String name : List.of("", "n".repeat(65), "n/", "n")) {
+      ByteString proposal = new ByteWriter().writeUvarint(1).writeBytes(ByteString.copyFromUtf8(name)).writeRaw(valid.proposal().substring(3)).toByteString();
+      entries.add(new BundleEntry.Transaction(valid.salt(), proposal, valid.authorization(), valid.result()));
+    }
+    chain.appendBundles(List.of(chain.endorseEntries(entries, _ -> new int[] {1, 2}).encode()));
+    ledger.catchUp();
+
+    assertThat(ledger.getFlags(1)).containsExactly(MALFORMED, MALFORMED, MALFORMED, VALID);
+  }
+
+  @Test
+  void recordWithAnEffectIsMalformed() throws Exception {
+    ByteString withEvent = new TransactionResult(0, 0, OrganizationSet.of(1), List.of(), List.of(),
+        List.of(new Event(ByteString.EMPTY, ByteString.EMPTY)), ByteString.EMPTY, ResultKind.REJECTION, TimeBounds.UNBOUNDED).encode();
+
+    assertThat(ledger.commit(
+        createTransaction().addWrite("open/a", 1).setReference("r").setKind(ResultKind.REJECTION),
+        createScan("", "", 1).setReference("r").setKind(ResultKind.REJECTION),
+        createTransaction().setReference("r").setResult(withEvent)))
+      .containsOnly(MALFORMED);
+  }
+
+  @Test
+  void sizeLimitsAreInclusive() throws Exception {
+    var large = createTransaction().addChange("open/a", new Change.Write(ByteString.copyFrom(new byte[20_000]), null));
+    BundleEntry.Transaction entry = large.toEntry(chain.getGenesis().getNetworkId());
+    ByteString bundle = chain.endorse(List.of(large, large, large)).encode();
+    Limits exact = chain.getConfiguration().getLimits().toBuilder()
+        .setMaxTransactionBytes(entry.proposal().size() + entry.result().size())
+        .setMaxBundleBytes(bundle.size()).setMaxBundleTransactions(3).build();
+    List<ValidityFlag> firstFlags = new ArrayList<>();
+
+    for (Limits.Builder limits : List.of(
+        exact.toBuilder().setMaxTransactionBytes(exact.getMaxTransactionBytes() - 1),
+        exact.toBuilder().setMaxBundleBytes(bundle.size() - 1),
+        exact.toBuilder().setMaxBundleTransactions(2),
+        exact.toBuilder())) {
+      chain.appendUpdate(next -> next.setLimits(limits));
+      chain.appendBundles(List.of(bundle));
+      ledger.catchUp();
+      firstFlags.add(ledger.getFlags(chain.getHeight()).getFirst());
+    }
+
+    assertThat(firstFlags).containsExactly(MALFORMED, MALFORMED, MALFORMED, VALID);
+  }
+
+  @Test
+  void listenersGetTheTransactionsOfStage2AndTheSignersOfNewRoots() throws Exception {
+    List<CommittedBlock> blocks = new CopyOnWriteArrayList<>();
+    ledger.get().addCommitListener(blocks::add);
+    var taker = createTransaction().setReference("r").addWrite("open/a", 1);
+    chain.setLeafIndex(0);
+    ledger.commit(createTransaction().setEndorsers(3), taker);
+    chain.setLeafIndex(1);
+    ledger.commit(taker);
+
+    assertThat(blocks.getFirst().rootSignerIds()).containsExactly(3, 1, 2);
+    assertThat(blocks.getLast().rootSignerIds()).isEmpty();
+    CommittedTransaction committed = blocks.getFirst().transactions().getFirst();
+    assertThat(committed.index()).isEqualTo(1);
+    assertThat(committed.takesReference()).isTrue();
+    assertThat(committed.result().encode()).isEqualTo(taker.encodeResult());
+    assertThat(blocks.getLast().transactions().getFirst().takesReference()).isFalse();
+  }
+
+@Test
   void configurationAppliesFromTheNextBlock() throws Exception {
     chain.appendTransactions(createTransaction());
     chain.appendUpdate(
