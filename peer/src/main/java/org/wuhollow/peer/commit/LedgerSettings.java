@@ -27,7 +27,7 @@ public record LedgerSettings(
         segmentBytes,
         3 * segmentBytes,
         0,
-        (int) Math.min(segmentBytes / 64, Math.clamp(heapBytes / 2_048, 1 << 16, 1 << 20)),
+        (int) Math.min(segmentBytes / 64, Math.clamp(heapBytes / 2_048, 1 << 16, 1 << 18)),
         32_768);
   }
 

@@ -56,6 +56,9 @@ final class StatusIndex implements AutoCloseable {
   private StatusIndexBuilder builder;
   private volatile long sealedHeight;
 
+/** The last block of the builder, or 0 while a block is half added. */
+private long finishedHeight;
+
   StatusIndex(
       LedgerEnvironment environment,
       BlockLog blockLog,
@@ -82,14 +85,24 @@ final class StatusIndex implements AutoCloseable {
   /** Adds a decision of the next unfinished block. Ignores a block that is indexed already. */
   void addEntry(Hash id, long height, int index) {
     if (height >= builder.getFirstHeight()) {
-      builder.addEntry(id, height, index);
+      finishedHeight = 0;
+builder.addEntry(id, height, index);
     }
   }
 
   void finishBlock(long height) {
-    if (!builder.isFull(height, settings)) {
-      return;
-    }
+    finishedHeight = height;
+if (builder.isFull(height, settings)) { sealBuilder(height); }
+}
+
+/** Writes the entries in memory, unless they are few, so that the next start need not read their blocks. */
+void sealBeforeClose() {
+if (finishedHeight >= builder.getFirstHeight() && builder.getEntryCount() > settings.maxIndexFileEntries() / 16) {
+sealBuilder(finishedHeight);
+}
+}
+
+private void sealBuilder(long height) {
     StatusIndexBuilder fullBuilder = builder;
     builder = new StatusIndexBuilder(height + 1);
     pendingWritePermits.acquireUninterruptibly();

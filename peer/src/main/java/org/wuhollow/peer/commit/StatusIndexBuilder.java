@@ -28,7 +28,9 @@ final class StatusIndexBuilder {
     return firstHeight;
   }
 
-  boolean isFull(long lastHeight, LedgerSettings settings) {
+  int getEntryCount() { return entryCount; }
+
+boolean isFull(long lastHeight, LedgerSettings settings) {
     return entryCount >= settings.maxIndexFileEntries()
         || lastHeight - firstHeight + 1 >= Math.min(settings.maxIndexFileBlocks(), MAX_BLOCK_COUNT);
   }
