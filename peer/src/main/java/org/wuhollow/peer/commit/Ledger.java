@@ -322,7 +322,9 @@ public final class Ledger implements LedgerView, AutoCloseable {
     budget.abort();
     pipeline.close();
     Threads.stopLoop(commitThread);
-if (isRecovered && failure.get() == null) { storage.statusIndex().sealBeforeClose(); }
+    if (isRecovered && failure.get() == null) {
+      storage.statusIndex().sealBeforeClose();
+    }
     boolean areReadersFinished = published.close(READER_TIMEOUT);
     if (!areReadersFinished) {
       LOG.warn("A snapshot is still in use, so the state store stays open");

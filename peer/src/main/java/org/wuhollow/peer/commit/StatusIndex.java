@@ -56,8 +56,8 @@ final class StatusIndex implements AutoCloseable {
   private StatusIndexBuilder builder;
   private volatile long sealedHeight;
 
-/** The last block of the builder, or 0 while a block is half added. */
-private long finishedHeight;
+  /** The last block of the builder, or 0 while a block is half added. */
+  private long finishedHeight;
 
   StatusIndex(
       LedgerEnvironment environment,
@@ -86,23 +86,29 @@ private long finishedHeight;
   void addEntry(Hash id, long height, int index) {
     if (height >= builder.getFirstHeight()) {
       finishedHeight = 0;
-builder.addEntry(id, height, index);
+      builder.addEntry(id, height, index);
     }
   }
 
   void finishBlock(long height) {
     finishedHeight = height;
-if (builder.isFull(height, settings)) { sealBuilder(height); }
-}
+    if (builder.isFull(height, settings)) {
+      sealBuilder(height);
+    }
+  }
 
-/** Writes the entries in memory, unless they are few, so that the next start need not read their blocks. */
-void sealBeforeClose() {
-if (finishedHeight >= builder.getFirstHeight() && builder.getEntryCount() > settings.maxIndexFileEntries() / 16) {
-sealBuilder(finishedHeight);
-}
-}
+  /**
+   * Writes the entries in memory, unless they are few, so that the next start need not read their
+   * blocks.
+   */
+  void sealBeforeClose() {
+    if (finishedHeight >= builder.getFirstHeight()
+        && builder.getEntryCount() > settings.maxIndexFileEntries() / 16) {
+      sealBuilder(finishedHeight);
+    }
+  }
 
-private void sealBuilder(long height) {
+  private void sealBuilder(long height) {
     StatusIndexBuilder fullBuilder = builder;
     builder = new StatusIndexBuilder(height + 1);
     pendingWritePermits.acquireUninterruptibly();

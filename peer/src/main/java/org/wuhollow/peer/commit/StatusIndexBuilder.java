@@ -28,9 +28,11 @@ final class StatusIndexBuilder {
     return firstHeight;
   }
 
-  int getEntryCount() { return entryCount; }
+  int getEntryCount() {
+    return entryCount;
+  }
 
-boolean isFull(long lastHeight, LedgerSettings settings) {
+  boolean isFull(long lastHeight, LedgerSettings settings) {
     return entryCount >= settings.maxIndexFileEntries()
         || lastHeight - firstHeight + 1 >= Math.min(settings.maxIndexFileBlocks(), MAX_BLOCK_COUNT);
   }

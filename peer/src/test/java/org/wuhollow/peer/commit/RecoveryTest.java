@@ -1,6 +1,5 @@
 package org.wuhollow.peer.commit;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,18 +96,22 @@ class RecoveryTest {
   }
 
   @Test
-void cleanStopSealsTheStatusIndex() throws Exception {
-try (TestLedger ledger = openFaultyLedger()) {
-TestTransaction[] transactions = IntStream.range(0, 5).mapToObj(number -> new TestTransaction(number, 1)).toArray(TestTransaction[]::new);
-ledger.commit(transactions);
-ledger.reopen();
+  void cleanStopSealsTheStatusIndex() throws Exception {
+    try (TestLedger ledger = openFaultyLedger()) {
+      TestTransaction[] transactions =
+          IntStream.range(0, 5)
+              .mapToObj(number -> new TestTransaction(number, 1))
+              .toArray(TestTransaction[]::new);
+      ledger.commit(transactions);
+      ledger.reopen();
 
-assertThat(fileSystem.listNames(ledger.createEnvironment().getStatusIndexDirectory())).hasSize(1);
-assertThat(ledger.getStatus(transactions[4]).getIndex()).isEqualTo(4);
-}
-}
+      assertThat(fileSystem.listNames(ledger.createEnvironment().getStatusIndexDirectory()))
+          .hasSize(1);
+      assertThat(ledger.getStatus(transactions[4]).getIndex()).isEqualTo(4);
+    }
+  }
 
-@Test
+  @Test
   void fullDiskPublishesNothingAndNeedsNoRepair() throws Exception {
     try (TestLedger ledger = openFaultyLedger()) {
       ledger.commit(new TestTransaction(1, 5).addWrite("open/a", 1));

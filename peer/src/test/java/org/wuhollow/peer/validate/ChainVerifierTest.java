@@ -1,17 +1,20 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.protocol.Block;
-import com.google.protobuf.ByteString;
-import org.wuhollow.core.codec.ByteWriter;
-import java.util.List;
-import org.wuhollow.protocol.SignedHeader;
-import org.junit.jupiter.api.Test;
-import org.wuhollow.peer.fixture.TestChain;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.SignedHeader;
+
 class ChainVerifierTest {
   private final TestChain chain = new TestChain();
-  private final ChainVerifier verifier = new ChainVerifier(0, chain.getGenesis().getNetworkId(), chain.getGenesis());
+  private final ChainVerifier verifier =
+      new ChainVerifier(0, chain.getGenesis().getNetworkId(), chain.getGenesis());
 
   @Test
   void blockHoldsAtMost65535Transactions() throws InvalidBlockException {
@@ -19,7 +22,8 @@ class ChainVerifierTest {
     verifier.verifyNextBlock(chain.appendBundles(List.of(fullBundle)));
     Block oversized = chain.appendBundles(List.of(fullBundle, ByteString.fromHex("01")));
 
-    assertThatThrownBy(() -> verifier.verifyNextBlock(oversized)).hasMessage("the block declares 65536 transactions");
+    assertThatThrownBy(() -> verifier.verifyNextBlock(oversized))
+        .hasMessage("the block declares 65536 transactions");
     assertThat(verifier.getHeight()).isEqualTo(1);
   }
 
@@ -29,7 +33,9 @@ class ChainVerifierTest {
     SignedHeader afterUpdate = chain.appendBundles(List.of()).getSignedHeader();
 
     assertThat(verifier.verifyHead(next)).isEqualTo(new ChainVerifier.FinalHead(1));
-    assertThat(verifier.verifyHead(next.toBuilder().removeSignatures(0).build())).isEqualTo(new ChainVerifier.InvalidHead());
-    assertThat(verifier.verifyHead(afterUpdate)).isEqualTo(new ChainVerifier.LaterConfigurationHead());
+    assertThat(verifier.verifyHead(next.toBuilder().removeSignatures(0).build()))
+        .isEqualTo(new ChainVerifier.InvalidHead());
+    assertThat(verifier.verifyHead(afterUpdate))
+        .isEqualTo(new ChainVerifier.LaterConfigurationHead());
   }
 }

@@ -165,7 +165,7 @@ class DuplicateIndexTest {
       assertHoldsExactly(index, 4, 8);
     }
     fileSystem.crash();
-assertThat(fileSystem.listNames(DIRECTORY)).hasSize(4);
+    assertThat(fileSystem.listNames(DIRECTORY)).hasSize(4);
   }
 
   @Test
@@ -196,16 +196,18 @@ assertThat(fileSystem.listNames(DIRECTORY)).hasSize(4);
   }
 
   @Test
-void closedIndexGivesNoAnswer() throws IOException {
-var index = openIndex(250, 1, 0);
-index.close();
+  void closedIndexGivesNoAnswer() throws IOException {
+    var index = openIndex(250, 1, 0);
+    index.close();
 
-assertThatThrownBy(() -> index.findWithAnyExpiry(commitHash)).hasMessage("the ledger is closed");
-assertThatThrownBy(() -> index.isTakenAbove(new ReferenceId(1, 2, 3), 0)).hasMessage("the ledger is closed");
-assertThatThrownBy(() -> index.add(createDecision(0), 1)).hasMessage("the ledger is closed");
-}
+    assertThatThrownBy(() -> index.findWithAnyExpiry(commitHash))
+        .hasMessage("the ledger is closed");
+    assertThatThrownBy(() -> index.isTakenAbove(new ReferenceId(1, 2, 3), 0))
+        .hasMessage("the ledger is closed");
+    assertThatThrownBy(() -> index.add(createDecision(0), 1)).hasMessage("the ledger is closed");
+  }
 
-@Test
+  @Test
   void uncommittedGenerationIsNotSaved() throws IOException {
     try (var index = openIndex(250, 1, 2)) {
       source.readDecisions(3, _ -> true, index::add);

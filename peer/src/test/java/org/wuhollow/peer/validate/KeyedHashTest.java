@@ -1,10 +1,12 @@
 package org.wuhollow.peer.validate;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class KeyedHashTest {
   @Test
   void hashDependsOnTheLengthOnEveryByteAndOnTheSecret() {

@@ -1,29 +1,31 @@
 package org.wuhollow.peer.validate;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
-import org.wuhollow.core.config.OrganizationSet;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.wuhollow.peer.state.ProbeBatch;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.RangeHasher;
 import org.wuhollow.core.transaction.ReadBudget;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import org.wuhollow.peer.state.StateEntry;
-import org.wuhollow.peer.state.StateKey;
 import org.wuhollow.core.transaction.StateKeys;
-import org.wuhollow.peer.state.StateRow;
-import org.wuhollow.peer.state.StateSnapshot;
+import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestTransaction;
-import java.util.TreeMap;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.wuhollow.core.transaction.Versions;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.wuhollow.peer.state.ProbeBatch;
+import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.StateKey;
+import org.wuhollow.peer.state.StateRow;
+import org.wuhollow.peer.state.StateSnapshot;
+
 /** Compares the overlay, above a snapshot that lags by a random number of blocks, with a map. */
 class StateOverlayTest {
   private final StateOverlay overlay = new StateOverlay();
@@ -33,7 +35,8 @@ class StateOverlayTest {
   @ValueSource(ints = {10, 2_000})
   void pointsAndRangesMatchAModel(int keyCount) {
     var random = new Random(keyCount);
-    List<MetadataSnapshot> snapshots = new ArrayList<>(List.of(new MetadataSnapshot(new TreeMap<>())));
+    List<MetadataSnapshot> snapshots =
+        new ArrayList<>(List.of(new MetadataSnapshot(new TreeMap<>())));
     int floorHeight = 0;
     for (int height = 1; height <= 200; height++) {
       floorHeight = random.nextInt(3) == 0 ? random.nextInt(floorHeight, height) : floorHeight;
@@ -44,9 +47,11 @@ class StateOverlayTest {
       for (int index = random.nextInt(100); index > 0; index--) {
         String key = Integer.toString(random.nextInt(keyCount));
         changedKeys.add(key);
-        changeKey(key, random.nextInt(3) == 0 ? Versions.ABSENT : Versions.of(height, index), snapshot);
+        changeKey(
+            key, random.nextInt(3) == 0 ? Versions.ABSENT : Versions.of(height, index), snapshot);
         if (hasRanges && random.nextInt(5) == 0) {
-          assertRangeMatches(Integer.toString(random.nextInt(keyCount)), 1 + random.nextInt(150), snapshot);
+          assertRangeMatches(
+              Integer.toString(random.nextInt(keyCount)), 1 + random.nextInt(150), snapshot);
         }
       }
       assertThat(overlay.finishBlock(height).size()).isEqualTo(changedKeys.size());
@@ -79,22 +84,34 @@ class StateOverlayTest {
         .limit(rowLimit)
         .forEach(row -> expected.addRow(TestTransaction.createKey(row.getKey()), row.getValue()));
 
-    assertThat(overlay.hashRange(snapshot, TestTransaction.createKey(startKey), TestTransaction.createKey("z"), rowLimit, new ReadBudget(1_000)))
+    assertThat(
+            overlay.hashRange(
+                snapshot,
+                TestTransaction.createKey(startKey),
+                TestTransaction.createKey("z"),
+                rowLimit,
+                new ReadBudget(1_000)))
         .isEqualTo(expected.finish());
   }
 
   private static void addRow(ProbeBatch rows, String key, long version) {
-    int index = rows.addKey(TestChain.CONTRACT_ID, key.getBytes(StandardCharsets.UTF_8), 0, key.length());
+    int index =
+        rows.addKey(TestChain.CONTRACT_ID, key.getBytes(StandardCharsets.UTF_8), 0, key.length());
     rows.setPresent(index, version, OrganizationSet.EMPTY, 0, 0);
   }
 
   /** Refuses to read values, whose size must not affect the time of a range check. */
-  private record MetadataSnapshot(NavigableMap<String, Long> versionByKey) implements StateSnapshot {
+  private record MetadataSnapshot(NavigableMap<String, Long> versionByKey)
+      implements StateSnapshot {
     @Override
-    public void scanMetadata(ByteString startKey, ByteString endKey, int rowLimit, ProbeBatch rows) {
+    public void scanMetadata(
+        ByteString startKey, ByteString endKey, int rowLimit, ProbeBatch rows) {
       versionByKey
-          .subMap(StateKeys.getContractKey(startKey).toStringUtf8(), StateKeys.getContractKey(endKey).toStringUtf8())
-          .entrySet().stream()
+          .subMap(
+              StateKeys.getContractKey(startKey).toStringUtf8(),
+              StateKeys.getContractKey(endKey).toStringUtf8())
+          .entrySet()
+          .stream()
           .limit(rowLimit)
           .forEach(row -> addRow(rows, row.getKey(), row.getValue()));
     }

@@ -1,14 +1,5 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.core.transaction.BundleEntry;
-import org.wuhollow.core.codec.ByteWriter;
-import org.wuhollow.peer.ledger.CommittedBlock;
-import org.wuhollow.peer.ledger.CommittedTransaction;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.wuhollow.core.transaction.Event;
-import org.wuhollow.protocol.Limits;
-import org.wuhollow.core.transaction.TimeBounds;
-import org.wuhollow.core.transaction.TransactionResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.protocol.ValidityFlag.BAD_ENDORSEMENT;
 import static org.wuhollow.protocol.ValidityFlag.CANCELLED;
@@ -33,19 +24,28 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Endorsement;
+import org.wuhollow.core.transaction.Event;
 import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.TimeBounds;
+import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.peer.ledger.CommittedBlock;
+import org.wuhollow.peer.ledger.CommittedTransaction;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.TransactionStatus.State;
 import org.wuhollow.protocol.ValidityFlag;
 
@@ -337,22 +337,34 @@ class ValidityRulesTest {
     String longestName = "n".repeat(64);
     long version = Versions.of(1, 0);
 
-    assertThat(ledger.commit(
-        createTransaction().setCreator(2).setEnrollment(longestName, TestChain.getKey(300)),
-        createTransaction().setCreator(2).setIdentity(longestName).setIdentityVersion(version),
-        createTransaction().setCreator(2).setIdentity(longestName),
-        createTransaction().setCreator(2).setIdentity("n").setIdentityVersion(version),
-        createTransaction().setIdentity(longestName).setIdentityVersion(version)))
-      .containsExactly(VALID, VALID, IDENTITY_CHANGED, IDENTITY_CHANGED, IDENTITY_CHANGED);
+    assertThat(
+            ledger.commit(
+                createTransaction().setCreator(2).setEnrollment(longestName, TestChain.getKey(300)),
+                createTransaction()
+                    .setCreator(2)
+                    .setIdentity(longestName)
+                    .setIdentityVersion(version),
+                createTransaction().setCreator(2).setIdentity(longestName),
+                createTransaction().setCreator(2).setIdentity("n").setIdentityVersion(version),
+                createTransaction().setIdentity(longestName).setIdentityVersion(version)))
+        .containsExactly(VALID, VALID, IDENTITY_CHANGED, IDENTITY_CHANGED, IDENTITY_CHANGED);
   }
 
   @Test
   void identityNameHasOneTo64Characters() throws Exception {
-    BundleEntry.Transaction valid = createTransaction().setIdentity("n").toEntry(chain.getGenesis().getNetworkId());
+    BundleEntry.Transaction valid =
+        createTransaction().setIdentity("n").toEntry(chain.getGenesis().getNetworkId());
     List<BundleEntry.Transaction> entries = new ArrayList<>();
     for (String name : List.of("", "n".repeat(65), "n/", "n")) {
-      ByteString proposal = new ByteWriter().writeUvarint(1).writeBytes(ByteString.copyFromUtf8(name)).writeRaw(valid.proposal().substring(3)).toByteString();
-      entries.add(new BundleEntry.Transaction(valid.salt(), proposal, valid.authorization(), valid.result()));
+      ByteString proposal =
+          new ByteWriter()
+              .writeUvarint(1)
+              .writeBytes(ByteString.copyFromUtf8(name))
+              .writeRaw(valid.proposal().substring(3))
+              .toByteString();
+      entries.add(
+          new BundleEntry.Transaction(
+              valid.salt(), proposal, valid.authorization(), valid.result()));
     }
     chain.appendBundles(List.of(chain.endorseEntries(entries, _ -> new int[] {1, 2}).encode()));
     ledger.catchUp();
@@ -362,31 +374,51 @@ class ValidityRulesTest {
 
   @Test
   void recordWithAnEffectIsMalformed() throws Exception {
-    ByteString withEvent = new TransactionResult(0, 0, OrganizationSet.of(1), List.of(), List.of(),
-        List.of(new Event(ByteString.EMPTY, ByteString.EMPTY)), ByteString.EMPTY, ResultKind.REJECTION, TimeBounds.UNBOUNDED).encode();
+    ByteString withEvent =
+        new TransactionResult(
+                0,
+                0,
+                OrganizationSet.of(1),
+                List.of(),
+                List.of(),
+                List.of(new Event(ByteString.EMPTY, ByteString.EMPTY)),
+                ByteString.EMPTY,
+                ResultKind.REJECTION,
+                TimeBounds.UNBOUNDED)
+            .encode();
 
-    assertThat(ledger.commit(
-        createTransaction().addWrite("open/a", 1).setReference("r").setKind(ResultKind.REJECTION),
-        createScan("", "", 1).setReference("r").setKind(ResultKind.REJECTION),
-        createTransaction().setReference("r").setResult(withEvent)))
-      .containsOnly(MALFORMED);
+    assertThat(
+            ledger.commit(
+                createTransaction()
+                    .addWrite("open/a", 1)
+                    .setReference("r")
+                    .setKind(ResultKind.REJECTION),
+                createScan("", "", 1).setReference("r").setKind(ResultKind.REJECTION),
+                createTransaction().setReference("r").setResult(withEvent)))
+        .containsOnly(MALFORMED);
   }
 
   @Test
   void sizeLimitsAreInclusive() throws Exception {
-    var large = createTransaction().addChange("open/a", new Change.Write(ByteString.copyFrom(new byte[20_000]), null));
+    var large =
+        createTransaction()
+            .addChange("open/a", new Change.Write(ByteString.copyFrom(new byte[20_000]), null));
     BundleEntry.Transaction entry = large.toEntry(chain.getGenesis().getNetworkId());
     ByteString bundle = chain.endorse(List.of(large, large, large)).encode();
-    Limits exact = chain.getConfiguration().getLimits().toBuilder()
-        .setMaxTransactionBytes(entry.proposal().size() + entry.result().size())
-        .setMaxBundleBytes(bundle.size()).setMaxBundleTransactions(3).build();
+    Limits exact =
+        chain.getConfiguration().getLimits().toBuilder()
+            .setMaxTransactionBytes(entry.proposal().size() + entry.result().size())
+            .setMaxBundleBytes(bundle.size())
+            .setMaxBundleTransactions(3)
+            .build();
     List<ValidityFlag> firstFlags = new ArrayList<>();
 
-    for (Limits.Builder limits : List.of(
-        exact.toBuilder().setMaxTransactionBytes(exact.getMaxTransactionBytes() - 1),
-        exact.toBuilder().setMaxBundleBytes(bundle.size() - 1),
-        exact.toBuilder().setMaxBundleTransactions(2),
-        exact.toBuilder())) {
+    for (Limits.Builder limits :
+        List.of(
+            exact.toBuilder().setMaxTransactionBytes(exact.getMaxTransactionBytes() - 1),
+            exact.toBuilder().setMaxBundleBytes(bundle.size() - 1),
+            exact.toBuilder().setMaxBundleTransactions(2),
+            exact.toBuilder())) {
       chain.appendUpdate(next -> next.setLimits(limits));
       chain.appendBundles(List.of(bundle));
       ledger.catchUp();
@@ -415,7 +447,7 @@ class ValidityRulesTest {
     assertThat(blocks.getLast().transactions().getFirst().takesReference()).isFalse();
   }
 
-@Test
+  @Test
   void configurationAppliesFromTheNextBlock() throws Exception {
     chain.appendTransactions(createTransaction());
     chain.appendUpdate(
