@@ -72,3 +72,24 @@ decision can hold several blocks.
 The second row omits the clients' way to the leader, up to 25 ms, and its leader is at a central site.
 So lanes gain no latency. They spread the egress: at 60,000 tx/s the leader alone sends 110 MB/s, 88% of
 its link, and was still draining the backlog of the start, while the busiest of seven lanes sends 44 MB/s.
+
+## Orderers alone at 100,000 tx/s
+
+`consensus-tests/run-benchmark bft 100000 14 6 6 -Dbenchmark.pinCores=true`, three alternating runs on a 32-core
+AMD EPYC virtual machine whose host was contended. The JIT compilers were probably still busy, so these are not
+steady-state costs. The second column has all changes together: the allocator, blocks of 8,000, markers and
+[early batches](batch-availability.md). They were not measured one by one.
+
+| | 1733ee2 | 6da5b1c9 |
+|---|---|---|
+| Bundles refused in the first 14 s, of 19,600 | 5,851; 2,355; 1,962 | 363; 2,750; 352 |
+| CPU in the next 6 s, % of a core | 137; 157; 159 | 93; 156; 84 |
+| p99 in those 6 s, none refused, ms | 246; 518; 232 | 213; 682; 129 |
+| Cold processes at 12,000 tx/s: p99 of seconds 2 to 4, ms | 455; 1,918; 1,534 | 1,400; 1,321; 530 |
+
+The ranges overlap, and the cold start is no better. Every run reached its time limit before the restarted orderer
+was back, so catch-up at this rate is not measured.
+
+A profile on a shared machine, before early batches, was flat. Of the Java threads' samples, signature checks had
+14% (two thirds of them for certificates), TLS 8%, socket calls 9%, hashing 6%, log writes 6% and fsync 3%. Copies were
+spread over gRPC's buffers, at under 3% each, and were left alone. Early batches remove the certificates' share.
