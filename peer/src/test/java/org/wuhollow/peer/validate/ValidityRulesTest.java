@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Change;
@@ -445,6 +446,16 @@ class ValidityRulesTest {
     assertThat(committed.takesReference()).isTrue();
     assertThat(committed.result().encode()).isEqualTo(taker.encodeResult());
     assertThat(blocks.getLast().transactions().getFirst().takesReference()).isFalse();
+  }
+
+  @Test
+  void sessionsAreValidOnlyFromRulesVersion2() throws Exception {
+    var delegated = createTransaction().setDelegation(new Authorization.RecordedDelegation(1));
+
+    assertThat(ledger.commit(delegated)).containsExactly(VALID);
+    try (TestLedger version1 = TestLedger.openInMemory(TestChain.createWithRulesVersion(1))) {
+      assertThat(version1.commit(delegated)).containsExactly(MALFORMED);
+    }
   }
 
   @Test
