@@ -11,7 +11,7 @@ and alternated between two refusing witnesses.
 | Lines of code | 1,539 | about 1,260 |
 | Named constants | 80 | 52 |
 
-**All figures below are simulated time**, from the `client` tests with one seed. They compare policies.
+**Up to the section on real machines, figures are simulated time**, from the `client` tests with one seed. They compare policies.
 
 ## Libraries
 
@@ -58,9 +58,22 @@ skew of 0.5. The smallest organization offers 6,512 tx/s, 91% of an equal share.
 With a stall of 2.1 s at 3,600 tx/s, nothing is refused and the slowest operation takes 2,398 ms. At 30,000 tx/s
 with commits of 300 to 900 ms, nothing is refused, and one peer per organization gets nearly all proposals.
 
+## On real machines
+
+One run of the reference setup offered 100,000 tx/s to a capacity of about 75,000. Goodput held, but admitted p99 was
+5 s and refusal p99 3.2 s. The model had one queue for all organizations, and so missed the first cause.
+
+| Finding | Change, not measured by itself |
+|---|---|
+| All peers of one organization lagged by over 2 s. Operations that needed it waited as for an outage, for up to 18 s. | They are refused as `OVERLOADED`. |
+| The largest client spent a mean of 839 ms before admission, on a host that was 86% busy. Its event loop took 256 calls per turn. | It takes all of them, and callers resolve names on their own threads. |
+| 13% of the operations were watched at a second peer. | That hedge also waits for four deviations of the commit latency. |
+
 ## What remains
 
 - The probe of an orderer is a real bundle. A censor thus delays one bundle by 1 s, at intervals that double up to 32 s.
 - An organization that suddenly becomes very slow still gets the burst allowance. At 200 proposals a second, the
   last of those took 28 s; real peers refuse such a queue.
 - An operation is executed at its own peer before another organization's limit can refuse it.
+- An organization whose own peers lag by over 1.7 s throttles itself, whatever its share: one committed 978 of 8,075 tx/s.
+- Queries share a peer's stream with endorsements and verdicts, so large answers can delay those.
