@@ -135,7 +135,7 @@ public final class Auditor {
       throw new IOException("a history is checked from the genesis; omit the checkpoint");
     }
     options.progress().accept("checking the checkpoint");
-    return checkpoint.loadReplay(replayFactory);
+    return checkpoint.loadReplay(() -> loadInitialState(genesis), replayFactory);
   }
 
   private void validateChain(Replay replay, PeerComparison comparison, Executor executor)

@@ -25,15 +25,27 @@ import org.wuhollow.audit.format.RecordStream;
 import org.wuhollow.audit.state.ReplayState;
 
 /**
- * A directory with the outcome of an audit that passed: a state file, and a file that names it and
- * holds the rest of the replay. Replacing the latter switches to a new checkpoint atomically.
+ * A directory with the outcome of an audit that passed. {@code checkpoint.bin} names a state file,
+ * and holds the later changes and the rest of the replay. Replacing it switches to a new checkpoint
+ * atomically.
  */
 final class Checkpoint {
-  private static final long MAGIC_AND_VERSION = 0x57484143_00000001L; // "WHAC"
+  private static final long MAGIC_AND_VERSION = 0x57484143_00000002L; // "WHAC"
+
+  /** Opens the state that the genesis names. */
+  @FunctionalInterface
+  interface InitialStateLoader {
+    ReplayState loadInitialState() throws IOException;
+  }
 
   private final Path directory;
   private final Path file;
   private final ByteString networkId;
+
+  /** The state file in the directory, or empty for the initial state of the genesis. */
+  private String stateName = "";
+
+  private ByteString stateHash = ByteString.EMPTY;
 
   Checkpoint(Path directory, ByteString networkId) throws IOException {
     this.directory = Files.createDirectories(directory);
@@ -46,19 +58,22 @@ final class Checkpoint {
   }
 
   /** Throws an {@link IOException} if the checkpoint is damaged or of another network. */
-  Replay loadReplay(BiFunction<ChainPosition, ReplayState, Replay> replayFactory)
+  Replay loadReplay(InitialStateLoader loader, BiFunction<ChainPosition, ReplayState, Replay> replayFactory)
       throws IOException {
     try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       BadDataException.require(hasCorrectDigest(), "checkpoint.bin fails its checksum");
       BadDataException.require(
-          input.readLong() == MAGIC_AND_VERSION, "its format version is not 1");
+          input.readLong() == MAGIC_AND_VERSION, "its format version is not 2");
       Decoder header = RecordStream.readRecord(input);
       BadDataException.require(
           ByteString.copyFrom(header.readBytes()).equals(networkId),
           "it belongs to another network");
-      ReplayState state =
-          ReplayState.openCheckpoint(
-              directory.resolve(header.readText()), ByteString.copyFrom(header.readBytes()));
+      stateName = header.readText();
+      stateHash = ByteString.copyFrom(header.readBytes());
+      ReplayState state = stateName.isEmpty() ? loader.loadInitialState() : ReplayState.openCheckpoint(directory.resolve(stateName), stateHash);
+      if (input.readBoolean()) {
+        state.loadChanges(input);
+      }
       Replay replay =
           replayFactory.apply(ChainPosition.decode(RecordStream.readRecord(input)), state);
       replay.loadFrom(input);
@@ -73,8 +88,12 @@ final class Checkpoint {
   }
 
   void saveReplay(Replay replay) throws IOException {
-    String stateName = "state-" + UUID.randomUUID() + ".audit";
-    ByteString stateHash = replay.getState().writeFile(directory.resolve(stateName));
+    ReplayState state = replay.getState();
+    boolean isIncremental = state.canSaveIncrementally();
+    if (!isIncremental) {
+      stateName = "state-" + UUID.randomUUID() + ".audit";
+      stateHash = state.writeFile(directory.resolve(stateName));
+    }
     Path temporaryFile = directory.resolve("checkpoint.tmp");
     Files.deleteIfExists(temporaryFile);
     try (FileChannel channel =
@@ -88,6 +107,10 @@ final class Checkpoint {
               .writeBytes(networkId)
               .writeBytes(ByteString.copyFromUtf8(stateName))
               .writeBytes(stateHash));
+      output.writeBoolean(isIncremental);
+      if (isIncremental) {
+        state.saveChanges(output);
+      }
       RecordStream.writeRecord(output, replay.getPosition().encode());
       replay.saveTo(output);
       output.flush();

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,6 +100,27 @@ class ReplayStateTest {
       }
       assertScan(state, formatKey(0), formatKey(100));
     }
+  }
+
+  @Test
+  void savedChangesRestoreWritesAndDeletions() throws IOException {
+    ReplayState state = ReplayState.open(file, hash);
+    Random random = new Random(3);
+    for (long version = 2; version < 6; version++) {
+      for (int i = 0; i < 500; i++) {
+        changeKey(state, formatKey(random.nextInt(KEY_COUNT)), i % 2 == 0 ? version : null);
+      }
+      assertThat(state.canSaveIncrementally()).isTrue();
+      var changes = new ByteArrayOutputStream();
+      state.saveChanges(new DataOutputStream(changes));
+
+      state = ReplayState.open(file, hash);
+      state.loadChanges(new DataInputStream(new ByteArrayInputStream(changes.toByteArray())));
+
+      assertScan(state, formatKey(0), "");
+    }
+    state.mergeChanges(directory);
+    assertThat(state.canSaveIncrementally()).isFalse();
   }
 
   private void changeKey(ReplayState state, String key, @Nullable Long version) {

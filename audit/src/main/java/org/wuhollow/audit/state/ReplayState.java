@@ -1,6 +1,8 @@
 package org.wuhollow.audit.state;
 
 import com.google.protobuf.ByteString;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
@@ -23,6 +25,8 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.Decoder;
+import org.wuhollow.audit.format.FieldWriter;
+import org.wuhollow.audit.format.RecordStream;
 
 /**
  * The state of a replay. Changes are kept beside the page of the initial state that covers their
@@ -88,6 +92,7 @@ public final class ReplayState implements StateView {
   /** Page 0 is empty and covers the keys below the file's first. */
   private final List<StateFile.Page> pages = new ArrayList<>();
 
+  private boolean hasMerged;
   private byte[][] firstKeys;
   private AtomicReferenceArray<@Nullable NavigableMap<byte[], Cell>> cellsByPage;
 
@@ -129,6 +134,35 @@ public final class ReplayState implements StateView {
     return heapBytes.sum();
   }
 
+  /**
+   * Returns whether the state is the file that it was opened from plus the changes on the heap, and
+   * those are smaller than that file.
+   */
+  public boolean canSaveIncrementally() {
+    return !hasMerged && estimateHeapBytes() < initialState.getSizeBytes();
+  }
+
+  /** Writes the changes on the heap, deletions included. */
+  public void saveChanges(DataOutputStream output) throws IOException {
+    for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
+      Iterator<Map.Entry<byte[], Cell>> cells = iterateCells(pageIndex, new byte[0]);
+      for (var change = readChange(cells); change != null; change = readChange(cells)) {
+        output.writeBoolean(true);
+        RecordStream.writeRecord(
+            output, StateFileOutput.writeRow(new FieldWriter(), change.getKey(), change.getValue()));
+      }
+    }
+    output.writeBoolean(false);
+  }
+
+  /** Applies the output of {@link #saveChanges} for a state with the same file. */
+  public void loadChanges(DataInputStream input) throws IOException {
+    while (input.readBoolean()) {
+      Decoder row = RecordStream.readRecord(input);
+      new Location(row.readBytes(), /* mayChange= */ true).setValue(StateFile.readValue(row));
+    }
+  }
+
   /** Writes the whole state durably to a new file, and returns its hash. */
   public ByteString writeFile(Path file) throws IOException {
     try (FileChannel channel =
@@ -156,6 +190,7 @@ public final class ReplayState implements StateView {
       StateFile merged = StateFile.open(file, writeFile(file), /* isInitial= */ false);
       initialState.unmapFile();
       startFromFile(merged);
+      hasMerged = true;
     } finally {
       Files.deleteIfExists(file);
       Files.delete(directory);
@@ -257,9 +292,7 @@ public final class ReplayState implements StateView {
 
   /** Visits a page's records merged with its changes, and returns false if the visitor did. */
   private boolean scanPage(int pageIndex, byte[] start, RowVisitor visitor) {
-    NavigableMap<byte[], Cell> cells = cellsByPage.get(pageIndex);
-    Iterator<Map.Entry<byte[], Cell>> remaining =
-        cells == null ? Collections.emptyIterator() : cells.tailMap(start).entrySet().iterator();
+    Iterator<Map.Entry<byte[], Cell>> remaining = iterateCells(pageIndex, start);
     Map.Entry<byte[], StateValue> change = readChange(remaining);
     Decoder decoder = initialState.readPage(pages.get(pageIndex));
     Map.Entry<byte[], StateValue> initial = readRecord(decoder);
@@ -279,6 +312,11 @@ public final class ReplayState implements StateView {
         change = readChange(remaining);
       }
     }
+  }
+
+  private Iterator<Map.Entry<byte[], Cell>> iterateCells(int pageIndex, byte[] start) {
+    NavigableMap<byte[], Cell> cells = cellsByPage.get(pageIndex);
+    return cells == null ? Collections.emptyIterator() : cells.tailMap(start).entrySet().iterator();
   }
 
   private static Map.@Nullable Entry<byte[], StateValue> readChange(

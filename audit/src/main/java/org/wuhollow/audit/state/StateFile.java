@@ -82,6 +82,10 @@ final class StateFile {
     }
   }
 
+  long getSizeBytes() {
+    return file.byteSize();
+  }
+
   List<Page> getPages() {
     return pages;
   }

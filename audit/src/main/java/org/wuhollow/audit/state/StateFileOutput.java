@@ -25,9 +25,7 @@ final class StateFileOutput implements StateView.RowVisitor {
   @Override
   public boolean visitRow(byte[] key, StateValue value) {
     if (value.version() != 0) {
-      records.writeBytes(key).writeUvarint(value.version()).writeUvarint(value.guards().size());
-      value.guards().forEach(records::writeUvarint);
-      records.writeBytes(value.value());
+      writeRow(records, key, value);
     }
     try {
       if (records.size() >= MIN_CHUNK_BYTES) {
@@ -37,6 +35,12 @@ final class StateFileOutput implements StateView.RowVisitor {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  static FieldWriter writeRow(FieldWriter writer, byte[] key, StateValue value) {
+    writer.writeBytes(key).writeUvarint(value.version()).writeUvarint(value.guards().size());
+    value.guards().forEach(writer::writeUvarint);
+    return writer.writeBytes(value.value());
   }
 
   /** Ends the file, and returns its hash. */

@@ -7,6 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.storage.StateFileWriter;
+import org.wuhollow.storage.StateRecord;
+import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +79,40 @@ class AuditCheckpointTest {
     }
     assertThat(Auditor.audit(createOptions()).flagCounts())
         .isEqualTo(Auditor.audit(AuditOptions.of(peer)).flagCounts());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, Long.MAX_VALUE})
+  void fewChangesDoNotRewriteALargeState(long firstPassHeapBytes) throws Exception {
+    Path stateFile = peer.resolve("initial-state.bin");
+    var genesis = TestChain.createGenesis();
+    try (var writer = new StateFileWriter(LocalFileSystem.INSTANCE, stateFile)) {
+      writer.add(new StateRecord(TestTransaction.createKey("open/large"), 1, OrganizationSet.EMPTY, ByteString.copyFrom(new byte[20_000])));
+      genesis.setInitialStateHash(writer.finish().toByteString());
+    }
+    ledger.close();
+    LocalFileSystem.INSTANCE.deleteRecursively(peer.resolve("data"));
+    Files.copy(stateFile, Files.createDirectory(peer.resolve("data")).resolve("initial-state.bin"));
+    Files.write(peer.resolve("genesis.bin"), genesis.build().toByteArray());
+    ledger = TestLedger.openOnDisk(new TestChain(genesis.build().toByteString(), TestChain::getKey), peer.resolve("data"));
+    ledger.commit(new TestTransaction(1, 10).addWrite("open/a", 1));
+    Auditor.audit(createOptions().withMaxPassHeapBytes(firstPassHeapBytes));
+    String[] fileNames = checkpoint.toFile().list();
+    assertThat(fileNames).hasSize(firstPassHeapBytes == 0 ? 2 : 1);
+
+    for (int height = 2; height < 5; height++) {
+      ledger.commit(new TestTransaction(height, 10).addDelta("open/a", 1));
+
+      AuditReport report = Auditor.audit(createOptions());
+
+      assertThat(report.failures()).isEmpty();
+      assertThat(report.checkpointHeight()).isEqualTo(height - 1);
+      assertThat(report.commitHash()).isEqualTo(ledger.get().getHead().commitHash().toHex());
+      assertThat(checkpoint.toFile().list()).containsExactlyInAnyOrder(fileNames);
+    }
+    // This read conflicts only if the checkpoint has kept the key.
+    ledger.commit(new TestTransaction(5, 10).addRead("open/a", 0).addWrite("open/b", 1));
+    assertThat(Auditor.audit(createOptions()).flagCounts()).containsEntry("READ_CONFLICT", 1L);
   }
 
   @Test
