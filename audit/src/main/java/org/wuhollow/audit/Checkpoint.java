@@ -58,7 +58,8 @@ final class Checkpoint {
   }
 
   /** Throws an {@link IOException} if the checkpoint is damaged or of another network. */
-  Replay loadReplay(InitialStateLoader loader, BiFunction<ChainPosition, ReplayState, Replay> replayFactory)
+  Replay loadReplay(
+      InitialStateLoader loader, BiFunction<ChainPosition, ReplayState, Replay> replayFactory)
       throws IOException {
     try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       BadDataException.require(hasCorrectDigest(), "checkpoint.bin fails its checksum");
@@ -70,7 +71,10 @@ final class Checkpoint {
           "it belongs to another network");
       stateName = header.readText();
       stateHash = ByteString.copyFrom(header.readBytes());
-      ReplayState state = stateName.isEmpty() ? loader.loadInitialState() : ReplayState.openCheckpoint(directory.resolve(stateName), stateHash);
+      ReplayState state =
+          stateName.isEmpty()
+              ? loader.loadInitialState()
+              : ReplayState.openCheckpoint(directory.resolve(stateName), stateHash);
       if (input.readBoolean()) {
         state.loadChanges(input);
       }

@@ -149,7 +149,8 @@ public final class ReplayState implements StateView {
       for (var change = readChange(cells); change != null; change = readChange(cells)) {
         output.writeBoolean(true);
         RecordStream.writeRecord(
-            output, StateFileOutput.writeRow(new FieldWriter(), change.getKey(), change.getValue()));
+            output,
+            StateFileOutput.writeRow(new FieldWriter(), change.getKey(), change.getValue()));
       }
     }
     output.writeBoolean(false);

@@ -91,6 +91,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
     initialValues =
         new InitialValues(
             context.getDirectory().getInitialStateFile(),
+            environment.directory().resolve("initial-state.index"),
             ledger.getConfiguration().getGenesis().getInitialStateHash(),
             builder,
             () -> isClosed);

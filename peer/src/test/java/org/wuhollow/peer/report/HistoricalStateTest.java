@@ -42,7 +42,12 @@ class HistoricalStateTest {
       }
       try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot();
           var initialValues =
-              new InitialValues(Path.of("unused"), ByteString.EMPTY, Runnable::run, () -> false)) {
+              new InitialValues(
+                  Path.of("unused"),
+                  Path.of("unused"),
+                  ByteString.EMPTY,
+                  Runnable::run,
+                  () -> false)) {
         LongFunction<HistoricalState> states =
             stateHeight ->
                 new HistoricalState(

@@ -3,14 +3,11 @@ package org.wuhollow.peer.validate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import org.wuhollow.core.config.OrganizationSet;
-import org.wuhollow.storage.StateFileWriter;
-import org.wuhollow.storage.StateRecord;
-import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,11 +18,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.audit.AuditOptions;
 import org.wuhollow.audit.AuditReport;
 import org.wuhollow.audit.Auditor;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.peer.fixture.RandomBlockGenerator;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.storage.StateFileWriter;
+import org.wuhollow.storage.StateRecord;
 
 /** Audits a peer's files without its settings, which is the layout of a backup. */
 class AuditCheckpointTest {
@@ -87,14 +87,21 @@ class AuditCheckpointTest {
     Path stateFile = peer.resolve("initial-state.bin");
     var genesis = TestChain.createGenesis();
     try (var writer = new StateFileWriter(LocalFileSystem.INSTANCE, stateFile)) {
-      writer.add(new StateRecord(TestTransaction.createKey("open/large"), 1, OrganizationSet.EMPTY, ByteString.copyFrom(new byte[20_000])));
+      writer.add(
+          new StateRecord(
+              TestTransaction.createKey("open/large"),
+              1,
+              OrganizationSet.EMPTY,
+              ByteString.copyFrom(new byte[20_000])));
       genesis.setInitialStateHash(writer.finish().toByteString());
     }
     ledger.close();
     LocalFileSystem.INSTANCE.deleteRecursively(peer.resolve("data"));
     Files.copy(stateFile, Files.createDirectory(peer.resolve("data")).resolve("initial-state.bin"));
     Files.write(peer.resolve("genesis.bin"), genesis.build().toByteArray());
-    ledger = TestLedger.openOnDisk(new TestChain(genesis.build().toByteString(), TestChain::getKey), peer.resolve("data"));
+    ledger =
+        TestLedger.openOnDisk(
+            new TestChain(genesis.build().toByteString(), TestChain::getKey), peer.resolve("data"));
     ledger.commit(new TestTransaction(1, 10).addWrite("open/a", 1));
     Auditor.audit(createOptions().withMaxPassHeapBytes(firstPassHeapBytes));
     String[] fileNames = checkpoint.toFile().list();
