@@ -29,11 +29,17 @@ final class ServerConnection extends ChannelDuplexHandler {
   /** A longer read is a collector pause or class loading, which is not the caller's doing. */
   private static final long MAX_CHARGED_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** A connection yields the event loop after this much time, at the next slice of its input. */
+  private static final long QUANTUM_NANOS = Duration.ofMillis(1).toNanos();
+
+  private static final int SLICE_BYTES = 32 << 10;
+
   private record DeferredRead(ByteBuf buffer, Budget.@Nullable Lease lease) {}
 
   private final Channel socket;
   private final Queue<DeferredRead> deferredReads = new ArrayDeque<>(1);
   private TimeBudget timeBudget;
+ private long quantumUsedNanos;
   private Budget.@Nullable Lease memory;
 
   ServerConnection(Channel socket, TimeBudget timeBudget) {
@@ -77,11 +83,10 @@ final class ServerConnection extends ChannelDuplexHandler {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf buffer = (ByteBuf) message;
-    if (deferredReads.isEmpty() && timeBudget.getDelayNanos(System.nanoTime()) == 0) {
-      processRead(context, buffer);
-      return;
-    }
-    deferredReads.add(new DeferredRead(buffer, memory));
+    if (deferredReads.isEmpty() && processRead(context, buffer)) {
+ return;
+}
+deferredReads.add(new DeferredRead(buffer, memory));
     if (memory != null) {
       memory.acquire(buffer.capacity());
     }
@@ -100,6 +105,12 @@ final class ServerConnection extends ChannelDuplexHandler {
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    quantumUsedNanos = 0;
+    context.fireChannelReadComplete();
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) {
     deferredReads.forEach(read -> read.buffer().release());
     deferredReads.clear();
@@ -112,14 +123,18 @@ final class ServerConnection extends ChannelDuplexHandler {
   }
 
   private void resumeReading(ChannelHandlerContext context) {
-    while (!deferredReads.isEmpty() && timeBudget.getDelayNanos(System.nanoTime()) == 0) {
-      DeferredRead read = deferredReads.remove();
-      if (read.lease() != null) {
-        read.lease().release(read.buffer().capacity());
+    while (!deferredReads.isEmpty()) {
+      DeferredRead read = deferredReads.element();
+      int sizeBytes = read.buffer().capacity();
+      if (!processRead(context, read.buffer())) {
+        break;
       }
-      processRead(context, read.buffer());
-      context.fireChannelReadComplete();
+      deferredReads.remove();
+      if (read.lease() != null) {
+        read.lease().release(sizeBytes);
+      }
     }
+    channelReadComplete(context);
     if (deferredReads.isEmpty()) {
       socket.config().setAutoRead(true);
     } else {
@@ -127,11 +142,20 @@ final class ServerConnection extends ChannelDuplexHandler {
     }
   }
 
-  private void processRead(ChannelHandlerContext context, ByteBuf buffer) {
-    long startNanos = System.nanoTime();
-    context.fireChannelRead(buffer);
-    long endNanos = System.nanoTime();
-    timeBudget.chargeWork(Math.min(endNanos - startNanos, MAX_CHARGED_NANOS), endNanos);
+  /** Returns true, and releases {@code buffer}, if the budget and the quantum covered all of it. */
+  private boolean processRead(ChannelHandlerContext context, ByteBuf buffer) {
+    while (buffer.isReadable()) {
+      long startNanos = System.nanoTime();
+      if (quantumUsedNanos > QUANTUM_NANOS || timeBudget.getDelayNanos(startNanos) > 0) {
+        return false;
+      }
+      context.fireChannelRead(buffer.readRetainedSlice(Math.min(SLICE_BYTES, buffer.readableBytes())));
+      long endNanos = System.nanoTime();
+      quantumUsedNanos += endNanos - startNanos;
+      timeBudget.chargeWork(Math.min(endNanos - startNanos, MAX_CHARGED_NANOS), endNanos);
+    }
+    buffer.release();
+    return true;
   }
 
   /** Charges each frame from gRPC until the socket takes it, which flow control can delay. */
