@@ -30,3 +30,17 @@ cannot be taken back, so it is a token bucket that is charged after the work.
   exception for a cold JVM.
 - Netty 4.2.17, inside the newest `grpc-netty-shaded`, precedes the HTTP/2 fixes of 4.2.18
   ([apache/pulsar#26514](https://github.com/apache/pulsar/pull/26514)), so the transport uses `grpc-netty` with 4.2.21.
+
+## Under a faulty member
+
+`PIN=1 bench/scripts/run-faulty-member 5000` at commit d809a8f5, on an otherwise idle 32-core AMD EPYC VM.
+All behaviors hit three peers and three orderers of two cores each. No unaffected operation was refused,
+but their p99 rose from 79, 71 and 71 ms to 379, 245 and 237 ms. The aim was at most 50% more.
+
+In one run on the reference setup, the p99 per second of two organizations on other load hosts rose from
+330 and 410 ms to mostly 380 to 500, and at worst 716. The member's own host limited it, and the
+generator that was examined on that host saw seconds of 4 s and refusals.
+
+One read of 256 KiB can hold 25,000 small requests, so a connection now yields the event loop after a
+millisecond. That was not timed by itself. On a busy machine, idle sockets and handshakes then had the
+largest effect. Accepting and closing a socket, writing responses and garbage collection are charged to nobody.

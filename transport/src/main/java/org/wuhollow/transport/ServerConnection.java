@@ -39,7 +39,7 @@ final class ServerConnection extends ChannelDuplexHandler {
   private final Channel socket;
   private final Queue<DeferredRead> deferredReads = new ArrayDeque<>(1);
   private TimeBudget timeBudget;
- private long quantumUsedNanos;
+  private long quantumUsedNanos;
   private Budget.@Nullable Lease memory;
 
   ServerConnection(Channel socket, TimeBudget timeBudget) {
@@ -84,9 +84,9 @@ final class ServerConnection extends ChannelDuplexHandler {
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf buffer = (ByteBuf) message;
     if (deferredReads.isEmpty() && processRead(context, buffer)) {
- return;
-}
-deferredReads.add(new DeferredRead(buffer, memory));
+      return;
+    }
+    deferredReads.add(new DeferredRead(buffer, memory));
     if (memory != null) {
       memory.acquire(buffer.capacity());
     }
@@ -149,7 +149,8 @@ deferredReads.add(new DeferredRead(buffer, memory));
       if (quantumUsedNanos > QUANTUM_NANOS || timeBudget.getDelayNanos(startNanos) > 0) {
         return false;
       }
-      context.fireChannelRead(buffer.readRetainedSlice(Math.min(SLICE_BYTES, buffer.readableBytes())));
+      context.fireChannelRead(
+          buffer.readRetainedSlice(Math.min(SLICE_BYTES, buffer.readableBytes())));
       long endNanos = System.nanoTime();
       quantumUsedNanos += endNanos - startNanos;
       timeBudget.chargeWork(Math.min(endNanos - startNanos, MAX_CHARGED_NANOS), endNanos);

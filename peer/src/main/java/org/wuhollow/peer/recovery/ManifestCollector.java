@@ -1,6 +1,5 @@
 package org.wuhollow.peer.recovery;
 
-import org.wuhollow.transport.TransportLimits;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,6 +26,7 @@ import org.wuhollow.protocol.PrepareSnapshotRequest;
 import org.wuhollow.protocol.PrepareSnapshotResponse;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.SnapshotRange;
+import org.wuhollow.transport.TransportLimits;
 
 /** Has peers of several organizations hash their state at one height, until enough have signed. */
 final class ManifestCollector {
@@ -35,7 +35,9 @@ final class ManifestCollector {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
 
   /** Each lying organization makes this peer hold one manifest of its own. */
-  private static final int MAX_MANIFEST_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 128, 4 << 20, TransportLimits.MAX_RESPONSE_BYTES);
+  private static final int MAX_MANIFEST_BYTES =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / 128, 4 << 20, TransportLimits.MAX_RESPONSE_BYTES);
 
   /** A manifest that the trust rule accepts, and the peers that can serve its chunks. */
   record SignedManifest(SnapshotManifest manifest, List<NodeDefinition> signers) {}
@@ -133,7 +135,10 @@ final class ManifestCollector {
     var request = PrepareSnapshotRequest.newBuilder().setSnapshot(range).build();
     Map<NodeDefinition, PrepareSnapshotResponse> answers =
         connections.callAll(
-            listRemainingPeers(), CALL_TIMEOUT, stub -> stub.withMaxInboundMessageSize(MAX_MANIFEST_BYTES).prepareSnapshot(request), _ -> false);
+            listRemainingPeers(),
+            CALL_TIMEOUT,
+            stub -> stub.withMaxInboundMessageSize(MAX_MANIFEST_BYTES).prepareSnapshot(request),
+            _ -> false);
     Map.copyOf(activityByPeer)
         .forEach((peer, activity) -> recordAnswer(peer, activity, answers.get(peer)));
   }
