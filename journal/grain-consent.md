@@ -16,6 +16,7 @@ The options below were compared on paper, except where a figure is given.
 | A replaced offer | Refusing replacement, which `cancel_offer` bypasses; always requiring `bank`, which adds bytes to every settlement | `bank` is required only if the account's name is ambiguous. The check uses look-ups that are not recorded. |
 | Accounts must exist | A read, which conflicts with every payment on a hot account | An unrecorded look-up; accounts are never deleted |
 | A bank fills its account to block a repayment | A cap on deposits, which a sale to an accomplice bypasses | The repayment opens an account named after its transaction ID |
+| A bank stops its peers until the maturity, and then enforces; on a test cluster that took a receipt | Letting a tender turn the enforcement into a repayment, which the borrower could block for good by stopping its own peers | A tender that only the borrower guards postpones enforcement by 14 days, while its account is funded |
 | A holder's memo | A key of its own, about 22 bytes more for each operation with a memo; no state at all | A note in the receipt until its next change. Only the warehouse's memo has a key. |
 | Time bounds | Storing each | Omitted if over 15 minutes from the timestamp, which validators keep within 6 minutes of block time. The benchmark's settlements store none. |
 | Duplicates of version 1 tickets | Trying spellings, which are exponentially many; migrating all lots | A walk of the lot keys as a trie, only at warehouses that had a site under version 1 |

@@ -158,6 +158,7 @@ function createLoanActions(
       status === "requested" &&
       operations.createAction("withdraw_loan_request", key, "Withdraw"),
     isBorrower && status === "open" && operations.createAction("repay_loan", key, "Repay"),
+    isBorrower && status === "open" && operations.createAction("tender_repayment", key, "Tender"),
     isBorrower &&
       status === "open" &&
       operations.createAction(

@@ -11,6 +11,7 @@ import static org.wuhollow.audit.TestNetwork.ELEVATOR;
 import static org.wuhollow.audit.TestNetwork.SELLER;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -162,6 +163,17 @@ class GrainInvariantsTest extends AuditTestBase {
                     guards.contains(absentId) ? ValidityFlag.GUARD_MISSING : ValidityFlag.VALID);
           }
         });
+  }
+
+  @Test
+  void findsEnforcementDespiteAFundedTender() throws IOException {
+    commitLoans();
+    network.commit(BANK, "deposit_cash owner=seller account=main amount=5");
+    network.commit(SELLER, "tender_repayment bank=bank loan=L2");
+    network.timestampMs = 1000 + Duration.ofDays(14).toMillis();
+    TestNetwork.Draft draft = network.simulate(BANK, "enforce_loan loan=L2");
+    draft.timestampMs = network.timestampMs - 1;
+    assertViolation(draft, "its repayment is tendered");
   }
 
   @Test

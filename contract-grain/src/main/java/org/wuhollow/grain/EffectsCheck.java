@@ -18,7 +18,7 @@ record EffectsCheck(Request request, CommittedEffects effects) {
 
   /** These name a party that endorses only a later transaction. */
   private static final Set<String> PREPARING_FUNCTIONS =
-      Set.of("offer_trade", "set_correspondent", "request_correction");
+      Set.of("offer_trade", "set_correspondent", "request_correction", "tender_repayment");
 
   private static final List<String> AGREEMENT_PARAMETERS =
       List.of("loan", "credit", "correction", "reversal");
@@ -27,7 +27,7 @@ record EffectsCheck(Request request, CommittedEffects effects) {
     GrainArguments arguments = request.arguments();
     listExpectedKeys().forEach(key -> requireChange(key, key::equals));
     for (String parameter : AGREEMENT_PARAMETERS) {
-      if (isGiven(parameter)) {
+      if (isGiven(parameter) && !effects.function().equals("tender_repayment")) {
         requireAgreementChange(parameter);
       }
     }
@@ -79,6 +79,12 @@ record EffectsCheck(Request request, CommittedEffects effects) {
           List.of(
               GrainKeys.buildCorrespondentKey(
                   getCallerId(), arguments.getOrganizationId("bank"), arguments.getCurrency()));
+      case "tender_repayment" ->
+          List.of(
+              GrainKeys.buildTenderKey(
+                  getCallerId(),
+                  arguments.getOrganizationId("bank"),
+                  arguments.getIdentifier("loan")));
       case "merge_receipts" ->
           arguments.getDistinctList(
               "serials", item -> GrainKeys.buildReceiptKey(warehouseId, item.getSerial("serials")));

@@ -35,7 +35,8 @@ public final class GrainContract implements Contract {
           GuardRule.of("presentation", 1, 2),
           GuardRule.of("correspondent", 1),
           GuardRule.of("correction", 1, 2),
-          GuardRule.of("reversal", 1, 2));
+          GuardRule.of("reversal", 1, 2),
+          GuardRule.of("tender", 1));
 
   // Ledgers store functions and arguments by index: only append.
   private static final List<ContractFunction> FUNCTIONS =
@@ -337,7 +338,9 @@ public final class GrainContract implements Contract {
               LoanOperations::approveCollateralChange,
               "borrower",
               "loan",
-              "amendment"));
+              "amendment"),
+          defineTransaction(
+              "tender_repayment", LoanOperations::tenderRepayment, "bank", "loan", "account"));
 
   private static final ContractDescriptor DESCRIPTOR =
       new ContractDescriptor(NAME, 2, "AnyOf(3)", GUARD_RULES, FUNCTIONS);

@@ -116,6 +116,11 @@ final class GrainRecordFormatter implements RecordFormatter {
       }
       case "shipment" -> writer.writeShipment(segments.toShipmentTitle(), Shipment.decode(value));
       case "correction" -> writer.writeCorrection(segments, Correction.decode(value));
+      case "tender" -> {
+        writer.writeLoanStatus(
+            new LoanId(segments.getOrganizationId(2), issuerId, segments.getName()), "tendered");
+        writer.json().putText("account", new String(value, UTF_8));
+      }
       default -> writeBankRecord(writer, segments, value);
     }
   }

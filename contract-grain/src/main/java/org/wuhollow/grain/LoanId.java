@@ -18,6 +18,10 @@ record LoanId(int bankId, int borrowerId, String name) {
     return GrainKeys.buildLoanTermsKey(bankId, borrowerId, name);
   }
 
+  String buildTenderKey() {
+    return GrainKeys.buildTenderKey(borrowerId, bankId, name);
+  }
+
   String buildStatusKey() {
     return GrainKeys.buildLoanKey(bankId, name);
   }

@@ -1,5 +1,8 @@
 package org.wuhollow.grain;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import org.wuhollow.contract.ContractContext;
@@ -20,6 +23,7 @@ import org.wuhollow.grain.model.TermsStatus;
  */
 final class LoanOperations {
   private static final int OVERFLOW_ACCOUNT_ID_BYTES = 8;
+  private static final long TENDER_PERIOD_MS = Duration.ofDays(14).toMillis();
 
   private LoanOperations() {}
 
@@ -113,9 +117,7 @@ final class LoanOperations {
               + " of "
               + id.describeLoan(state));
     }
-    String account =
-        arguments.isPresent("account") ? arguments.getIdentifier("account") : terms.account();
-    state.subtractCash(id.bankId(), id.borrowerId(), account, amount);
+    state.subtractCash(id.bankId(), id.borrowerId(), parsePayingAccount(arguments, terms), amount);
     creditBank(request, id.bankId(), terms.servicing().bankAccount(), amount);
     putTerms(request, id, terms.withRepayment(amount.minorUnits()));
     if (amount.equals(outstanding)) {
@@ -128,6 +130,18 @@ final class LoanOperations {
                       .context()
                       .put(id.buildStatusKey(), loan.withStatus(Loan.Status.REPAID).encode()));
     }
+  }
+
+  /** Changes no key that the bank guards, so it works while the bank blocks repay_loan. */
+  static void tenderRepayment(Request request) {
+    GrainState state = request.state();
+    LoanId id = parseOwnLoanId(request);
+    LoanTerms terms = getOpenTerms(state, id);
+    String account = parsePayingAccount(request.arguments(), terms);
+    state.requireAccount(id.bankId(), id.borrowerId(), terms.principal().currency(), account);
+    // Reports at earlier heights follow the version that a write read.
+    var _ = request.context().get(id.buildTenderKey());
+    request.context().put(id.buildTenderKey(), account.getBytes(UTF_8));
   }
 
   /** Changes no key that the borrower guards: the terms are only read. */
@@ -146,6 +160,7 @@ final class LoanOperations {
     request.requirePassed(
         terms.maturityMs(),
         () -> id.describeLoan(state) + " cannot be enforced before its maturity, ");
+    requireNoFundedTender(request, id, terms);
     var collateral = new LoanCollateral(state, id);
     terms.collateral().forEach(item -> collateral.moveReceipt(item, Holding.ofHolder(bankId)));
     request.context().put(id.buildStatusKey(), loan.withStatus(Loan.Status.ENFORCED).encode());
@@ -178,6 +193,33 @@ final class LoanOperations {
         id,
         new LoanCollateral(state, id)
             .replaceReceipts(terms, terms.collateral(), amendment.collateral()));
+  }
+
+  private static void requireNoFundedTender(Request request, LoanId id, LoanTerms terms) {
+    GrainState state = request.state();
+    String account =
+        state.findRecord(id.buildTenderKey(), value -> new String(value, UTF_8)).orElse(null);
+    if (account == null) {
+      return;
+    }
+    Money outstanding = terms.computeOutstanding();
+    String accountKey =
+        GrainKeys.buildAccountKey(id.bankId(), id.borrowerId(), outstanding.currency(), account);
+    long endMs = Math.addExact(terms.maturityMs(), TENDER_PERIOD_MS);
+    // After the period the account is not read, so its payments cannot cause conflicts.
+    if (request.hasPassed(endMs)
+        || state.getIntegerOrZero(accountKey) >= outstanding.minorUnits()) {
+      request.requirePassed(
+          endMs,
+          () ->
+              "the repayment of "
+                  + id.describeLoan(state)
+                  + " is tendered, so it cannot be enforced before ");
+    }
+  }
+
+  private static String parsePayingAccount(GrainArguments arguments, LoanTerms terms) {
+    return arguments.isPresent("account") ? arguments.getIdentifier("account") : terms.account();
   }
 
   private static LoanId parseOwnLoanId(Request request) {

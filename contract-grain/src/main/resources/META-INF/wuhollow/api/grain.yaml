@@ -138,6 +138,12 @@ functions:
     required: [bank, loan]
     parameters:
       amount: {description: "Default: all that is outstanding."}
+  tender_repayment:
+    summary: Tender a repayment that the bank blocks
+    role: owner
+    required: [bank, loan]
+    parameters:
+      account: {description: "While this account holds all that is outstanding, the bank cannot enforce until 14 days after the maturity. Default: the loan's account."}
   request_credit:
     summary: Request a letter of credit
     role: owner

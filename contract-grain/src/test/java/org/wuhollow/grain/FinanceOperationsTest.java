@@ -98,6 +98,32 @@ class FinanceOperationsTest extends GrainTestBase {
   }
 
   @Test
+  void fundedTenderPostponesEnforcementByFourteenDaysWithoutTheBank() {
+    tenderFundedRepayment();
+    harness.setTime(MATURITY.plus(Duration.ofDays(14)).minusMillis(1));
+    assertRejected(bank, "enforce_loan loan=L1", "is tendered");
+    harness.setTime(MATURITY.plus(Duration.ofDays(14)));
+    assertThat(invoke(bank, "enforce_loan loan=L1")).containsExactly("bank", "elevator");
+  }
+
+  @Test
+  void unfundedTenderPostponesNothing() {
+    tenderFundedRepayment();
+    invoke(seller, "withdraw_cash bank=bank account=reserve amount=0.01");
+    harness.setTime(MATURITY);
+    assertThat(invoke(bank, "enforce_loan loan=L1")).containsExactly("bank", "elevator");
+  }
+
+  private void tenderFundedRepayment() {
+    invoke(seller, REQUEST_LOAN);
+    invoke(bank, OPEN_LOAN);
+    invoke(bank, "open_account owner=seller account=reserve");
+    invoke(bank, "deposit_cash owner=seller account=reserve amount=15300");
+    assertThat(invoke(seller, "tender_repayment bank=bank loan=L1 account=reserve"))
+        .containsExactly("seller");
+  }
+
+  @Test
   void opensALoanOnlyOnAStandingRequestWithUnchangedCollateral() {
     assertRejected(bank, OPEN_LOAN, "a request of seller for loan bank/L1 does not exist");
     invoke(seller, REQUEST_LOAN);

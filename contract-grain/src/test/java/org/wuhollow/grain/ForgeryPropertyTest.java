@@ -103,6 +103,7 @@ class ForgeryPropertyTest {
                   "port deliver_shipment shipper=barge shipment=B1 ticket=P1 serial=1 gross=5000bu",
                   "bank open_loan borrower=seller loan=L1 bank_account=main",
                   "seller repay_loan bank=bank loan=L3",
+                  "seller tender_repayment bank=bank loan=L3",
                   "bank enforce_loan loan=L3",
                   "bank approve_collateral_change borrower=seller loan=L3 amendment=1",
                   "bank decide_credit credit=C1 decision=honor presentation=1",

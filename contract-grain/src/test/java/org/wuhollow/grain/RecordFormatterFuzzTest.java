@@ -33,7 +33,8 @@ class RecordFormatterFuzzTest {
         "receipt",
         "reversal",
         "shipment",
-        "site"
+        "site",
+        "tender"
       })
   void randomRecordIsFormattedOrSkipped(String keyType) {
     int formattedCount = 0;

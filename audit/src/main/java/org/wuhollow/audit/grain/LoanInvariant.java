@@ -1,8 +1,10 @@
 package org.wuhollow.audit.grain;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -17,9 +19,12 @@ import org.wuhollow.audit.grain.GrainRecords.LoanTerms;
 import org.wuhollow.audit.grain.GrainRecords.Money;
 import org.wuhollow.audit.grain.GrainRecords.TermsStatus;
 import org.wuhollow.audit.grain.GrainRecords.TitleStatus;
+import org.wuhollow.audit.state.StateValue;
 
 /** A loan moves cash and receipts only as its terms say, and each of its steps happens once. */
 final class LoanInvariant {
+  private static final long TENDER_PERIOD_MS = Duration.ofDays(14).toMillis();
+
   private final Effects effects;
   private final int bankId;
   private final int borrowerId;
@@ -46,10 +51,18 @@ final class LoanInvariant {
   }
 
   static void check(Effects effects) {
+    Optional<Effects.Change> tender = effects.findChange("tender");
+    require(
+        tender.isPresent() == effects.isFunction("tender_repayment"),
+        "exactly tender_repayment records a tender");
+    require(
+        tender.isEmpty() || tender.get().getOrganizationId(1) == effects.proposal.organizationId(),
+        "the tender is not the caller's");
     Optional<Effects.Change> terms = effects.findChange("loan-terms");
     Optional<Effects.Change> change = terms.or(() -> effects.findChange("loan"));
     require(
-        change.isPresent() == effects.function.getParameterNamesList().contains("loan"),
+        change.isPresent()
+            == (tender.isEmpty() && effects.function.getParameterNamesList().contains("loan")),
         "it changes the wrong number of loans");
     if (change.isPresent()) {
       require(
@@ -138,7 +151,24 @@ final class LoanInvariant {
     require(
         effects.proposal.timestampMs() >= after.maturityMs(),
         "the loan is enforced before its maturity");
+    require(
+        effects.proposal.timestampMs() - after.maturityMs() >= TENDER_PERIOD_MS
+            || !hasFundedTender(),
+        "the loan is enforced although its repayment is tendered");
     checkCollateral(after.collateral(), List.of(), bankId);
+  }
+
+  private boolean hasFundedTender() {
+    StateValue tender = effects.findRecord("tender/" + borrowerId + "/" + bankId + "/" + name);
+    if (tender == null) {
+      return false;
+    }
+    String accountPrefix =
+        "account/" + bankId + "/" + borrowerId + "/" + after.principal().currency() + "/";
+    StateValue account = effects.findRecord(accountPrefix + new String(tender.value(), UTF_8));
+    long total = Math.addExact(after.principal().minorUnits(), after.interest());
+    return account != null
+        && GrainRecords.decodeInteger(account) >= total - after.progress().repaid();
   }
 
   private void checkAmendment() {

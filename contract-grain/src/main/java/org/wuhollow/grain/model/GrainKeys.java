@@ -61,6 +61,10 @@ public final class GrainKeys {
     return "loan-terms/" + bankId + "/" + borrowerId + "/" + loan;
   }
 
+  public static String buildTenderKey(int borrowerId, int bankId, String loan) {
+    return "tender/" + borrowerId + "/" + bankId + "/" + loan;
+  }
+
   public static String buildLoanKey(int bankId, String loan) {
     return "loan/" + bankId + "/" + loan;
   }

@@ -135,7 +135,7 @@ class SettlementScenarioTest {
     assertThat(readReport("reversals party=trader1", "status")).containsExactly("approved");
   }
 
-  private void changeLoan() throws IOException {
+  private void changeLoan() throws Exception {
     commitCall(
         "trader1",
         "request_loan bank=bank1 loan=L1 receipts=warehouse1/3 principal=1000 interest=50 maturity=2099-01-01T00:00:00Z account=main");
@@ -152,6 +152,9 @@ class SettlementScenarioTest {
     assertReceipt(3, "trader1", "live");
     assertReceipt(12, "trader1", "pledged");
 
+    cluster.signalNode("bank1-peer1", "STOP");
+    commitCall("trader1", "tender_repayment bank=bank1 loan=L1");
+    cluster.signalNode("bank1-peer1", "CONT");
     assertRejected("trader1", "repay_loan bank=bank1 loan=L1 amount=650.01", "exceeds");
     commitCall("trader1", "repay_loan bank=bank1 loan=L1");
     assertBalance("bank1", "bank1", "1050.00");
