@@ -10,6 +10,9 @@ public final class RootWindows {
   /** Verifying this many takes about 5% of a core. */
   private static final double NETWORK_ROOTS_PER_SECOND = 1_000;
 
+  /** An operation waits for two windows, so many organizations trade CPU time for latency. */
+  private static final double MAX_NETWORK_ROOTS_PER_SECOND = 2_000;
+
   private static final long MAX_WINDOW_MS = 1_000;
   private static final long MAX_EXPECTED_WINDOW_MS = 120;
   private static final int EXPECTED_SIGNER_COUNT = 3;
@@ -18,8 +21,13 @@ public final class RootWindows {
 
   /** {@code signerCount} is the number of active endorsers of the endorser's organization. */
   public static long computeWindowMs(NetworkConfiguration configuration, double signerCount) {
-    double windowMs =
-        1_000 * signerCount * configuration.getOrganizations().size() / NETWORK_ROOTS_PER_SECOND;
+    int organizationCount = configuration.getOrganizations().size();
+    double rootsPerSecond =
+        Math.clamp(
+            1_000.0 * organizationCount / MAX_EXPECTED_WINDOW_MS,
+            NETWORK_ROOTS_PER_SECOND,
+            MAX_NETWORK_ROOTS_PER_SECOND);
+    double windowMs = 1_000 * signerCount * organizationCount / rootsPerSecond;
     return Math.clamp((long) windowMs, MIN_WINDOW_MS, MAX_WINDOW_MS);
   }
 
