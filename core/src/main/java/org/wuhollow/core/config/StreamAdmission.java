@@ -16,6 +16,9 @@ public final class StreamAdmission {
 
   private static final int SPARE_STREAM_COUNT = 2;
 
+  /** With this many streams, a node has none for grandchildren and no spare ones. */
+  private static final int FULL_STREAM_COUNT = 5;
+
   private final int nodeId;
   private @Nullable DeliveryTree cachedTree;
   private long configurationNumber;
@@ -28,32 +31,41 @@ public final class StreamAdmission {
   public boolean isAdmitted(
       NetworkConfiguration configuration, int callerId, List<Integer> subscriberIds) {
     NodeDefinition caller = configuration.findPeer(callerId);
-    if (caller == null || hasReservation(configuration, callerId)) {
+    boolean isFull =
+        subscriberIds.stream()
+                .filter(id -> id != callerId && configuration.findPeer(id) != null)
+                .distinct()
+                .count()
+            >= FULL_STREAM_COUNT;
+    if (caller == null || hasReservation(configuration, callerId, isFull ? 1 : 2)) {
       return true;
     }
     List<Integer> organizationIds =
         subscriberIds.stream()
-            .filter(id -> id != callerId && !hasReservation(configuration, id))
+            .filter(id -> id != callerId && !hasReservation(configuration, id, 2))
             .distinct()
             .map(configuration::findPeer)
             .filter(Objects::nonNull)
             .map(NodeDefinition::getOrganizationId)
             .toList();
-    return organizationIds.size() < SPARE_STREAM_COUNT
+    return !isFull
+        && organizationIds.size() < SPARE_STREAM_COUNT
         && !organizationIds.contains(caller.getOrganizationId());
   }
 
-  /** An orderer serves the top two levels; a peer its children and those whose standby it is. */
-  private boolean hasReservation(NetworkConfiguration configuration, int peerId) {
+  /**
+   * A peer has one at its nearest ancestors and its standby; an orderer's child at all orderers.
+   */
+  private boolean hasReservation(
+      NetworkConfiguration configuration, int peerId, int ancestorCount) {
     if (cachedTree == null || configurationNumber != configuration.getNumber()) {
       cachedTree = new DeliveryTree(configuration.getOrderers(), configuration.getPeers());
       configurationNumber = configuration.getNumber();
     }
     List<NodeDefinition> ancestors = cachedTree.getAncestors(peerId);
-    if (ancestors.isEmpty() || configuration.findOrderer(nodeId) != null) {
-      return ancestors.size() <= 2;
-    }
-    return ancestors.getFirst().getId() == nodeId
+    return ancestors.isEmpty()
+        || (ancestors.size() == 1 && configuration.findOrderer(nodeId) != null)
+        || ancestors.stream().limit(ancestorCount).anyMatch(node -> node.getId() == nodeId)
         || cachedTree.findStandby(peerId).filter(node -> node.getId() == nodeId).isPresent();
   }
 }

@@ -208,9 +208,10 @@ final class BlockReceiver implements LocalPeer {
       if (!(event instanceof Received(Block block))) {
         return event instanceof Failed failure ? failure : null;
       }
-      boolean isNearHead = getGapBlocks() <= MAX_LIVE_GAP_BLOCKS;
-      wasReady |= isNearHead && ledger.isReady();
-      Failed failure = acceptBlock(block, isNearHead ? maxBacklogBytes : 0);
+      // A peer that catches up would fill its backlog in one burst, at its source's expense.
+      boolean isReady = getGapBlocks() <= MAX_LIVE_GAP_BLOCKS && ledger.isReady();
+      wasReady |= isReady;
+      Failed failure = acceptBlock(block, isReady ? maxBacklogBytes : 0);
       if (failure != null) {
         return failure;
       }

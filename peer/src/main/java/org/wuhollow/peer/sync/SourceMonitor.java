@@ -16,6 +16,9 @@ final class SourceMonitor {
   private static final long INTERVAL_MS = 100;
   private static final long IDLE_THRESHOLD_MS = 5_000;
 
+  /** The first polls of a stall take half the interval: failures on one path add their delays. */
+  private static final int FAST_POLL_COUNT = 12;
+
   /** Less than a neighbor's lead at a change, so that a peer does not return to a slow source. */
   private static final int MAX_LEVEL_GAP_BLOCKS = 2;
 
@@ -80,6 +83,9 @@ final class SourceMonitor {
   void recordHead(int nodeId, long height) {
     compareSource();
     selector.recordHead(nodeId, height);
+    if (stalledPollCount > 0 && height > peer.getReceivedHeight()) {
+      scheduler.schedule(SourceSelector.MIN_THRESHOLD_MS, this::compareSource);
+    }
     resumePolling();
   }
 
@@ -118,8 +124,9 @@ final class SourceMonitor {
   private void resumePolling() {
     if (!isPolling && !isIdle()) {
       isPolling = true;
+      boolean isNewStall = stalledPollCount > 0 && stalledPollCount < FAST_POLL_COUNT;
       scheduler.schedule(
-          INTERVAL_MS,
+          isNewStall ? INTERVAL_MS / 2 : INTERVAL_MS,
           () -> {
             isPolling = false;
             pollNeighbor();
@@ -135,7 +142,7 @@ final class SourceMonitor {
     updateConfiguration();
     compareSource();
     long height = peer.getReceivedHeight();
-    boolean isWaiting = peer.getWaitedMs() - polledWaitedMs > INTERVAL_MS / 2;
+    boolean isWaiting = peer.getWaitedMs() - polledWaitedMs >= INTERVAL_MS / 2;
     boolean isStalled = isWaiting && (height == polledHeight || height < polledKnownHeight);
     polledWaitedMs = peer.getWaitedMs();
     stalledPollCount = isStalled && !isIdle() ? stalledPollCount + 1 : 0;

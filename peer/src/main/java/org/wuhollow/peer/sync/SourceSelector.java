@@ -15,17 +15,17 @@ import java.util.stream.IntStream;
  * <p>A node's score is its <i>lead</i>: how long this peer has waited for a block that the node has
  * proven to hold, without the source gaining on it. Only waiting counts, so a peer whose own
  * validation is the limit stays with its source. A node whose lead reaches its threshold becomes
- * the source, and the previous one enters its backoff. Each node in backoff doubles all thresholds:
- * if changes do not help, the cause is this peer or its link.
+ * the source, and the previous one enters its backoff. Each such node doubles all thresholds: if
+ * changes do not help, the cause is this peer or its link.
  */
 final class SourceSelector {
   /** A stream that is further behind than this may be served at the rate limit for history. */
   static final int MAX_LIVE_GAP_BLOCKS = 128;
 
   /** Under one polling interval, so that the first check after a neighbor's answer suffices. */
-  private static final long MIN_THRESHOLD_MS = 70;
+  static final long MIN_THRESHOLD_MS = 70;
 
-  /** Added for orderers and peers that are not neighbors, so that a subtree's root moves first. */
+  /** Added for nodes that are not neighbors, so that a subtree's root moves first. */
   private static final long THRESHOLD_PER_LEVEL_MS = 200;
 
   private static final long CONNECT_ALLOWANCE_MS = 300;
@@ -53,7 +53,7 @@ final class SourceSelector {
    */
   private record Lead(long provenHeight, long targetHeight, long gapBlocks, long startWaitedMs) {}
 
-  private record Backoff(long startMs, long durationMs) {
+  private record Backoff(long startMs, long durationMs, Reason reason) {
     long getEndMs() {
       return startMs + durationMs;
     }
@@ -166,14 +166,24 @@ final class SourceSelector {
         entry.getValue().gapBlocks() > MAX_LIVE_GAP_BLOCKS
             || (isInBackoff(nodeId) && nodeId != sources.getParentId());
     int doublingCount =
-        isLastResort ? MAX_DOUBLING_COUNT : Math.min(MAX_DOUBLING_COUNT, countNodesInBackoff());
+        isLastResort ? MAX_DOUBLING_COUNT : Math.min(MAX_DOUBLING_COUNT, countDoublings(nodeId));
     return (MIN_THRESHOLD_MS << doublingCount)
         + (isDistant(nodeId) ? THRESHOLD_PER_LEVEL_MS * (sources.depth() + 1) : 0);
   }
 
+  private int countDoublings(int nodeId) {
+    long laggingCount =
+        backoffByNodeId.entrySet().stream()
+            .filter(entry -> entry.getValue().reason() == Reason.LAGGING)
+            .filter(entry -> isInBackoff(entry.getKey()))
+            .count();
+    // The third ancestor reserves no stream, and its spare ones are for peers without a choice.
+    boolean isThirdAncestor = sources.depth() >= 2 && nodeId == sources.rankedIds().get(2);
+    return (int) laggingCount + (isThirdAncestor ? 1 : 0);
+  }
+
   private boolean isDistant(int nodeId) {
-    return nodeId != sources.getParentId()
-        && (sources.ordererIds().contains(nodeId) || !sources.listNeighborIds().contains(nodeId));
+    return !sources.listNeighborIds().contains(nodeId);
   }
 
   /** Distant nodes keep their lead, so that neighbors cannot hold a peer by taking turns. */
@@ -186,7 +196,8 @@ final class SourceSelector {
   private void leaveSource(Reason reason) {
     long nowMs = clockMs.getAsLong();
     backoffByNodeId.values().removeIf(backoff -> nowMs - backoff.getEndMs() > MAX_BACKOFF_MS);
-    long previousMs = backoffByNodeId.getOrDefault(sourceId, new Backoff(0, 0)).durationMs();
+    long previousMs =
+        backoffByNodeId.getOrDefault(sourceId, new Backoff(0, 0, reason)).durationMs();
     long durationMs =
         switch (reason) {
           case PREFERRED -> 0;
@@ -195,7 +206,7 @@ final class SourceSelector {
           case INVALID_BLOCK -> MAX_BACKOFF_MS;
         };
     if (durationMs > 0) {
-      backoffByNodeId.put(sourceId, new Backoff(nowMs, durationMs));
+      backoffByNodeId.put(sourceId, new Backoff(nowMs, durationMs, reason));
     }
     // A return is voluntary, and must not give a withholding parent extra time.
     connectHeight = reason == Reason.PREFERRED ? -1 : receivedHeight.getAsLong();

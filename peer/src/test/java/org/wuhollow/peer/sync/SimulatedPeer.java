@@ -85,7 +85,7 @@ final class SimulatedPeer implements LocalPeer, DeliveryClient, SyncScheduler {
   private boolean isBacklogFull() {
     boolean isNearHead = knownHeight - node.receivedHeight <= SourceSelector.MAX_LIVE_GAP_BLOCKS;
     return (node.receivedHeight - node.committedHeight) * network.blockBytes
-        >= PIPELINE_BYTES + (isNearHead ? MAX_BACKLOG_BYTES : 0);
+        >= PIPELINE_BYTES + (isNearHead && node.isReady ? MAX_BACKLOG_BYTES : 0);
   }
 
   private void acceptBlocks() {
