@@ -69,6 +69,9 @@ One run of the reference setup offered 100,000 tx/s to a capacity of about 75,00
 | The largest client spent a mean of 839 ms before admission, on a host that was 86% busy. Its event loop took 256 calls per turn. | It takes all of them, and callers resolve names on their own threads. |
 | 13% of the operations were watched at a second peer. | That hedge also waits for four deviations of the commit latency. |
 
+In later runs, cold generators had refusals during ramps, at delays of 0.5 to 0.7 s. The likely cause is that the
+burst allowance ended at half the target. Up to the target, an organization's clients now share one allowance.
+
 ## What remains
 
 - The probe of an orderer is a real bundle. A censor thus delays one bundle by 1 s, at intervals that double up to 32 s.

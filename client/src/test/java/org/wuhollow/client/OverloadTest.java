@@ -84,6 +84,14 @@ class OverloadTest extends SimulatedClientTest {
   }
 
   @Test
+  void refusesNoStepInLoadWhileDelayIsUnderTheTarget() {
+    network.getOrderers().forEach(orderer -> orderer.orderingDelayMs = 750);
+    network.runLoad(client, 1_000, 100, index -> createIncrement("k" + index));
+    assertAllCommitted(
+        network.runLoad(client, 6_000, 3_000, index -> createIncrement("l" + index)), 900);
+  }
+
+  @Test
   void movesOnFromOverloadedPeer() {
     network.getPeer(11).requestFailure = Failure.Code.OVERLOADED;
     network.getPeer(21).requestFailure = Failure.Code.OVERLOADED;

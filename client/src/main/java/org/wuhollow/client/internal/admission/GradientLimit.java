@@ -27,7 +27,7 @@ public final class GradientLimit {
   private static final int MIN_LIMIT_OF_ALL_CLIENTS = 256;
 
   private long targetMs = TARGET_DELAY_MS;
-  private int minLimit = MIN_LIMIT_OF_ALL_CLIENTS;
+  private int clientCount = 1;
   private double limit;
   private double lowerBound;
   private double upperBound;
@@ -57,7 +57,7 @@ public final class GradientLimit {
 
   /** Sets the number of clients that the caller's organization runs. */
   public void setClientCount(int clientCount) {
-    minLimit = MIN_LIMIT_OF_ALL_CLIENTS / Math.max(1, clientCount);
+    this.clientCount = Math.max(1, clientCount);
   }
 
   public int getInFlightCount() {
@@ -99,6 +99,7 @@ public final class GradientLimit {
   }
 
   int getLimit() {
+    int minLimit = (isCongested ? MIN_LIMIT_OF_ALL_CLIENTS : BURST_ALLOWANCE) / clientCount;
     // The root lets a small client grow faster than a large one, so that their shares converge.
     return (int) Math.max(limit + Math.sqrt(limit), allowsBursts ? BURST_ALLOWANCE : minLimit);
   }
