@@ -34,7 +34,7 @@ fence costs an election, in which the old leader stands first.
 ## Models
 
 spin, exhaustive. Written and run before the code; four of the "holds" runs first hit the search depth limit, and
-were completed afterwards. They check safety of the rules, not the code. Nobody has reviewed them independently.
+were completed afterwards. They check safety of the rules, not the code.
 
 | Model | Variant | Result | States |
 |---|---|---|---|
@@ -49,3 +49,7 @@ were completed afterwards. They check safety of the rules, not the code. Nobody 
 | | a shorter wait; wishes ignored; a forgotten wish | violated | 7; 1,926; 105,862 |
 
 The last mutation held at first, because the bounds allowed only one return.
+
+A review found a gap between the two models. A rejoining process sends wishes without markers, so a copy from
+before that process could vouch for itself and then deny a wish. A vouched replica now denies none. The cost: after
+an unattended restart, returns change the leader until five other orderers have rejoined by the rule.

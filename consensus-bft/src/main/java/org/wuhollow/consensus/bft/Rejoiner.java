@@ -65,7 +65,10 @@ final class Rejoiner {
   /** The highest view when the query was complete. */
   private long queriedView;
 
-  /** No earlier process has wished to leave this view or a later one. */
+  /**
+   * No earlier process has wished to leave this view or a later one. A vouch sets no such bound,
+   * because markers do not cover the wishes of a process that was still rejoining.
+   */
   private long firstRememberedView = Long.MAX_VALUE;
 
   private final Map<Integer, Long> uncontestedViewsByOrderer = new TreeMap<>();
@@ -154,7 +157,6 @@ final class Rejoiner {
     if (isCollectingAnswers()) {
       state = State.VOUCHED;
       minView = initialView + 1;
-      firstRememberedView = Math.max(minView, store.getView()) + 1;
       sendRequests();
     }
   }

@@ -61,6 +61,25 @@ class ScriptedRejoinTest extends ScriptedPeers {
   }
 
   @Test
+  void vouchedReplicaDoesNotDenyAWishThatNoMarkerCovers() {
+    InMemoryFileSystem disk = cluster.crash(7);
+    InMemoryFileSystem backup = disk.copy();
+    Certified thirdView = new Certified(certify(Statement.createWish(3)));
+    replica = cluster.start(7, disk, false);
+    deliver(1, thirdView);
+    vote(Statement.createWish(4), 1, 2, 3);
+    assertThat(listOwnVotes()).contains(Statement.createWish(4));
+
+    // That process was still rejoining and wrote no marker, so the backup covers all markers.
+    cluster.crash(7);
+    replica = cluster.start(7, backup, false);
+    replica.consensus.vouchForDisk();
+    deliver(1, thirdView);
+    assertThat(askReplica().rejoinStatus()).isEqualTo(RejoinStatus.ESTABLISHED);
+    assertThat(askReplica().isViewUncontested()).isFalse();
+  }
+
+  @Test
   void resumesInAnUncontestedViewOneWindowAboveTheHighestLock() {
     EntryId tipId = decideEntries(answerQuery(5), WINDOW_SIZE - 1);
     assertThat(listOwnVotes()).isEmpty();
