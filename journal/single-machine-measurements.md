@@ -117,3 +117,108 @@ the standby checks are a possible cause.
 Validation was repeated at `20d9280`, on another machine and not alternated. The rate on 2 cores is within the earlier
 range. On 16 cores it is a quarter to a third lower, because stage 2 took about 2.2 µs instead of 1.3 to 1.6. Whether
 the machine or the code caused that is not known.
+
+## Release 0.2.0
+
+The manual has the runs. Two results were unexpected:
+
+- With 500,000 signers, a peer needs 10% more CPU time than at 1733ee2. An identity rarely signs twice, so session
+  keys cannot help, and every operation now has a reference. It was not profiled.
+- The median at 10 tx/s rose from 17 to 20 ms under `bft`, and from 14 to 22 ms under `raft`. These runs did not
+  alternate with the earlier release. The suspect is the round trip and fsync of the vote markers.
+
+## Figures of release 0.1.0
+
+From `run-pinned` on 32 virtual AMD EPYC cores, with 4 peers and 4 `bft` orderers, and without references.
+
+### Ratio to 2ecd318
+
+`workloads/steady-then-saturated.yaml` with 2 million keys, on cores `0-7 8-11 12-17`, in alternating
+runs. The audit of `baseline` has no `--history`.
+
+| | `baseline` | Current | Ratio of medians |
+|---|---|---|---|
+| Commits a second in the last 12 s, at 30,000 offered | 17,348; 18,275; 17,787 | 24,058; 24,802; 24,208 | 1.36 |
+| Peer CPU over both rates, µs per transaction | 121; 118; 114 | 81; 87; 78 | 0.69 |
+| p99 of the worst of 12 seconds at 8,000 tx/s, ms | 129; 139; 104 | 120; 113; 99 | 0.88 |
+
+The ranges of p99 overlap.
+
+### Validating stored blocks
+
+40 million keys, and blocks of about 300 transactions that 14 organizations committed under
+`workloads/harvest-peak.yaml`. 1.2 million transactions are timed after 0.5 million, and each run checks
+the commit hash. The two rates of `sorted_runs` are from a later build and another machine than the other figures.
+
+```sh
+WUHOLLOW_JAVA_OPTIONS="-Xms2400m -Xmx2400m @bin/jvm/peer.options" taskset -c 0,1 bin/wuhollow \
+  bench validate --dir net/nodes/bank1-peer1 --scratch S --transactions 1700000 [--state-store rocksdb]
+```
+
+| | `sorted_runs` (default) | `rocksdb` |
+|---|---|---|
+| tx/s on 2 cores | 122,700; 129,300; 124,900 | 66,500; 67,900; 65,900 |
+| tx/s on 16 cores | 435,700; 391,100; 400,300 | 185,800; 186,900; 181,700 |
+| Block commit p50 on 2 cores with `--rate 25000 --transactions 1100000`, ms | 4.0; 4.0; 4.0 | 8.5; 8.6; 8.6 |
+| The same, p99 | 9.4; 9.2; 9.1 | 43; 30; 32 |
+
+| CPU µs per transaction on 2 cores, median run | `sorted_runs` | `rocksdb` |
+|---|---|---|
+| Read and verify the block | 0.8 | 0.8 |
+| Stage 1 and state reads | 9.3 | 18.8 |
+| Stage 2 | 1.7 | 1.5 |
+| Log, state write and status index | 1.4 | 5.8 |
+| The rest: flush, compaction, collector and compiler | 2.2 | 2.7 |
+| Whole process | 15.4 | 29.6 |
+
+The floor is about 8 µs: 4.0 for 0.085 signature verifications at 47 µs, and 4 for state access in a
+hash table without persistence. On 16 cores, the single thread of stage 2 (about 2.2 µs) sets the rate,
+and the timed part lasts only 3 s. These runs are too short to include a merge into the state's base.
+
+### A nearly idle network
+
+`workloads/trickle.yaml`, so about 600 operations at 10 tx/s; all processes share 8 cores. With
+`IDLE_S=20`, `run-pinned` then measures each node's CPU time over 20 s without load or scrapes.
+
+| | `bft` | `raft`, 3 orderers |
+|---|---|---|
+| p50, ms | 16.6; 18.8; 16.2 | 14.1; 14.5; 14.1 |
+| p99, ms | 38.0; 41.5; 32.5 | 29.7; 29.0; 31.6 |
+| An idle peer, % of a core | 0.25 to 0.45 | 0.25 to 1.45 |
+| An idle orderer, % of a core | 1.75 to 2.30 | 1.95 to 3.20 |
+
+### Hot keys, chains and the block cut
+
+`workloads/hot-chains.yaml` on cores `18-25 26-28 29-31`: 8,000 tx/s, 3% of them on 300 shifting Zipf
+keys, about 6.5 exact adjustments a second (one on the hottest key), and 10% chained. In every run all
+operations commit, the hot ones with 1.00 ordered attempts each, and at most one of 362,000 transactions
+fails validation by a conflict.
+
+| `--block-timeout-ms` | p50, ms | p99, ms | Hot p99, ms | Exact p99, ms | Peer CPU, µs per transaction |
+|---|---|---|---|---|---|
+| 10 | 72 | 131 | 230 | 311 | 112 |
+| 25 (default) | 79; 122; 71 | 147; 229; 113 | 239; 459; 230 | 313; 509; 312 | 103; 112; 96 |
+| 100 | 120 | 186 | 403 | 507 | 92 |
+| 250 (blocks of up to 2,000) | 215 | 348 | 820 | 752 | 92 |
+
+### Other workloads
+
+Each file of `workloads/` below runs with `--keys 2000000`, a ramp of 30 s and 40 s at its rate
+(`large-memos`: 1 million keys and 15 s). The peers share 8 cores, the orderers 3, and the generator has
+5. Unrelated work shared the machine, most of all in the first runs of the first two rows. The losers of
+races count as neither committed nor refused.
+
+| Workload | Offered tx/s | Committed tx/s | Refused, % | p99 without refusals, ms | Peer CPU, µs per transaction | Ledger bytes per transaction |
+|---|---|---|---|---|---|---|
+| `busy-day` | 12,000 | 9,042; 11,886 | 23.9; 0 | 5,231; 485 | 122; 120 | 418 |
+| `few-accounts` | 12,000 | 11,928; 11,984 | 0.5; 0 | 1,130; 520 | 87; 90 | 233 |
+| `few-signers` | 12,000 | 11,987; 11,987 | 0; 0 | 209; 157 | 92; 91 | 224 |
+| `many-signers` | 12,000 | 11,980 | 0 | 604 | 99 | 229 |
+| `strong-skew` | 12,000 | 11,429; 11,435 | 0; 0 | 340; 310 | 101; 92 | 304 |
+| `heavy-reads` | 3,000 | 3,012; 3,012 | 0; 0 | 170; 124 | 422; 386 | 255 |
+| `large-memos` | 6,000 | 6,013; 6,013 | 0; 0 | 312; 194 | 175; 156 | 2,730 |
+
+In the run of `many-signers`, all processes shared 24 busy cores.
+`heavy-reads` gets answers to all of its 30,200 reads a second,
+with a p99 of 19; 15 ms for points and 27; 22 ms for ranges. `busy-day` gets them
+to 94; 100% of 6,050.
