@@ -35,7 +35,7 @@ final class ManifestCollector {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
 
   /** Each lying organization makes this peer hold one manifest of its own. */
-  private static final int MAX_MANIFEST_BYTES =
+  static final int MAX_MANIFEST_BYTES =
       Math.clamp(
           Runtime.getRuntime().maxMemory() / 128, 4 << 20, TransportLimits.MAX_RESPONSE_BYTES);
 

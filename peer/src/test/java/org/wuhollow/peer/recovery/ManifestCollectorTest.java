@@ -40,6 +40,7 @@ class ManifestCollectorTest {
     SIGNS,
     SIGNS_AFTER_80_SECONDS,
     SIGNS_ANOTHER_MANIFEST,
+    SIGNS_OVERSIZED_MANIFEST,
     REPORTS_PROGRESS_FOREVER
   }
 
@@ -101,6 +102,15 @@ class ManifestCollectorTest {
     assertThat(peers).filteredOn(connections::hasLied).containsExactly(peers.getLast());
   }
 
+  @Test
+  void oversizedManifestIsRefusedDespiteEnoughSignatures() throws Exception {
+    startSigners(
+        Behavior.SIGNS_OVERSIZED_MANIFEST, Behavior.SIGNS_OVERSIZED_MANIFEST, Behavior.SIGNS);
+
+    assertAttemptFailsAt(0);
+    assertThat(peers).filteredOn(connections::hasFailedRecently).isEqualTo(peers.subList(0, 2));
+  }
+
   private void assertAttemptFailsAt(long expectedSeconds) {
     assertThatThrownBy(() -> collectManifest(0)).isInstanceOf(SourcesUnavailableException.class);
     assertThat(nowSeconds).hasValue(expectedSeconds);
@@ -157,18 +167,22 @@ class ManifestCollectorTest {
             case SIGNS_AFTER_80_SECONDS ->
                 nowSeconds.get() > 80 ? signManifest(STATE_BYTES) : progress;
             case SIGNS_ANOTHER_MANIFEST -> signManifest(1);
+            case SIGNS_OVERSIZED_MANIFEST -> signManifest(SnapshotManifest.newBuilder().setCommitHash(ByteString.copyFrom(new byte[ManifestCollector.MAX_MANIFEST_BYTES])));
             case REPORTS_PROGRESS_FOREVER -> progress;
           });
       responses.onCompleted();
     }
 
     private PrepareSnapshotResponse signManifest(long stateBytes) {
+      return signManifest(SnapshotManifest.newBuilder().setStateBytes(stateBytes));
+    }
+
+    private PrepareSnapshotResponse signManifest(SnapshotManifest.Builder builder) {
       ByteString manifest =
-          SnapshotManifest.newBuilder()
+          builder
               .setFormatVersion(PinnedSnapshot.FORMAT_VERSION)
               .setNetworkId(genesis.getNetworkId().toByteString())
               .setHeight(HEIGHT)
-              .setStateBytes(stateBytes)
               .build()
               .toByteString();
       return PrepareSnapshotResponse.newBuilder()

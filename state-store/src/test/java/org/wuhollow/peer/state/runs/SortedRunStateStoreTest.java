@@ -3,6 +3,13 @@ package org.wuhollow.peer.state.runs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.storage.FileSystem;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
+import java.lang.reflect.Proxy;
+import java.lang.reflect.InvocationHandler;
+import java.lang.foreign.MemorySegment;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -106,6 +113,40 @@ class SortedRunStateStoreTest {
       fileSystem.deleteIfExists(DIRECTORY.resolve(name));
       assertThat(factory.open()).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.keys", "1.values"})
+  void readErrorInTableHeaderLeadsToRebuild(String fileName, @TempDir Path directory)
+      throws IOException {
+    FileSystem disk = LocalFileSystem.INSTANCE;
+    StateStoreFactory diskFactory = StateModel.createFactory(disk, directory);
+    StateModel model = new StateModel(new Random(1));
+    model.drawChanges(100);
+    diskFactory.create(model::writeRows, StateModel.encodeSavepoint(0)).close();
+
+    FileSystem failingDisk = injectMappingError(disk, directory.resolve(fileName));
+    assertThat(StateModel.createFactory(failingDisk, directory).open()).isEmpty();
+
+    try (StateStore store = diskFactory.create(model::writeRows, StateModel.encodeSavepoint(0));
+        StateSnapshot snapshot = store.createSnapshot()) {
+      model.assertAllRows(snapshot);
+    }
+  }
+
+  /** Truncates {@code path} once it is mapped, so that a read raises SIGBUS as on a failing disk. */
+  private static FileSystem injectMappingError(FileSystem disk, Path path) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object result = method.invoke(disk, arguments);
+          if (result instanceof MemorySegment && arguments[0].equals(path)) {
+            Files.write(path, new byte[0]);
+          }
+          return result;
+        };
+    return (FileSystem)
+        Proxy.newProxyInstance(
+            FileSystem.class.getClassLoader(), new Class<?>[] {FileSystem.class}, handler);
   }
 
   @Test
