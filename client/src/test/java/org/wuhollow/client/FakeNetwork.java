@@ -124,6 +124,12 @@ final class FakeNetwork implements Connector {
   }
 
   @Override
+  public RequestStream<SessionRequest> openQuerySession(
+      NodeDefinition peer, StreamListener<SessionResponse> listener) {
+    return openSession(peer, listener);
+  }
+
+  @Override
   public RequestStream<SubmitRequest> openSubmitStream(
       NodeDefinition orderer, StreamListener<SubmitResponse> listener) {
     return getOrderer(orderer.getId()).openSession(listener);

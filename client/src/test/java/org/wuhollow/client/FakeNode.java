@@ -56,6 +56,7 @@ abstract class FakeNode<Q, R> {
   final class Session implements Connector.RequestStream<Q> {
     private final Connector.StreamListener<R> listener;
     private boolean isOpen = true;
+    private long transferEndMs;
 
     Session(Connector.StreamListener<R> listener) {
       this.listener = listener;
@@ -80,9 +81,21 @@ abstract class FakeNode<Q, R> {
       isOpen = false;
     }
 
+    /** Delays all later responses, as the transfer of a large one does. */
+    void addTransferTime(long durationMs) {
+      transferEndMs = Math.max(transferEndMs, loop.getTimeMs()) + durationMs;
+    }
+
+    void failStream(String reason) {
+      isOpen = false;
+      loop.schedule(latencyMs, () -> listener.onClose(reason));
+    }
+
     void respond(R response) {
       if (isOpen && !isPaused) {
-        loop.schedule(latencyMs, () -> listener.onResponse(response));
+        loop.schedule(
+            latencyMs + Math.max(0, transferEndMs - loop.getTimeMs()),
+            () -> listener.onResponse(response));
       }
     }
   }

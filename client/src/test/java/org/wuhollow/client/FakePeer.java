@@ -59,6 +59,8 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
 
   double serviceTimePerProposalMs;
   long heightExaggeration;
+  long queryTransferTimeMs;
+  boolean closesSessionOnQuery;
   boolean signsWrongly;
   boolean alwaysMismatches;
   boolean hasWrongClock;
@@ -116,7 +118,10 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
       response.setFailure(createFailure(requestFailure));
     } else if (request.hasEndorse()) {
       response.setEndorse(endorse(request.getEndorse(), session));
+    } else if (request.hasQuery() && closesSessionOnQuery) {
+      session.failStream("the client does not read its responses");
     } else if (request.hasQuery()) {
+      session.addTransferTime(queryTransferTimeMs);
       request
           .getQuery()
           .getQueriesList()

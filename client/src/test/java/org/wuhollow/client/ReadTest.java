@@ -19,6 +19,30 @@ class ReadTest extends SimulatedClientTest {
   }
 
   @Test
+  void largeQueryResponseDelaysNoTransaction() {
+    network.getPeers(1).forEach(peer -> peer.queryTransferTimeMs = 3_000);
+    assertQueriesDelayNoTransaction();
+  }
+
+  @Test
+  void closedQuerySessionDelaysNoTransaction() {
+    network.getPeers(1).forEach(peer -> peer.closesSessionOnQuery = true);
+    assertQueriesDelayNoTransaction();
+  }
+
+  private void assertQueriesDelayNoTransaction() {
+    long baselineMs = network.run(client, createIncrement("a")).latencyMs();
+    for (int count = 0; count < 4; count++) {
+      CompletableFuture<QueryResult> result = client.evaluate(createQuery("a"));
+      loop.advanceTime(10);
+      assertThat(result).isNotDone();
+    }
+    assertAllCommitted(
+        network.runLoad(client, 10, 10, index -> createIncrement("key" + index)),
+        baselineMs + FakeLedger.BLOCK_INTERVAL_MS);
+  }
+
+  @Test
   void readsOwnWritesPastLaggingPeer() {
     network.getPeer(12).maxHeight = 0;
     long height = runExpecting(Outcome.Committed.class, createIncrement("a")).height();

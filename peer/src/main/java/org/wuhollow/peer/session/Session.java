@@ -8,6 +8,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.endorse.Requester;
 import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.transport.Budget;
 import org.wuhollow.transport.StreamWriter;
@@ -24,6 +25,8 @@ final class Session implements Requester {
   private final Budget.Lease requestMemory;
   private final @Nullable LoadMeter loadMeter;
   private final AtomicReference<Runnable> onClose = new AtomicReference<>(() -> {});
+  private volatile boolean hasQueried;
+  private volatile boolean hasSubmitted;
   private volatile long lastSentHeight;
   private volatile long lastSentConfigurationNumber;
 
@@ -55,6 +58,20 @@ final class Session implements Requester {
 
   Budget.Lease getRequestMemory() {
     return requestMemory;
+  }
+
+  void recordRequest(PendingRequest request) {
+    EndorseRequest endorse = request.message().getEndorse();
+    if (endorse.getProposalsCount() > 0 && !endorse.getProposals(0).getIsSimulation()) {
+      hasSubmitted = true;
+    } else if (endorse.getProposalsCount() > 0 || request.message().hasQuery()) {
+      hasQueried = true;
+    }
+  }
+
+  /** A client's second session, for queries and simulations, must not count as another client. */
+  boolean isQuerySession() {
+    return hasQueried && !hasSubmitted;
   }
 
   boolean isClosed() {

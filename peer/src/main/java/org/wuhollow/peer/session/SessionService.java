@@ -252,6 +252,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     if (request.session().isClosed()) {
       return;
     }
+    request.session().recordRequest(request);
     if (!ledger.isReady()) {
       handler.sendFailure(
           request, Failure.Code.UNAVAILABLE, "the peer is catching up with the network");
@@ -301,7 +302,9 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     conflicts.recordBlock(block);
     authenticator.recordBlock(block);
     signer.recordBlock(block, organizationId);
-    loadMeter.recordBlock(block, ownSessions.size(), System.nanoTime());
+    int sessionCount =
+        (int) ownSessions.stream().filter(session -> !session.isQuerySession()).count();
+    loadMeter.recordBlock(block, sessionCount, System.nanoTime());
     Map<Session, StatusResponse.Builder> notifications = watcher.collectNotifications(block);
     gate.advanceHeight(block.height());
     notifications.forEach(

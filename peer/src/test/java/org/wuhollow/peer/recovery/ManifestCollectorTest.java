@@ -167,7 +167,11 @@ class ManifestCollectorTest {
             case SIGNS_AFTER_80_SECONDS ->
                 nowSeconds.get() > 80 ? signManifest(STATE_BYTES) : progress;
             case SIGNS_ANOTHER_MANIFEST -> signManifest(1);
-            case SIGNS_OVERSIZED_MANIFEST -> signManifest(SnapshotManifest.newBuilder().setCommitHash(ByteString.copyFrom(new byte[ManifestCollector.MAX_MANIFEST_BYTES])));
+            case SIGNS_OVERSIZED_MANIFEST ->
+                signManifest(
+                    SnapshotManifest.newBuilder()
+                        .setCommitHash(
+                            ByteString.copyFrom(new byte[ManifestCollector.MAX_MANIFEST_BYTES])));
             case REPORTS_PROGRESS_FOREVER -> progress;
           });
       responses.onCompleted();

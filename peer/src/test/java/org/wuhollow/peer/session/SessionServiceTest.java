@@ -381,6 +381,19 @@ class SessionServiceTest {
   }
 
   @Test
+  void querySessionIsNotCountedAsClient() throws Exception {
+    SessionRequest.Builder query =
+        SessionRequest.newBuilder().setQuery(QueryRequest.getDefaultInstance());
+    sendRequest(query);
+    ledger.commitBlock();
+    assertThat(sendRequest(query).getLoad().getSessionCount()).isZero();
+
+    endorseProposals(signProposal(createProposal(1, "admin", REVOKE, 0, "clerk"), adminKey));
+    ledger.commitBlock();
+    assertThat(sendRequest(query).getLoad().getSessionCount()).isEqualTo(1);
+  }
+
+  @Test
   void answersQueryOnceMinHeightIsReached() throws Exception {
     ByteString query = createProposal(1, "clerk", LIST, 0);
     SessionRequest.Builder request =

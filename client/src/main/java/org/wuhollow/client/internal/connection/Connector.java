@@ -26,7 +26,17 @@ public interface Connector {
     void onClose(String reason);
   }
 
+  /** {@link Connector#openSession} or {@link Connector#openQuerySession}. */
+  interface SessionFactory {
+    RequestStream<SessionRequest> openSession(
+        NodeDefinition peer, StreamListener<SessionResponse> listener);
+  }
+
   RequestStream<SessionRequest> openSession(
+      NodeDefinition peer, StreamListener<SessionResponse> listener);
+
+  /** Opens a session on a connection of its own, whose responses delay no other stream. */
+  RequestStream<SessionRequest> openQuerySession(
       NodeDefinition peer, StreamListener<SessionResponse> listener);
 
   RequestStream<SubmitRequest> openSubmitStream(

@@ -11,19 +11,19 @@ import org.wuhollow.protocol.SessionResponse;
 
 /** A session with one peer. */
 public final class PeerConnection extends NodeConnection<SessionRequest, SessionResponse> {
-  private final Connector connector;
+  private final Connector.SessionFactory sessionFactory;
   private final NodeDefinition peer;
   private final Consumer<SessionResponse> messageListener;
   private final Runnable disconnectListener;
 
   public PeerConnection(
       EventLoop loop,
-      Connector connector,
+      Connector.SessionFactory sessionFactory,
       NodeDefinition peer,
       Consumer<SessionResponse> messageListener,
       Runnable disconnectListener) {
     super(loop);
-    this.connector = connector;
+    this.sessionFactory = sessionFactory;
     this.peer = peer;
     this.messageListener = messageListener;
     this.disconnectListener = disconnectListener;
@@ -35,7 +35,7 @@ public final class PeerConnection extends NodeConnection<SessionRequest, Session
 
   @Override
   RequestStream<SessionRequest> openStream(StreamListener<SessionResponse> listener) {
-    return connector.openSession(peer, listener);
+    return sessionFactory.openSession(peer, listener);
   }
 
   @Override

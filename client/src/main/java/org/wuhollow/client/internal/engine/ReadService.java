@@ -113,7 +113,7 @@ final class ReadService {
 
   private PeerCall.Route createContractRoute(ContractCall contractCall) {
     return topology
-        .createReadRoute(nextPeerIndex++)
+        .createQueryRoute(nextPeerIndex++)
         .withInstalledContract(contractCall.isInstalled(topology.getConfiguration()));
   }
 
@@ -174,7 +174,7 @@ final class ReadService {
           query
               .call()
               .handleFailure(
-                  topology.getOwnGroup().interpretClockSkew(peer, outcome.getFailure()),
+                  topology.getQueryGroup().interpretClockSkew(peer, outcome.getFailure()),
                   response.getHeight());
           needsRetry |= query.call().isOpen();
         }
@@ -257,7 +257,7 @@ final class ReadService {
         start();
       } else {
         call.handleFailure(
-            topology.getOwnGroup().interpretClockSkew(peer, outcome.getFailure()),
+            topology.getQueryGroup().interpretClockSkew(peer, outcome.getFailure()),
             response.getHeight());
         loop.schedule(RETRY_DELAY_MS, this::start);
       }

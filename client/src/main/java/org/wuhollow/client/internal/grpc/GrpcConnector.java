@@ -1,5 +1,6 @@
 package org.wuhollow.client.internal.grpc;
 
+import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -25,7 +26,7 @@ import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.Transport;
 import org.wuhollow.transport.UpdatesFile;
 
-/** Reaches nodes over gRPC with mutual TLS, on one connection per node. */
+/** Reaches nodes over gRPC with mutual TLS. Only a query session adds a second connection. */
 final class GrpcConnector implements Connector {
   private final AtomicReference<NetworkConfiguration> configuration;
   private final Transport transport;
@@ -41,8 +42,33 @@ final class GrpcConnector implements Connector {
   @Override
   public RequestStream<SessionRequest> openSession(
       NodeDefinition peer, StreamListener<SessionResponse> listener) {
+    return startSession(transport.getChannel(peer.getId()), listener);
+  }
+
+  @Override
+  public RequestStream<SessionRequest> openQuerySession(
+      NodeDefinition peer, StreamListener<SessionResponse> listener) {
+    ManagedChannel channel = transport.createChannel(peer.getId());
+    return startSession(
+        channel,
+        new StreamListener<>() {
+          @Override
+          public void onResponse(SessionResponse response) {
+            listener.onResponse(response);
+          }
+
+          @Override
+          public void onClose(String reason) {
+            channel.shutdownNow();
+            listener.onClose(reason);
+          }
+        });
+  }
+
+  private static RequestStream<SessionRequest> startSession(
+      ManagedChannel channel, StreamListener<SessionResponse> listener) {
     var stream = new GrpcStream<SessionRequest, SessionResponse>(listener);
-    SessionServiceGrpc.newStub(transport.getChannel(peer.getId()))
+    SessionServiceGrpc.newStub(channel)
         .withOption(Transport.IS_IDLE_BETWEEN_REQUESTS, true)
         .openSession(stream);
     return stream;

@@ -30,12 +30,16 @@ public final class Peer extends Node {
   private boolean isProbeOpen;
   private boolean isBehind;
 
-  Peer(EventLoop loop, Connector connector, NodeDefinition definition, Listener listener) {
+  Peer(
+      EventLoop loop,
+      Connector.SessionFactory sessionFactory,
+      NodeDefinition definition,
+      Listener listener) {
     super(loop, definition, PROBE_BACKOFF);
     this.connection =
         new PeerConnection(
             loop,
-            connector,
+            sessionFactory,
             definition,
             response -> {
               lastMessageTimeMs = loop.getTimeMs();

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.connection.Connector;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -28,11 +29,15 @@ public final class Topology {
   private final String organizationName;
   private final OrdererRouter ordererRouter;
   private final LatencyEstimator readLatency = new LatencyEstimator();
+  private final LatencyEstimator queryLatency = new LatencyEstimator();
   private final RandomGenerator random;
   private final List<Peer.Listener> peerListeners = new ArrayList<>();
   private final List<Peer.Listener> ownPeerListeners = new ArrayList<>();
   private final Map<NodeDefinition, Peer> peers = new LinkedHashMap<>();
   private final Map<Integer, PeerGroup> groups = new HashMap<>();
+  // The own peers again, with separate connections, scores and breakers.
+  private final Map<NodeDefinition, Peer> queryPeers = new LinkedHashMap<>();
+  private @Nullable PeerGroup queryGroup;
   // These three are written on the event loop and read from any thread.
   private volatile NetworkConfiguration configuration;
   private volatile int organizationId;
@@ -120,12 +125,24 @@ public final class Topology {
 
   /** Returns an empty group for an organization that is not a member. */
   public PeerGroup getGroup(int id) {
-    return groups.computeIfAbsent(id, this::createGroup);
+    return groups.computeIfAbsent(id, unused -> createGroup(id, peers, connector::openSession));
   }
 
   /** Returns a route for a request that any peer of the client's organization can answer. */
   public PeerCall.Route createReadRoute(int startIndex) {
     return new PeerCall.Route(getOwnGroup(), readLatency, startIndex);
+  }
+
+  /** Returns a route for queries, whose large responses must not delay or fail a transaction. */
+  public PeerCall.Route createQueryRoute(int startIndex) {
+    return new PeerCall.Route(getQueryGroup(), queryLatency, startIndex);
+  }
+
+  public PeerGroup getQueryGroup() {
+    if (queryGroup == null) {
+      queryGroup = createGroup(organizationId, queryPeers, connector::openQuerySession);
+    }
+    return queryGroup;
   }
 
   /** Starts a request that no peer answers from a lower height than the client has seen. */
@@ -141,15 +158,21 @@ public final class Topology {
       organizationId = organization.getId();
     }
     groups.clear();
-    for (Peer peer : List.copyOf(peers.values())) {
+    queryGroup = null;
+    closeRemovedPeers(peers);
+    closeRemovedPeers(queryPeers);
+    String site = getOwnGroup().getSite();
+    ordererRouter.updateOrderers(next.getOrderers(), site, countEarlierOrganizationsAt(site));
+  }
+
+  private void closeRemovedPeers(Map<NodeDefinition, Peer> knownPeers) {
+    for (Peer peer : List.copyOf(knownPeers.values())) {
       NodeDefinition definition = peer.getDefinition();
-      if (!definition.equals(next.findPeer(definition.getId()))) {
-        peers.remove(definition);
+      if (!definition.equals(configuration.findPeer(definition.getId()))) {
+        knownPeers.remove(definition);
         peer.getConnection().close("the configuration has changed");
       }
     }
-    String site = getOwnGroup().getSite();
-    ordererRouter.updateOrderers(next.getOrderers(), site, countEarlierOrganizationsAt(site));
   }
 
   private int countEarlierOrganizationsAt(String site) {
@@ -160,11 +183,14 @@ public final class Topology {
             .count();
   }
 
-  private PeerGroup createGroup(int id) {
+  private PeerGroup createGroup(
+      int id, Map<NodeDefinition, Peer> knownPeers, Connector.SessionFactory sessionFactory) {
     List<Peer> members =
         configuration.getPeers(id).stream()
             .sorted(Comparator.comparingInt(NodeDefinition::getId))
-            .map(definition -> peers.computeIfAbsent(definition, this::createPeer))
+            .map(
+                node ->
+                    knownPeers.computeIfAbsent(node, unused -> createPeer(node, sessionFactory)))
             .toList();
     return new PeerGroup(
         loop,
@@ -175,9 +201,9 @@ public final class Topology {
         peer -> peer.sendProbe(height, configuration.getNumber()));
   }
 
-  private Peer createPeer(NodeDefinition definition) {
+  private Peer createPeer(NodeDefinition definition, Connector.SessionFactory sessionFactory) {
     boolean isOwn = definition.getOrganizationId() == organizationId;
-    return new Peer(loop, connector, definition, new Dispatcher(isOwn));
+    return new Peer(loop, sessionFactory, definition, new Dispatcher(isOwn));
   }
 
   private final class Dispatcher implements Peer.Listener {

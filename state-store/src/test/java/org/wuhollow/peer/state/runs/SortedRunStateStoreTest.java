@@ -3,17 +3,14 @@ package org.wuhollow.peer.state.runs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.wuhollow.storage.LocalFileSystem;
-import org.wuhollow.storage.FileSystem;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationHandler;
-import java.lang.foreign.MemorySegment;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.config.OrganizationSet;
@@ -37,6 +35,8 @@ import org.wuhollow.peer.state.StateSnapshot;
 import org.wuhollow.peer.state.StateStore;
 import org.wuhollow.peer.state.StateStoreFactory;
 import org.wuhollow.storage.FileHandle;
+import org.wuhollow.storage.FileSystem;
+import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.testsupport.ByteMutator;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
@@ -134,7 +134,9 @@ class SortedRunStateStoreTest {
     }
   }
 
-  /** Truncates {@code path} once it is mapped, so that a read raises SIGBUS as on a failing disk. */
+  /**
+   * Truncates {@code path} once it is mapped, so that a read raises SIGBUS as on a failing disk.
+   */
   private static FileSystem injectMappingError(FileSystem disk, Path path) {
     InvocationHandler handler =
         (_, method, arguments) -> {
