@@ -48,5 +48,8 @@ adds one look-up of an absent key per other bank, and an offer one of the seller
 - A channel to an unsupported socket address fails as `UNKNOWN`, not `UNAVAILABLE`; an invalid host
   therefore maps to port 0.
 - Version 1 left no trace of a repayment or an honoring in the terms. Requiring a new signature for
-  all old terms would have revoked irrevocable credits, so a completed one can be reopened once, until
-  its owner marks it.
+  all old terms would have revoked irrevocable credits, so at first a completed one could be reopened once, until
+  its owner marked it. That default was unsafe, and the premise was wrong: the obligation is the bank's, which can
+  still honor from its own account and keep the title. Old terms now need their owner's confirmation. The cost is that
+  an applicant who never confirms leaves the bank with the title instead of the cash. A command that marks all
+  completed records was rejected, because colluders could act between the upgrade and that command.

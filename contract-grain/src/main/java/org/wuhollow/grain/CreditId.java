@@ -60,13 +60,20 @@ record CreditId(int bankId, int applicantId, int beneficiaryId, String name) {
     return state.describeRecord("credit", bankId, name);
   }
 
+  String describeMissingConfirmation(GrainState state) {
+    return describeCredit(state)
+        + " was requested under contract version 1, so "
+        + state.getName(applicantId)
+        + " must confirm it by repeating request_credit with the same terms";
+  }
+
   /** Consults the bank's record only for what the terms do not record. */
   String formatStatus(GrainState state, CreditTerms terms) {
     Optional<String> bankStatus =
         findCredit(state).map(Credit::status).map(GrainState::formatConstant);
     return switch (terms.status()) {
       case UNTRACKED -> bankStatus.orElse("requested");
-      case OPEN -> bankStatus.orElse("open");
+      case OPEN, CONFIRMED -> bankStatus.orElse("open");
       case PAID -> bankStatus.filter("closed"::equals).orElse("honored");
       case REQUESTED, WITHDRAWN -> GrainState.formatConstant(terms.status());
     };

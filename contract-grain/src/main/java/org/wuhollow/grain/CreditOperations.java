@@ -1,5 +1,6 @@
 package org.wuhollow.grain;
 
+import java.util.Optional;
 import java.util.List;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.grain.model.Commodity;
@@ -27,6 +28,10 @@ final class CreditOperations {
             arguments.getIdentifier("credit"));
     Commodity commodity = arguments.getConstant("commodity", Commodity.class);
     WeightUnit unit = arguments.getUnit();
+    Optional<CreditTerms> unconfirmed =
+        state
+            .findRecord(id.buildTermsKey(), CreditTerms::decode)
+            .filter(stored -> stored.status() == TermsStatus.UNTRACKED);
     var terms =
         new CreditTerms(
             TermsStatus.REQUESTED,
@@ -35,11 +40,31 @@ final class CreditOperations {
             unit,
             arguments.getWeight("quantity", commodity, unit, 1),
             arguments.getPercentage("tolerance", 0),
-            arguments.getFutureTimeMs("expires"),
+            // A timely presentation can be honored, and thus confirmed, after the expiry.
+            unconfirmed.isPresent()
+                ? request.context().getArguments().getTimeMs("expires")
+                : arguments.getFutureTimeMs("expires"),
             arguments.getIdentifier("account"));
     state.requireAccount(id.bankId(), applicantId, terms.amount().currency(), terms.account());
+    if (unconfirmed.equals(Optional.of(terms.withStatus(TermsStatus.UNTRACKED)))) {
+      confirmTerms(request, id, unconfirmed.orElseThrow());
+      return;
+    }
     state.requireAbsent(id.buildStatusKey(), () -> id.describeCredit(state));
     state.createRecord(id.buildTermsKey(), terms.encode(), () -> id.describeCredit(state));
+  }
+
+  private static void confirmTerms(Request request, CreditId id, CreditTerms terms) {
+    String status = id.formatStatus(request.state(), terms);
+    TermsStatus newStatus =
+        switch (status) {
+          case "requested" -> TermsStatus.REQUESTED;
+          case "open", "presented" -> TermsStatus.CONFIRMED;
+          default ->
+              throw new ContractRejection(
+                  id.describeCredit(request.state()) + " already exists, and is " + status);
+        };
+    request.context().put(id.buildTermsKey(), terms.withStatus(newStatus).encode());
   }
 
   static void withdrawRequest(Request request) {
@@ -53,19 +78,10 @@ final class CreditOperations {
             arguments.getOrganizationId("beneficiary"),
             arguments.getIdentifier("credit"));
     CreditTerms terms = id.getTerms(state);
-    String status = id.formatStatus(state, terms);
-    // Version 1 left the terms of an honored credit as they were requested.
-    boolean hasEnded =
-        terms.status() == TermsStatus.UNTRACKED
-            && (status.equals("honored") || status.equals("closed"));
-    if (!hasEnded && !status.equals("requested")) {
+    if (!id.formatStatus(state, terms).equals("requested")) {
       throw rejectUsedRequest(state, id, terms);
     }
-    request
-        .context()
-        .put(
-            id.buildTermsKey(),
-            terms.withStatus(hasEnded ? TermsStatus.PAID : TermsStatus.WITHDRAWN).encode());
+    request.context().put(id.buildTermsKey(), terms.withStatus(TermsStatus.WITHDRAWN).encode());
   }
 
   static void openCredit(Request request) {
@@ -81,7 +97,10 @@ final class CreditOperations {
     var credit =
         new Credit(Credit.Status.OPEN, id.applicantId(), id.beneficiaryId(), null, List.of());
     state.createRecord(id.buildStatusKey(), credit.encode(), () -> id.describeCredit(state));
-    if (terms.status() != TermsStatus.REQUESTED && terms.status() != TermsStatus.UNTRACKED) {
+    if (terms.status() == TermsStatus.UNTRACKED) {
+      throw new ContractRejection(id.describeMissingConfirmation(state));
+    }
+    if (terms.status() != TermsStatus.REQUESTED) {
       throw rejectUsedRequest(state, id, terms);
     }
     request.requireBefore(terms.expiryMs(), () -> id.describeCredit(state) + " expired at ");

@@ -166,7 +166,8 @@ final class GrainRecordFormatter implements RecordFormatter {
     return switch (status) {
       case UNTRACKED, REQUESTED -> "requested";
       case PAID -> paidName;
-      case OPEN, WITHDRAWN -> GrainState.formatConstant(status);
+      case OPEN, CONFIRMED -> "open";
+      case WITHDRAWN -> "withdrawn";
     };
   }
 }

@@ -50,7 +50,7 @@ record LoanId(int bankId, int borrowerId, String name) {
   String formatStatus(GrainState state, LoanTerms terms) {
     Optional<Loan.Status> bankStatus = findLoan(state).map(Loan::status);
     return switch (terms.status()) {
-      case UNTRACKED -> bankStatus.map(GrainState::formatConstant).orElse("requested");
+      case UNTRACKED, CONFIRMED -> bankStatus.map(GrainState::formatConstant).orElse("requested");
       case OPEN -> bankStatus.equals(Optional.of(Loan.Status.ENFORCED)) ? "enforced" : "open";
       case PAID -> "repaid";
       case REQUESTED, WITHDRAWN -> GrainState.formatConstant(terms.status());

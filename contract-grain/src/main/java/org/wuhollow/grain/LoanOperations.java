@@ -56,22 +56,25 @@ final class LoanOperations {
             LoanTerms.Amendment.NONE);
     state.requireAccount(id.bankId(), borrowerId, principal.currency(), terms.account());
     state.requireAbsent(id.buildStatusKey(), () -> id.describeLoan(state));
-    state.createRecord(id.buildTermsKey(), terms.encode(), () -> id.describeLoan(state));
+    boolean isConfirmation =
+        state
+            .findRecord(id.buildTermsKey(), LoanTerms::decode)
+            .filter(terms.withStatus(TermsStatus.UNTRACKED)::equals)
+            .isPresent();
+    if (!isConfirmation) {
+      state.requireAbsent(id.buildTermsKey(), () -> id.describeLoan(state));
+    }
+    putTerms(request, id, terms);
   }
 
   static void withdrawRequest(Request request) {
     GrainState state = request.state();
     LoanId id = parseOwnLoanId(request);
     LoanTerms terms = id.getTerms(state);
-    String status = id.formatStatus(state, terms);
-    if (terms.status() == TermsStatus.UNTRACKED && status.equals("repaid")) {
-      // Version 1 left the terms of a repaid loan as they were requested.
-      putTerms(request, id, terms.withRepayment(terms.computeOutstanding().minorUnits()));
-    } else if (status.equals("requested")) {
-      putTerms(request, id, terms.withStatus(TermsStatus.WITHDRAWN));
-    } else {
+    if (!id.formatStatus(state, terms).equals("requested")) {
       throw rejectUsedRequest(state, id, terms);
     }
+    putTerms(request, id, terms.withStatus(TermsStatus.WITHDRAWN));
   }
 
   static void openLoan(Request request) {
@@ -82,7 +85,14 @@ final class LoanOperations {
         new Loan(
             Loan.Status.OPEN, id.borrowerId(), request.arguments().getIdentifier("bank_account"));
     state.createRecord(id.buildStatusKey(), loan.encode(), () -> id.describeLoan(state));
-    if (terms.status() != TermsStatus.REQUESTED && terms.status() != TermsStatus.UNTRACKED) {
+    if (terms.status() == TermsStatus.UNTRACKED) {
+      throw new ContractRejection(
+          id.describeLoan(state)
+              + " was requested under contract version 1, so "
+              + state.getName(id.borrowerId())
+              + " must confirm it by repeating request_loan with the same terms");
+    }
+    if (terms.status() != TermsStatus.REQUESTED) {
       throw rejectUsedRequest(state, id, terms);
     }
     request.requireBefore(

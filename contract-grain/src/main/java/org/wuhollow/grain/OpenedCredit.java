@@ -34,10 +34,14 @@ record OpenedCredit(CreditId id, Credit credit, CreditTerms terms) {
 
   /** Rejects a credit that only the bank's record calls open. */
   void requireOpenTerms(GrainState state) {
-    if (terms.status() != TermsStatus.OPEN && terms.status() != TermsStatus.UNTRACKED) {
+    if (terms.status() != TermsStatus.OPEN && !isFromVersionOne()) {
       throw new ContractRejection(
           id.describeCredit(state) + " is " + id.formatStatus(state, terms) + ", but must be open");
     }
+  }
+
+  boolean isFromVersionOne() {
+    return terms.status() == TermsStatus.UNTRACKED || terms.status() == TermsStatus.CONFIRMED;
   }
 
   void putCredit(Request request, Credit changed) {

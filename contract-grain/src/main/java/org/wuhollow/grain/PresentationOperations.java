@@ -162,7 +162,7 @@ final class PresentationOperations {
         .or(
             () ->
                 Optional.ofNullable(opened.credit().presentation())
-                    .filter(_ -> opened.terms().status() == TermsStatus.UNTRACKED)
+                    .filter(_ -> opened.isFromVersionOne())
                     .map(presentation -> new SignedPresentation(1, id.applicantId(), presentation)))
         .filter(signed -> signed.applicantId() == id.applicantId())
         .orElseThrow(
@@ -240,6 +240,10 @@ final class PresentationOperations {
       request.requireBefore(
           deadlineMs,
           () -> id.describeCredit(state) + " can be honored only from a bank_account since ");
+      if (terms.status() == TermsStatus.UNTRACKED) {
+        throw new ContractRejection(
+            id.describeMissingConfirmation(state) + "; until then, honor it from a bank_account");
+      }
       state.subtractCash(id.bankId(), id.applicantId(), terms.account(), terms.amount());
       request.context().put(id.buildTermsKey(), terms.withStatus(TermsStatus.PAID).encode());
     }

@@ -61,14 +61,13 @@ final class CreditInvariant {
     boolean isAllowed =
         switch (after) {
           case WITHDRAWN -> isByApplicant && (wasUntracked || before == TermsStatus.REQUESTED);
-          case OPEN ->
-              effects.isFunction("open_credit")
-                  && (wasUntracked || before == TermsStatus.REQUESTED);
+          case OPEN -> effects.isFunction("open_credit") && before == TermsStatus.REQUESTED;
           case PAID ->
               effects.isFunction("decide_credit")
-                  ? wasUntracked || before == TermsStatus.OPEN
-                  : isByApplicant && wasUntracked;
-          case UNTRACKED, REQUESTED -> false;
+                  && (before == TermsStatus.OPEN || before == TermsStatus.CONFIRMED);
+          case REQUESTED, CONFIRMED ->
+              effects.isFunction("request_credit") && isByApplicant && wasUntracked;
+          case UNTRACKED -> false;
         };
     require(isAllowed, "the credit's terms must not go from " + before + " to " + after);
   }

@@ -44,7 +44,8 @@ final class GrainRecords {
     WITHDRAWN,
     REQUESTED,
     OPEN,
-    PAID
+    PAID,
+    CONFIRMED
   }
 
   enum ConsentStatus {

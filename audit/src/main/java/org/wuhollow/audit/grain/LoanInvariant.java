@@ -66,8 +66,8 @@ final class LoanInvariant {
         "it changes the wrong number of loans");
     if (change.isPresent()) {
       require(
-          (terms.isPresent() && terms.get().before() == null) == effects.isFunction("request_loan"),
-          "exactly request_loan creates terms");
+          terms.isEmpty() || terms.get().before() != null || effects.isFunction("request_loan"),
+          "only request_loan creates terms");
       new LoanInvariant(effects, change.get()).checkFunction();
     }
   }
@@ -105,16 +105,25 @@ final class LoanInvariant {
 
   private void checkRequest() {
     require(effects.findChange("loan").isEmpty(), "a request changes the loan's status");
-    boolean marksOldLoan =
-        before.status() == TermsStatus.UNTRACKED && after.status() == TermsStatus.PAID;
-    if (!marksOldLoan) {
-      requireTermsTransition(
-          TermsStatus.REQUESTED,
-          effects.isFunction("request_loan") ? TermsStatus.REQUESTED : TermsStatus.WITHDRAWN);
-    }
+    require(
+        !effects.isFunction("request_loan")
+            || effects
+                .findChange("loan-terms")
+                .filter(
+                    terms ->
+                        terms.before() == null
+                            || (before.status() == TermsStatus.UNTRACKED && !effects.isVersionOne()))
+                .isPresent(),
+        "request_loan neither creates terms nor confirms those of version 1");
+    requireTermsTransition(
+        TermsStatus.REQUESTED,
+        effects.isFunction("request_loan") ? TermsStatus.REQUESTED : TermsStatus.WITHDRAWN);
   }
 
   private void checkOpening() {
+    require(
+        effects.isVersionOne() || before.status() != TermsStatus.UNTRACKED,
+        "the borrower has not confirmed the terms of version 1");
     requireTermsTransition(TermsStatus.REQUESTED, TermsStatus.OPEN);
     requireStatusTransition(LoanStatus.OPEN);
     effects.requirePayment(

@@ -7,7 +7,11 @@ import java.util.List;
  * the bank's status record, this can be trusted to move their assets.
  */
 public enum TermsStatus {
-  /** Written by version 1 of the contract, which kept the progress in the bank's record only. */
+  /**
+   * Written by version 1 of the contract, which kept the progress in the bank's record only. Such
+   * terms may be used up, so they authorize no pledge or debit until their owner repeats the
+   * request. To WITHDRAWN, REQUESTED or CONFIRMED; an open loan also to OPEN or PAID.
+   */
   UNTRACKED,
   WITHDRAWN,
   /** To WITHDRAWN or OPEN. */
@@ -15,7 +19,9 @@ public enum TermsStatus {
   /** To PAID. */
   OPEN,
   /** The borrower has repaid, or the applicant has paid. */
-  PAID;
+  PAID,
+  /** An open credit of version 1 that its applicant has confirmed as unpaid. To PAID. */
+  CONFIRMED;
 
   static final List<TermsStatus> VALUES = List.of(values());
 }
