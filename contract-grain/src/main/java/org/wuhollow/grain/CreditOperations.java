@@ -1,7 +1,7 @@
 package org.wuhollow.grain;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Credit;

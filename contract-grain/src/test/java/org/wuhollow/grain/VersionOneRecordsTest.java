@@ -21,7 +21,8 @@ class VersionOneRecordsTest extends GrainTestBase {
   private static final String CREDIT_REQUEST =
       "request_credit bank=bank beneficiary=seller amount=200 commodity=corn quantity=1000"
           + " account=main expires=2030-06-01T00:00:00Z credit=";
-  private static final String CREDIT_OPENING = "open_credit applicant=buyer beneficiary=seller credit=";
+  private static final String CREDIT_OPENING =
+      "open_credit applicant=buyer beneficiary=seller credit=";
 
   @BeforeEach
   void replaceState() throws IOException {
@@ -88,7 +89,8 @@ class VersionOneRecordsTest extends GrainTestBase {
     harness.deleteEntry("credit/4/C6");
     assertRejected(bank, CREDIT_OPENING + "C6", "buyer must confirm");
     forgeRecord("credit/4/C6", new Credit(Credit.Status.OPEN, 3, 2, null, List.of()).encode());
-    invoke(seller, "present_documents bank=bank account=main warehouse=elevator credit=C6 serial=4");
+    invoke(
+        seller, "present_documents bank=bank account=main warehouse=elevator credit=C6 serial=4");
     assertRejected(bank, "decide_credit credit=C6 decision=honor", "buyer must confirm");
     assertCash("buyer", "800.00");
   }
@@ -119,7 +121,8 @@ class VersionOneRecordsTest extends GrainTestBase {
     assertRejected(buyer, CREDIT_REQUEST + "C5 amount=199", "already exists");
     invoke(buyer, CREDIT_REQUEST + "C5");
     assertFields("get_credit bank=bank credit=C5", "status=presented");
-    assertRejected(buyer, "withdraw_credit_request bank=bank credit=C5 beneficiary=seller", "irrevocable");
+    assertRejected(
+        buyer, "withdraw_credit_request bank=bank credit=C5 beneficiary=seller", "irrevocable");
     invoke(bank, "decide_credit credit=C5 decision=honor");
     assertCash("buyer", "600.00");
     harness.deleteEntry("credit/4/C5");

@@ -112,7 +112,8 @@ final class LoanInvariant {
                 .filter(
                     terms ->
                         terms.before() == null
-                            || (before.status() == TermsStatus.UNTRACKED && !effects.isVersionOne()))
+                            || (before.status() == TermsStatus.UNTRACKED
+                                && !effects.isVersionOne()))
                 .isPresent(),
         "request_loan neither creates terms nor confirms those of version 1");
     requireTermsTransition(

@@ -112,7 +112,9 @@ final class HistoricalState implements StateReader {
   void requireCurrentHeight() {
     if (!isCurrent()) {
       throw new ContractRejection(
-          "the report is available at the current height only, not at height " + height);
+          "the report is available at the current height only, not at height "
+              + height
+              + ", because it reads key ranges or balances, whose earlier contents a peer does not index; omit the height");
     }
   }
 

@@ -62,6 +62,8 @@ class HistoricalStateTest {
         StateReader.Row row = states.apply(height).get(KEY.getBytes(UTF_8));
         assertThat(ByteBuffer.wrap(row.value()).getLong()).isEqualTo(20);
         assertThat(row.guards()).containsExactly(1);
+        assertThatThrownBy(() -> states.apply(height).scan(new byte[] {0}, new byte[] {1}, 1))
+            .hasMessageContaining("not at height " + height + ", because it reads key ranges");
       }
     }
   }
