@@ -2,7 +2,7 @@
 
 ## Sessions
 
-`bench/scripts/profile-peers --rate 24000 --keys 1000000 --ramp-s 15 --warmup-s 15 --duration-s 8 peer=`,
+`tools/bench/scripts/profile-peers --rate 24000 --keys 1000000 --ramp-s 15 --warmup-s 15 --duration-s 8 peer=`,
 without its audit: 14 peers on an otherwise idle 32-core AMD EPYC VM, alternating. The host was
 overloaded during the first pair. The commits differ by all of rules version 2, and only the newer sends references.
 

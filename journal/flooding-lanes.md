@@ -19,7 +19,7 @@ Only the last was built.
 
 ## Measurement
 
-`bench/scripts/run-faulty` on an otherwise idle 32-core machine, on loopback: 7 orderers on 7 cores,
+`tools/bench/scripts/run-faulty` on an otherwise idle 32-core machine, on loopback: 7 orderers on 7 cores,
 7 peers on 18, and 12,000 tx/s. The leader and its successor were faulty for 21 s. One run for each cell,
 before and after in turn, without an audit. "After" also has [fewer envelopes](orderer-envelopes.md).
 

@@ -19,7 +19,7 @@ connection and a virtual thread for every open transaction.
 
 ## Measurements
 
-`gateway/benchmark/run 30-31 0-29 batch:18 batch:8 http2:8 http2:8` runs one gateway on 2 cores with TLS,
+`clients/gateway/benchmark/run 30-31 0-29 batch:18 batch:8 http2:8 http2:8` runs one gateway on 2 cores with TLS,
 and keeps 16,000 transactions open. This is one audited run on 32 virtual AMD EPYC cores, which unrelated
 work shared at a load average above 45.
 

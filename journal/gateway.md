@@ -17,7 +17,7 @@ Members need an HTTP API that is as safe to repeat as the SDK, and one gateway o
 
 ## Measurements
 
-`gateway/benchmark/run 30-31 0-27`: 4 peers and 4 `bft` orderers, and `wrk` with 2,048 connections in
+`clients/gateway/benchmark/run 30-31 0-27`: 4 peers and 4 `bft` orderers, and `wrk` with 2,048 connections in
 a closed loop, over plain HTTP. Every request is an `issue_receipt` with an `Idempotency-Key`, all on
 one balance. The machine has 32 virtual AMD EPYC cores. The gateway had two to itself; the nodes
 shared the others with unrelated builds and tests. Each row is one process: 40 s of warm-up, then

@@ -25,7 +25,7 @@ A key without deltas has no queue: it would idle until the head's next retry, ab
 
 ## What deltas, early abort and retry each gain
 
-`bench/scripts/compare-hot-keys 4000 8`, on 16 cores per cut: 4,000 tx/s, 3% of them on 300 Zipf keys,
+`tools/bench/scripts/compare-hot-keys 4000 8`, on 16 cores per cut: 4,000 tx/s, 3% of them on 300 Zipf keys,
 about 950 hot operations per row, with a timeout of 5 s. The script checks the balances against the commits.
 The audit passed at the default cut, and was stopped by the run's time limit at the other.
 

@@ -33,7 +33,7 @@ cannot be taken back, so it is a token bucket that is charged after the work.
 
 ## Under a faulty member
 
-`PIN=1 bench/scripts/run-faulty-member 5000` at commit d809a8f5, on an otherwise idle 32-core AMD EPYC VM.
+`PIN=1 tools/bench/scripts/run-faulty-member 5000` at commit d809a8f5, on an otherwise idle 32-core AMD EPYC VM.
 All behaviors hit three peers and three orderers of two cores each. No unaffected operation was refused,
 but their p99 rose from 79, 71 and 71 ms to 379, 245 and 237 ms. The aim was at most 50% more.
 

@@ -75,7 +75,7 @@ its link, and was still draining the backlog of the start, while the busiest of 
 
 ## Orderers alone at 100,000 tx/s
 
-`consensus-tests/run-benchmark bft 100000 14 6 6 -Dbenchmark.pinCores=true`, three alternating runs on a 32-core
+`ordering/consensus-tests/run-benchmark bft 100000 14 6 6 -Dbenchmark.pinCores=true`, three alternating runs on a 32-core
 AMD EPYC virtual machine whose host was contended. The JIT compilers were probably still busy, so these are not
 steady-state costs. The second column has all changes together: the allocator, blocks of 8,000, markers and
 [early batches](batch-availability.md). They were not measured one by one.

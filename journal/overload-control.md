@@ -8,7 +8,7 @@ endorsers had worked, and also on a cold JVM below capacity.
 
 ## Measurements
 
-`bench/scripts/run-pinned` on a 32-core AMD EPYC VM: 6 organizations with one peer each on 6 shared cores,
+`tools/bench/scripts/run-pinned` on a 32-core AMD EPYC VM: 6 organizations with one peer each on 6 shared cores,
 orderers on 2, generator on 8. 35 s of ramp to 6,000 tx/s, 20 s at 30,000, 7 s at 5,000;
 `organization_zipf` 1.8, so the largest organization offers about ten times an equal share. Endorsement is the
 bottleneck. Each row is one run. Rows 1 and 2 ran side by side, as did rows 3 and 4, on a busier host

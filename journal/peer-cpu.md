@@ -21,7 +21,7 @@ are not, so the contract is unchanged. In a running peer that was still compilin
 
 ## Each change by itself
 
-`bench/scripts/profile-peers --warmup-s 20 --duration-s 20`: 14 peers and one orderer on a dedicated
+`tools/bench/scripts/profile-peers --warmup-s 20 --duration-s 20`: 14 peers and one orderer on a dedicated
 virtual machine with 32 AMD EPYC cores, 5 million keys, 20,000 tx/s, measured from about 40 s to 60 s after
 a cold start. Each JVM is sized for 2 cores and 8 GiB, but not pinned. The variants ran side by side, on two
 or three peers each, in rotation. Figures are means of 8 runs, one for each row of

@@ -50,7 +50,7 @@ sequence number again. No local file tells such a backup from a disk that has no
 
 ## Planted bugs
 
-Each ran on seeds 0 to 299, with `consensus-tests/planted-bugs/check`.
+Each ran on seeds 0 to 299, with `ordering/consensus-tests/planted-bugs/check`.
 
 | Patch | Violations |
 |---|---|

@@ -14,7 +14,7 @@ Endorsing with only the first compiler took 75 µs against 33 (one run each, on 
 | Drivers for each stage | Not built. They would miss TLS, gRPC and consensus, and drift from the real paths. |
 | A scratch network under `bench`, in the node's process (chosen) | Below. Compiler directives keep the SDK and the other role's code from the optimizing compiler. |
 
-`PIN=1 bench/scripts/run-step 12000 --warm-up-s=S` at commit 207a5743: 4 peers and 4 orderers on two
+`PIN=1 tools/bench/scripts/run-step 12000 --warm-up-s=S` at commit 207a5743: 4 peers and 4 orderers on two
 cores each of an otherwise idle 32-core AMD EPYC VM, alternating, for the first 10 s of load:
 
 | S | Refused of 120,000 | p99 of the admitted, ms | Ready after, s |

@@ -60,7 +60,7 @@ make their victims refuse bundles once.
 
 ## Separate processes
 
-`bench/scripts/run-faulty`, 7 orderers and 4 peers on one machine with no link delay, 1,000 tx/s, data in memory, C1 compiler only.
+`tools/bench/scripts/run-faulty`, 7 orderers and 4 peers on one machine with no link delay, 1,000 tx/s, data in memory, C1 compiler only.
 Other work kept the load average near 50 on 32 cores. Each pair ran for 14 s; the cells are the median and worst second's p99
 in ms. All audits passed.
 

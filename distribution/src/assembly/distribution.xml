@@ -20,7 +20,7 @@
       <outputDirectory>licenses</outputDirectory>
     </fileSet>
     <fileSet>
-      <directory>${project.basedir}/../chaos/target/lib</directory>
+      <directory>${project.basedir}/../tools/chaos/target/lib</directory>
       <outputDirectory>lib/chaos</outputDirectory>
     </fileSet>
     <fileSet>

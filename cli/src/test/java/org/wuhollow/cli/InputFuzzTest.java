@@ -40,7 +40,7 @@ final class InputFuzzTest {
     var options = new ReadOptions(ImportKind.TICKETS, UTF_8, null, Map.of(), List.of(), Map.of());
 
     fuzzText(
-        Files.readString(Path.of("../csv/src/test/resources/csv/tickets.csv")),
+        Files.readString(Path.of("../clients/csv/src/test/resources/csv/tickets.csv")),
         file -> CsvTable.read(file, options));
   }
 

@@ -1,2 +1,0 @@
-/** Compares ways to update hot balances. Run it with {@code bench/scripts/compare-hot-keys}. */
-package org.wuhollow.system.hotkeys;

@@ -1,0 +1,136 @@
+package org.wuhollow.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the exit codes and the output of commands tell a script. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class CommandOutcomeTest {
+  private TestCluster cluster;
+  private Path launcher;
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory.resolve("cluster"));
+    cluster.startCluster("--orgs", "3").assertSuccess();
+    launcher = installLauncher(directory.resolve("distribution"));
+  }
+
+  @AfterAll
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void keepsNonAsciiArgumentsInThePosixLocale() throws Exception {
+    runShell("LC_ALL=C invoke register_site site=south license=L location=$'S\\xc3\\xa3o Borja'")
+        .assertSuccess();
+    assertThat(cluster.queryGrain("bank1", "get_site warehouse=bank1 site=south").output())
+        .contains("São Borja");
+    runShell("LC_ALL=C invoke register_site site=west license=L location=$'S\\xe3o Borja'")
+        .assertInvalidRequest("is not valid");
+  }
+
+  @Test
+  void failsIfTheResultCannotBeWrittenWithoutDenyingACommit() throws Exception {
+    runShell("wuhollow token create admin >/dev/full").assertFailure("standard output");
+    runShell("wuhollow query grain list_sites warehouse=bank1 >/dev/full")
+        .assertFailure("standard output");
+    runShell("invoke open_account owner=trader1 account=full >/dev/full")
+        .assertUnsettled("standard output", "Reference: ");
+  }
+
+  @Test
+  void exitsWithOneForARejectionButNotForAFailedJvm() throws Exception {
+    String deposit = "invoke deposit_cash owner=trader1 account=absent amount=1";
+    runShell(deposit).assertFailure("rejected");
+    for (String command : List.of(deposit, "wuhollow cancel --reference unused")) {
+      runShell("WUHOLLOW_JAVA_OPTIONS=-XX:+NoSuchOption " + command)
+          .assertUnsettled("NoSuchOption");
+    }
+  }
+
+  @Test
+  void reportsAGeneratedReferenceUnderWhichARepeatAppliesNothing() throws IOException {
+    String call = "open_account owner=trader1 account=generated";
+    CommandResult first = cluster.invokeGrain("bank1", call).assertSuccess();
+    String reference = first.parseJson().path("reference").asText();
+    assertThat(first.error()).contains(reference);
+    assertThat(invokeGrain(call, reference).assertSuccess().output()).contains("already_committed");
+    invokeGrain(call, "").assertInvalidRequest("empty");
+  }
+
+  @Test
+  void cancelsOnlyAReferenceThatHasNotCommitted() {
+    String call = "open_account owner=trader1 account=cancelled";
+    String cancel = "cancel --as bank1 --timeout-s 120 --reference";
+    cluster.runCommand(cancel, "first").assertSuccess();
+    invokeGrain(call, "first").assertFailure("cancelled");
+    invokeGrain(call, "second").assertSuccess();
+    cluster.runCommand(cancel, "second").assertFailure("has committed");
+    invokeGrain(call + "2", "second").assertInvalidRequest("reference");
+  }
+
+  @Test
+  void repeatsARejectionAfterItsCauseHasEnded() {
+    String deposit = "deposit_cash owner=trader1 account=late amount=1";
+    invokeGrain(deposit, "early").assertFailure("rejected");
+    invokeGrain("open_account owner=trader1 account=late", "opening").assertSuccess();
+    invokeGrain(deposit, "early").assertFailure("rejected");
+    assertThat(cluster.runCommand("status --as bank1 --reference early").assertSuccess().output())
+        .startsWith("REJECTED");
+  }
+
+  private CommandResult invokeGrain(String call, String reference) {
+    return cluster.invokeGrain("bank1", call, "--reference", reference);
+  }
+
+  /** Lays out a distribution whose one JAR refers to the class path of the tests. */
+  private static Path installLauncher(Path root) throws IOException {
+    Files.createDirectories(root.resolve("lib"));
+    try (Stream<Path> paths = Files.walk(Path.of("../../bin"))) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, root.resolve(Path.of("../..").relativize(path)));
+      }
+    }
+    var manifest = new Manifest();
+    manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
+    manifest
+        .getMainAttributes()
+        .putValue(
+            "Class-Path",
+            Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+                .map(entry -> Path.of(entry).toUri().toString())
+                .collect(Collectors.joining(" ")));
+    new JarOutputStream(Files.newOutputStream(root.resolve("lib/tests.jar")), manifest).close();
+    // Keeps the launcher from writing a class archive in the background.
+    Files.createDirectory(root.resolve("lib/classes.lock"));
+    return root.resolve("bin/wuhollow");
+  }
+
+  private CommandResult runShell(String command) throws IOException, InterruptedException {
+    String functions =
+        "wuhollow() { '%s' \"$@\" --dir '%s' --as bank1; }; invoke() { wuhollow invoke --timeout-s 120 grain \"$@\"; }; "
+            .formatted(launcher, cluster.getDirectory().path());
+    var builder = new ProcessBuilder("bash", "-c", functions + command);
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    Process process = builder.redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
+    String error = new String(process.getErrorStream().readAllBytes(), UTF_8);
+    return new CommandResult(process.waitFor(), "", error);
+  }
+}

@@ -1,0 +1,82 @@
+package org.wuhollow.system.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.wuhollow.gateway.http.Json;
+import org.wuhollow.system.TestCluster;
+
+/** Runs the TypeScript tests of the gateway module against running gateways. */
+final class NodeTests {
+  private static final Path PACKAGE_DIRECTORY = Path.of("../../clients/gateway").toAbsolutePath();
+
+  private NodeTests() {}
+
+  static void assumeInstalled() {
+    assumeTrue(
+        Files.isDirectory(PACKAGE_DIRECTORY.resolve("node_modules")),
+        "run clients/gateway/check-web first");
+  }
+
+  /**
+   * Checks the types of the console and the tests against the OpenAPI document, then runs {@code
+   * script}.
+   */
+  static void runScript(
+      String script,
+      TestCluster cluster,
+      Map<String, TestGateway> gateways,
+      Map<String, String> environment)
+      throws IOException, InterruptedException {
+    assumeInstalled();
+    String bankUrl = gateways.get("bank1").getUrl();
+    ObjectNode settings = Json.createObject();
+    gateways.forEach(
+        (name, gateway) ->
+            settings.putObject(name).put("url", gateway.getUrl()).put("token", gateway.getToken()));
+    String readOnlyToken =
+        cluster
+            .runCommand("token create admin --read-only --as bank1")
+            .assertSuccess()
+            .output()
+            .strip();
+    settings.putObject("auditor").put("url", bankUrl).put("token", readOnlyToken);
+    Files.writeString(
+        PACKAGE_DIRECTORY.resolve("target/openapi.json"),
+        Curl.sendRequest(bankUrl + "/openapi.json").assertSuccess().toString());
+    runProgram(PACKAGE_DIRECTORY, Map.of(), "npm", "run", "compile");
+    Map<String, String> variables = new HashMap<>(environment);
+    variables.put("WUHOLLOW_GATEWAYS", settings.toString());
+    runProgram(PACKAGE_DIRECTORY, variables, "npm", "run", script);
+  }
+
+  static void runProgram(Path workingDirectory, Map<String, String> environment, String... command)
+      throws IOException, InterruptedException {
+    Path log = Files.createTempFile("wuhollow-program", ".log");
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(workingDirectory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile());
+    builder.environment().putAll(environment);
+    Process process = builder.start();
+    try {
+      boolean hasSucceeded =
+          process.waitFor(TestCluster.TIMEOUT.multipliedBy(2)) && process.exitValue() == 0;
+      assertThat(hasSucceeded)
+          .as("%s printed:%n%s", List.of(command), Files.readString(log))
+          .isTrue();
+    } finally {
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+      process.destroyForcibly();
+      Files.delete(log);
+    }
+  }
+}
