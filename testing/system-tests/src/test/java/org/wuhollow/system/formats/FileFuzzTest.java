@@ -15,6 +15,8 @@ import java.util.concurrent.Callable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.audit.AuditOptions;
@@ -36,15 +38,18 @@ import org.wuhollow.transport.TlsCredential;
 import org.wuhollow.transport.UpdatesFile;
 
 /** Mutates the files of a fixture. Each reader gives the stored content or its documented error. */
+@ParameterizedClass
+@ValueSource(strings = {"0.1.0-raft.zip.xz", "0.2.0-raft.zip.xz"})
 final class FileFuzzTest {
   private final ByteMutator mutator = new ByteMutator(new Random(1));
 
+  @Parameter private String archiveName;
   @TempDir private Path directory;
   private Fixture fixture;
 
   @BeforeEach
   void unpackFixture() throws IOException {
-    fixture = Fixture.unpackArchive(Fixture.listArchives().getLast(), directory);
+    fixture = Fixture.unpackArchive(Fixture.ARCHIVE_DIRECTORY.resolve(archiveName), directory);
   }
 
   @Test
@@ -128,7 +133,7 @@ final class FileFuzzTest {
   }
 
   @Test
-  void mutatedRocksDbGivesTheStoredRowsOrIsDamaged() throws IOException {
+  void mutatedStateStoreGivesTheStoredRowsOrIsDamaged() throws IOException {
     Path state =
         fixture.getCluster().getNode(Fixture.ROCKSDB_PEER).getDataDirectory().resolve("state");
     Path original = directory.resolve("original-state");

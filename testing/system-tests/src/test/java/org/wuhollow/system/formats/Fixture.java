@@ -27,9 +27,14 @@ record Fixture(Path path) {
   /** Relative to the module, which is the working directory of its tests. */
   static final Path ARCHIVE_DIRECTORY = Path.of("src/test/fixtures");
 
+  static final String REJECTED_REFERENCE = "rejected";
+  static final String CANCELLED_REFERENCE = "cancelled";
   static final String BANK = "bank1";
   static final String SORTED_RUNS_PEER = "bank1-peer1";
+
+  /** Used RocksDB in release 0.1.0. */
   static final String ROCKSDB_PEER = "trader1-peer1";
+
   static final String ARCHIVING_PEER = "warehouse1-peer1";
 
   /** What the release that wrote the fixture reported. */

@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +24,9 @@ import org.wuhollow.audit.AuditReport;
 import org.wuhollow.audit.Auditor;
 import org.wuhollow.bench.preload.Preloader;
 import org.wuhollow.cli.command.BundledDefinitions;
+import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.IdentityAdministration;
+import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.internal.DuplicatingListener;
@@ -52,6 +56,11 @@ final class FixtureGenerator {
   private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(365_000);
   private static final int DEPOSIT_COUNT = 70;
   private static final int DEPOSITS_PER_STEP = 2;
+
+  /** Enough blocks that the first deposit leaves the duplicate index. */
+  private static final int DELEGATED_ROUND_COUNT = 40;
+
+  private static final int OPERATIONS_PER_ROUND = 10;
   private static final int INITIAL_KEY_COUNT = 1000;
 
   @TempDir private Path directory;
@@ -69,6 +78,7 @@ final class FixtureGenerator {
     try (var network = new FixtureNetwork(fixture, clock)) {
       network.startNodes();
       firstDepositId = commitTransactions(network, fixture.getCluster());
+      commitDelegatedTransactions(network, fixture.getCluster());
       holdings = network.fetchHoldings();
       try (LedgerReader reader = network.openReader()) {
         Files.write(
@@ -83,7 +93,8 @@ final class FixtureGenerator {
 
     AuditReport audit = Auditor.audit(AuditOptions.of(fixture.getCluster().path()));
     assertThat(audit.failures()).isEmpty();
-    assertThat(audit.flagCounts()).containsKeys("VALID", "DUPLICATE");
+    assertThat(audit.flagCounts())
+        .containsKeys("VALID", "DUPLICATE", "REJECTED", "REFERENCE_CANCELLED");
     fixture.writeExpectation(
         new Fixture.Expectation(
             audit.height(),
@@ -160,6 +171,36 @@ final class FixtureGenerator {
     }
     assertThat(outcomes).allMatch(outcome -> outcome.join() instanceof Outcome.Committed);
     return firstDepositId;
+  }
+
+  /** Records each form of authorization, packed references, a rejection and a cancellation. */
+  private static void commitDelegatedTransactions(FixtureNetwork network, ClusterDirectory cluster)
+      throws IOException {
+    LedgerClient client = network.getClient();
+    var admin = new ClientIdentity("admin", cluster.loadOrganization(Fixture.BANK).loadAdminKey());
+    var clerk = new ClientIdentity("clerk", SigningKey.generate());
+    assertThat(
+            new IdentityAdministration(client, admin)
+                .enrollIdentity("clerk", clerk.signingKey().getVerifyingKey(), List.of("bank"))
+                .join())
+        .isInstanceOf(Outcome.Committed.class);
+    Function<String, Operation> openings =
+        account ->
+            Operation.of(
+                clerk, "grain", "open_account", Map.of("owner", "trader1", "account", account));
+    for (int round = 0; round < DELEGATED_ROUND_COUNT; round++) {
+      List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+      for (int index = 0; index < OPERATIONS_PER_ROUND; index++) {
+        outcomes.add(
+            client.submit(openings.apply("a" + round + "-" + index).withGeneratedReference()));
+      }
+      assertThat(outcomes).allMatch(outcome -> outcome.join() instanceof Outcome.Committed);
+    }
+    assertThat(
+            client.submit(openings.apply("a0-0").withReference(Fixture.REJECTED_REFERENCE)).join())
+        .isInstanceOf(Outcome.Rejected.class);
+    assertThat(client.cancel(clerk, Fixture.CANCELLED_REFERENCE).join())
+        .isInstanceOf(Outcome.Rejected.class);
   }
 
   private static Hash commitOperation(FixtureNetwork network, Operation operation) {

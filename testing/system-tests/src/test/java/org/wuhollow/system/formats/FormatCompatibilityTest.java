@@ -22,6 +22,7 @@ import org.wuhollow.audit.AuditOptions;
 import org.wuhollow.audit.AuditReport;
 import org.wuhollow.audit.Auditor;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ProofVerifier;
@@ -105,7 +106,13 @@ final class FormatCompatibilityTest {
     for (NodeDefinition definition : cluster.loadGenesisConfiguration().getPeers()) {
       NodeDirectory peer = cluster.getNode(definition.getName());
       LocalFileSystem.INSTANCE.deleteRecursively(peer.getDataDirectory());
-      if (definition.getName().equals(Fixture.SORTED_RUNS_PEER)) {
+      // From rules version 2, a peer with only a snapshot rebuilds its reference index from blocks,
+      // which more than a third of the organizations must hold.
+      boolean usesBackup =
+          cluster.loadGenesisConfiguration().getRulesVersion() == 1
+              ? definition.getName().equals(Fixture.SORTED_RUNS_PEER)
+              : !definition.getName().equals(Fixture.ROCKSDB_PEER);
+      if (usesBackup) {
         PeerBackup.restoreBackup(fixture.getBackupDirectory(), peer);
       } else {
         Fixture.copyFiles(
@@ -119,9 +126,10 @@ final class FormatCompatibilityTest {
     assertNetworkContinues(fixture, /* hasAllBlocks= */ false);
   }
 
-  @Test
-  void reportsAndProofsSurviveAnUpgradeOfTheContractByAJar() throws Exception {
-    Fixture fixture = Fixture.unpackArchive(Fixture.listArchives().getLast(), directory);
+  @ParameterizedTest
+  @MethodSource(ARCHIVES)
+  void reportsAndProofsSurviveAnUpgradeOfTheContractByAJar(Path archive) throws Exception {
+    Fixture fixture = Fixture.unpackArchive(archive, directory);
     try (var network = new FixtureNetwork(fixture, Clock.systemUTC())) {
       network.startNodes();
       NetworkConfiguration current = network.getClient().refreshConfiguration().join();
@@ -215,8 +223,10 @@ final class FormatCompatibilityTest {
 
       assertThat(network.fetchBalance()).isEqualTo(expected.depositCount() + ".00");
 
+      boolean needsUpgrade = fixture.getCluster().loadGenesisConfiguration().getRulesVersion() == 1;
+      long upgradedHeight = expected.height() + (needsUpgrade ? 1 : 0);
       ReleaseUpgrade.upgradeCluster(fixture.getCluster(), _ -> {});
-      network.waitUntilAll(status -> status.height() > expected.height());
+      network.waitUntilAll(status -> status.height() >= upgradedHeight);
       assertThat(network.fetchHoldings()).isEqualTo(expected.holdings());
       LedgerClient client = network.getClient();
       NetworkConfiguration upgraded = client.refreshConfiguration().join();
@@ -225,7 +235,14 @@ final class FormatCompatibilityTest {
       assertThat(client.submit(network.createDeposit(expected.depositCount())).join())
           .isInstanceOf(Outcome.Committed.class);
       assertThat(network.fetchBalance()).isEqualTo((expected.depositCount() + 1) + ".00");
-      network.waitUntilAll(status -> status.height() > expected.height() + 1);
+      network.waitUntilAll(status -> status.height() > upgradedHeight);
+      if (!needsUpgrade) {
+        Operation deposit = network.createDeposit(0);
+        assertThat(client.submit(deposit.withReference(Fixture.CANCELLED_REFERENCE)).join())
+            .isInstanceOf(Outcome.Rejected.class);
+        assertThat(client.findOutcome(deposit.identity(), Fixture.REJECTED_REFERENCE).join())
+            .containsInstanceOf(Outcome.Rejected.class);
+      }
       assertThat(upgraded.getRulesVersion()).isEqualTo(NetworkConfiguration.RULES_VERSION);
       assertReportsAndReceiptProof(fixture, network);
       if (hasAllBlocks) {
