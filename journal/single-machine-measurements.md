@@ -120,10 +120,13 @@ the machine or the code caused that is not known.
 
 ## Release 0.2.0
 
-The manual has the runs. Two results were unexpected:
+The manual has the runs: the gateway at `a0a25169`, the idle network at `b7533998`, the other workloads at `ab3d1619`,
+and the ratio between the first two. Three results were unexpected:
 
 - With 500,000 signers, a peer needs 10% more CPU time than at 1733ee2. An identity rarely signs twice, so session
   keys cannot help, and every operation now has a reference. It was not profiled.
+- On starved, cold clusters, heavy reads cost 30% more CPU time and 200 clients 49% more. Neither was profiled, so
+  compilation and the steady cost are not separated. Queries got a connection of their own after those runs.
 - The median at 10 tx/s rose from 17 to 20 ms under `bft`, and from 14 to 22 ms under `raft`. These runs did not
   alternate with the earlier release. The suspect is the round trip and fsync of the vote markers.
 
