@@ -15,7 +15,7 @@ public final class RequestBodies {
   public static final int MAX_BODY_BYTES = 128 * 1024;
   private static final Pattern JSON_MEDIA_TYPE =
       Pattern.compile(
-          "(?i)application/json[ \t]*(;[ \t]*(charset=(\"?)(utf-?8|us-ascii)\\3[ \t;]*)?)?");
+          "(?i)application/json[ \t]*(;[ \t;]*(charset=(\"?)(utf-?8|us-ascii)\\3[ \t;]*)?)?");
 
   /** Reads the value at the parser's current token. */
   public interface ValueReader<T> {

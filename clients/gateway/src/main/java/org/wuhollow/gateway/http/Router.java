@@ -44,10 +44,23 @@ public final class Router implements Endpoint {
               request, route.method().equals("GET") ? "GET, HEAD, OPTIONS" : "POST, OPTIONS");
         }
         request.setPathParameters(extractParameters(route.segments(), segments));
-        return route.endpoint().admitRequest(request);
+        Admission admission = route.endpoint().admitRequest(request);
+        checkIfMatch(request, route);
+        return admission;
       }
     }
     throw createProblem(ProblemCode.NOT_FOUND, request);
+  }
+
+  /** No resource has an entity tag, and only that of a GET route has a representation. */
+  private static void checkIfMatch(Request request, Route route) {
+    String condition = request.findHeader("if-match");
+    if (condition != null && !(condition.equals("*") && route.method().equals("GET"))) {
+      throw new Problem(
+          412,
+          ProblemCode.INVALID_REQUEST,
+          "If-Match is '" + condition + "', but the resource has no entity tag");
+    }
   }
 
   private static Admission answerOtherMethod(Request request, String allowedMethods) {
@@ -82,12 +95,12 @@ public final class Router implements Endpoint {
     return parameters;
   }
 
+  /** Omits the method, because HEAD must get the Content-Length that GET would. */
   private static Problem createProblem(ProblemCode code, Request request) {
     return new Problem(
         code,
-        request.getMethod()
-            + " "
+        "no operation has this method and the path "
             + request.getPath()
-            + " is not an operation; /openapi.json lists them");
+            + "; /openapi.json lists them");
   }
 }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.ProblemCode;
@@ -32,6 +33,8 @@ import org.wuhollow.gateway.http.Request;
 
 /** Serves an HTTP/1.1 connection, one request at a time. */
 final class Http1Handler extends ChannelInboundHandlerAdapter {
+  private static final Pattern HOST_CHARACTERS = Pattern.compile("[-\\w.~%!$&'()*+,;=:\\[\\]]*");
+
   private final Connection connection;
 
   /** The messages of pipelined requests. Reading stops while there are any. */
@@ -195,6 +198,11 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
       if (head.protocolVersion().minorVersion() > 0
           && head.headers().getAll(HttpHeaderNames.HOST).size() != 1) {
         return Problem.ofInvalidRequest("an HTTP/1.1 request needs exactly one Host header");
+      }
+      String host = head.headers().get(HttpHeaderNames.HOST, "");
+      if (!HOST_CHARACTERS.matcher(host).matches()) {
+        return Problem.ofInvalidRequest(
+            "Host is '" + host + "', but must have the form HOST[:PORT]");
       }
       List<String> codings = head.headers().getAll(HttpHeaderNames.TRANSFER_ENCODING);
       if (!codings.isEmpty() && !String.join(",", codings).equalsIgnoreCase("chunked")) {

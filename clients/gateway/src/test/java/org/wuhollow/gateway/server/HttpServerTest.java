@@ -92,6 +92,10 @@ class HttpServerTest {
       OPTIONS * HTTP/1.1           |                                               | 200 | allow: GET, HEAD, POST
       BREW /echo HTTP/1.1          |                                               | 501 | not_implemented
       HEAD /missing HTTP/1.1       |                                               | 404 | problem+json
+      GET /text/a HTTP/1.1         | If-Match: *                                   | 200 | content-length: 1
+      GET /text/a HTTP/1.1         | If-Match: "x"                                 | 412 | no entity tag
+      POST /echo HTTP/1.1          | Content-Type: application/json,If-Match: *    | 412 | no entity tag
+      POST /echo HTTP/1.1          | Content-Type: application/json;;charset=utf-8 | 400 | JSON object
       GET /text/%ff HTTP/1.1       |                                               | 400 | UTF-8
       GET /text/a HTTP/3.0         |                                               | 505 | HTTP/3.0
       POST /echo HTTP/1.1          | Content-Type: application/json; charset=bogus | 415 | accept: application/json
@@ -116,6 +120,21 @@ class HttpServerTest {
         .startsWith("HTTP/1.1 414");
     assertThat(sendRaw("GET /text/a HTTP/1.1\r\nA: " + "a".repeat(9_000) + "\r\n" + CLOSE))
         .startsWith("HTTP/1.1 431");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a b, 400", "user@h, 400", "h/path, 400", "[::1]:80, 200", "a-b.example:80, 200"})
+  void hostMustHaveOnlyUriCharacters(String host, int expectedStatus) throws IOException {
+    assertThat(sendRaw("GET /text/a HTTP/1.1\r\n" + CLOSE.replace("Host: h", "Host: " + host)))
+        .startsWith("HTTP/1.1 " + expectedStatus);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/missing", "/echo"})
+  void refusedHeadHasTheContentLengthOfGet(String path) throws IOException {
+    String request = " " + path + " HTTP/1.1\r\n" + CLOSE;
+    String content = sendRaw("GET" + request).split("\r\n\r\n", 2)[1];
+    assertThat(sendRaw("HEAD" + request)).contains("content-length: " + content.length() + "\r\n");
   }
 
   @Test
