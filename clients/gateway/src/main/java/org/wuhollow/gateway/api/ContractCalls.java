@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Query;
+import org.wuhollow.client.QueryResult;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.http.Endpoint;
 import org.wuhollow.gateway.http.Json;
@@ -37,6 +38,7 @@ final class ContractCalls {
   }
 
   private final LedgerClient client;
+  private final ResultEncoder resultEncoder = new ResultEncoder();
   private final TransactionDocuments documents;
   private final GatewayMetrics metrics;
 
@@ -114,15 +116,23 @@ final class ContractCalls {
             .withTimeout(call.options().getTimeout(Query.DEFAULT_TIMEOUT))
             .withMinHeight(call.options().minHeight());
     respondWhenDone(
-        client.evaluate(query),
-        result -> {
+        client
+            .evaluate(query)
+            .thenCompose(
+                result ->
+                    resultEncoder.encodeResult(
+                        result.value().size(), () -> createQueryResponse(result))),
+        response -> {
           metrics.recordQuery(System.nanoTime() - startNanos);
-          return Response.ofJson(
-              Json.putResult(
-                  Json.createObject().put("height", Long.toString(result.height())),
-                  result.value()));
+          return response;
         },
         consumer);
+  }
+
+  private static Response createQueryResponse(QueryResult result) {
+    return Response.ofJson(
+        Json.putResult(
+            Json.createObject().put("height", Long.toString(result.height())), result.value()));
   }
 
   private void previewTransaction(Call call, Consumer<Response> consumer) {
