@@ -44,3 +44,19 @@ generator that was examined on that host saw seconds of 4 s and refusals.
 One read of 256 KiB can hold 25,000 small requests, so a connection now yields the event loop after a
 millisecond. That was not timed by itself. On a busy machine, idle sockets and handshakes then had the
 largest effect. Accepting and closing a socket, writing responses and garbage collection are charged to nobody.
+
+## Large query results beside transactions
+
+One gateway served 20 deposits a second and three bursts of 32 queries with results of 16 MB. These are
+the worst p99 of deposits per 10 s, on a shared 32-core machine with a load average of 50 to 100.
+
+| Design | p99 in ms, per run |
+|---|---|
+| One session | 6,886 once, otherwise 1,555 to 2,496 |
+| Queries have their own connection, scores and breakers | 783, 4,151, 317 |
+| Also, the gateway encodes large results off the SDK's event loop | 539, 640, 2,035 |
+
+Head-of-line blocking was the guess. A trace showed more: the peer closed the shared session 19 times in
+30 s because 32 MiB of responses were queued, and each time up to 41 open requests failed. It still closes
+the query session that way, and 22 to 37 of the 96 queries get status 503, against 31 before. The cause of the
+2,035 ms is unknown; the heap and the transport's threads are still shared.
