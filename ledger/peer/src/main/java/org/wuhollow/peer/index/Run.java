@@ -3,8 +3,6 @@ package org.wuhollow.peer.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.AbstractIterator;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -27,14 +25,14 @@ import org.wuhollow.core.codec.MalformedDataException;
  * </pre>
  */
 final class Run implements PostingSource {
+  /** Not a ByteString, since wrapping a mapped buffer in one copies it to the heap. */
   private final ByteBuffer file;
-  private final ByteString bytes;
+
   private final int termCount;
   private final int tableOffset;
 
   private Run(ByteBuffer file) {
     this.file = file;
-    bytes = UnsafeByteOperations.unsafeWrap(file.duplicate().position(0));
     termCount = file.getInt(file.limit() - Integer.BYTES);
     tableOffset = file.limit() - Integer.BYTES * (termCount + 1);
   }
@@ -94,23 +92,42 @@ final class Run implements PostingSource {
       throw new MalformedRunException(
           "term " + index + " has the offsets " + startOffset + " to " + endOffset);
     }
-    ByteReader reader = new ByteReader(bytes.substring(startOffset, endOffset));
+    ByteBuffer record = file.slice(startOffset, endOffset - startOffset);
     try {
       return new PostingSource.Term(
-          new String(reader.readBytes().toByteArray(), UTF_8), new Postings(reader.readBytes()));
+          new String(copyBytes(readField(record)), UTF_8), new Postings(readField(record)));
     } catch (MalformedDataException e) {
       throw new MalformedRunException("term " + index + " is malformed: " + e.getMessage());
     }
+  }
+
+  /** Returns a view of the length-prefixed field at the position, and advances past it. */
+  private static ByteBuffer readField(ByteBuffer record) {
+    var prefix =
+        new ByteReader(copyBytes(record.slice().limit(Math.min(Long.BYTES, record.remaining()))));
+    int length = prefix.readInt("field length", 0, Integer.MAX_VALUE);
+    int startOffset = record.position() + prefix.getPosition();
+    if (length > record.limit() - startOffset) {
+      throw new MalformedDataException("a field of " + length + " bytes exceeds the record");
+    }
+    record.position(startOffset + length);
+    return record.slice(startOffset, length);
+  }
+
+  private static byte[] copyBytes(ByteBuffer view) {
+    byte[] bytes = new byte[view.limit()];
+    view.get(0, bytes);
+    return bytes;
   }
 
   private int getTermOffset(int index) {
     return index == termCount ? tableOffset : file.getInt(tableOffset + Integer.BYTES * index);
   }
 
-  private record Postings(ByteString encoded) implements Iterable<byte[]> {
+  private record Postings(ByteBuffer encoded) implements Iterable<byte[]> {
     @Override
     public Iterator<byte[]> iterator() {
-      ByteReader reader = new ByteReader(encoded);
+      ByteReader reader = new ByteReader(copyBytes(encoded));
       return new AbstractIterator<>() {
         private byte[] previous = new byte[0];
 
