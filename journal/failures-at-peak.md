@@ -18,10 +18,10 @@ peer's blocks and the summaries of all 56. No audit found a violation.
 
 | Run | Plugin | Build | Length | Ordered transactions | Audit | Plots |
 |---|---|---|---|---|---|---|
-| 1 | `bft` | 9b6790b (G1) | 460 s | 4,044,344 | passed, 216 s | [goodput](../docs/plots/failures-bft-goodput.svg), [p99](../docs/plots/failures-bft-p99.svg) |
-| 2 | `raft` | 6bbe150 (ZGC) with fixes 1 and 2 | 440 s | 3,531,745 | passed, 195 s | [goodput](../docs/plots/failures-raft-goodput.svg), [p99](../docs/plots/failures-raft-p99.svg) |
-| 3 | `bft` | fixes 1 to 3 (ZGC) | 330 s | 4,279,148 | passed, 208 s | [goodput](../docs/plots/failures-lying-goodput.svg), [p99](../docs/plots/failures-lying-p99.svg) |
-| 4 | `raft` | the same | 90 s | 951,406 | passed, 64 s | [goodput](../docs/plots/failures-three-crashed-goodput.svg), [p99](../docs/plots/failures-three-crashed-p99.svg) |
+| 1 | `bft` | 9b6790b (G1) | 460 s | 4,044,344 | passed, 216 s | [goodput](plots/failures-bft-goodput.svg), [p99](plots/failures-bft-p99.svg) |
+| 2 | `raft` | 6bbe150 (ZGC) with fixes 1 and 2 | 440 s | 3,531,745 | passed, 195 s | [goodput](plots/failures-raft-goodput.svg), [p99](plots/failures-raft-p99.svg) |
+| 3 | `bft` | fixes 1 to 3 (ZGC) | 330 s | 4,279,148 | passed, 208 s | [goodput](plots/failures-lying-goodput.svg), [p99](plots/failures-lying-p99.svg) |
+| 4 | `raft` | the same | 90 s | 951,406 | passed, 64 s | [goodput](plots/failures-three-crashed-goodput.svg), [p99](plots/failures-three-crashed-p99.svg) |
 | 5 | `bft` | the same | 53 s | 498,117 | passed, 31 s | |
 
 A first attempt at run 2 was discarded without an audit: a generator under ZGC missed its start time.

@@ -68,7 +68,7 @@ unknown. The advised window of 276 ms leaves little room for one.
 | Network | Commit | Load | Audit with histories and 56 peers |
 |---|---|---|---|
 | `bft` | 80a96de | Step 1 | passed, 5,970,401 transactions |
-| `raft` | 0c7917b | Hot keys with two configuration changes; step 2; twenty minutes with a ramp of 25 s; rolling restart ([p99](../docs/plots/twenty-minutes-raft-p99.svg)) | passed, 24,444,221 |
+| `raft` | 0c7917b | Hot keys with two configuration changes; step 2; twenty minutes with a ramp of 25 s; rolling restart ([p99](plots/twenty-minutes-raft-p99.svg)) | passed, 24,444,221 |
 | `raft` | 0ffa516 | Step 3 | passed, 6,030,874 |
 | `bft` | 0ffa516; generators of step 4 at 73c9c7e | 1,008 instances; step 4; lying orderers; catch-up | passed, 12,672,286 |
 | `bft`, 4 cores | 73c9c7e | 60,000 tx/s | passed, 4,682,208 |

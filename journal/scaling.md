@@ -118,7 +118,7 @@ So the load hardly grows with the network, but one core has no margin for a slow
 
 ## 247 machines
 
-One run at `1832f38`, with a longer ramp; [the manual](../docs/performance.md#larger-networks) has the
+One run at `1832f38`, with a longer ramp; [the manual](performance-0.1.md#larger-networks) has the
 setup. `audit --history` passed on 1,757,816 transactions and all 240 peers.
 
 | Offered tx/s | For | Committed a second | Refused | p50 | Admitted p99 |
@@ -139,7 +139,7 @@ children towards an orderer, where they stay. That this, and not the busy peers,
 The second attempt had [standbys](delivery-tree.md#standbys), the [SDK's second watcher](one-slow-peer.md) and
 the [work on one-core peers](one-core-peers.md). On machines they were measured only together; each entry has
 its own gain in a smaller experiment. Orderers kept 2 streams, and the admitted p99 fell from 2.3 to 1.1 s.
-The figures are in [the manual](../docs/performance.md#larger-networks).
+The figures are in [the manual](performance-0.1.md#larger-networks).
 
 The refusals came in four episodes, from seconds 103, 119, 133 and 155. Peers logged a merge into the state's
 base at seconds 102, 134, 157 and 179, **all at the same height**. The second episode had no merge, and the last

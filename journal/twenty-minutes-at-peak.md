@@ -19,8 +19,8 @@ ready and had 35. It left about 300,000 transactions in the ledger, and partly w
 
 ## Result
 
-![p99 per second](../docs/plots/twenty-minutes-p99.svg)
-![Goodput per second](../docs/plots/twenty-minutes-goodput.svg)
+![p99 per second](plots/twenty-minutes-p99.svg)
+![Goodput per second](plots/twenty-minutes-goodput.svg)
 
 | Over 1,200 s | Measured | Target |
 |---|---|---|

@@ -1,0 +1,28 @@
+# The permanent reference index
+
+## Problem
+
+As state keys, references cost every peer about 5 µs and 75 to 120 bytes each, although only the creator's endorser needs an
+old one. [The manual](../docs/references.md) describes the result.
+
+## Options
+
+These were compared on paper; only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Store | A second state store: its keys stay in memory, about 9 bytes each | Sorted runs behind Bloom filters, 2 bytes each |
+| Record | 32 bytes without the transaction ID: a repeat's answer would change once the block is offline | 64 bytes |
+| Filters | Mapped files: state pages would evict them, and a damaged bit would report a used reference as free | Checksummed, and copied into memory after the start; look-ups read the disk until then |
+| Catalog | A manifest, with one recovery path each for a crash, a snapshot, damage and the upgrade | File names are spans of heights. Whatever they do not cover is a gap, and one loop fills gaps. |
+| Transfer | Streaming the holders of a span: the source merges and the receiver rebuilds a filter | Copying a whole run; overlaps are allowed, and merges remove them |
+| Version 1 keys | Deleting them: a change of every peer's state in one block | They stay, and seed the index |
+
+## Result
+
+At 75,000 tx/s on the reference setup, merging took at most 1.9% of a core. The busiest organization's index had 318 MB
+after 21 million transactions of the network. The gain by itself was not measured.
+
+One assumption was wrong: that an organization's last running peer could always backfill its blocks. After
+`fetch-snapshot`, the backfill waited for a peer of its own organization, so the index never became complete. The admin's
+approval now covers the backfill too.
