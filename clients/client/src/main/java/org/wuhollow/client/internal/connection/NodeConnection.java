@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.connection.Connector.RequestStream;
 import org.wuhollow.client.internal.connection.Connector.StreamListener;
@@ -12,8 +13,9 @@ import org.wuhollow.client.internal.runtime.EventLoop;
 
 /**
  * Requests to one node over a stream that opens on first use and again after a failure. Each
- * request gets exactly one response, later than the call that sent it: the node's own, or one made
- * locally for a timeout, a disconnect or a full buffer.
+ * request gets exactly one final response, later than the call that sent it: the node's own, or one
+ * made locally for a timeout, a disconnect or a full buffer. Partial responses can precede it, if
+ * the request accepts them.
  *
  * @param <Q> the request message
  * @param <R> the response message
@@ -22,7 +24,8 @@ public abstract class NodeConnection<Q, R> {
   static final long REQUEST_TIMEOUT_MS = 10_000;
   private static final long RECONNECT_DELAY_MS = 250;
 
-  private record OpenRequest<R>(Consumer<R> handler, EventLoop.Timer timer) {}
+  private record OpenRequest<R>(
+      Predicate<R> isPartial, Consumer<R> handler, EventLoop.Timer timer) {}
 
   private final EventLoop loop;
   private final Map<Long, OpenRequest<R>> openRequests = new LinkedHashMap<>();
@@ -52,6 +55,12 @@ public abstract class NodeConnection<Q, R> {
   abstract void onDisconnect();
 
   final void sendRequest(LongFunction<Q> requestFactory, Consumer<R> handler) {
+    sendRequest(requestFactory, response -> false, handler);
+  }
+
+  /** The request stays open after a response that satisfies {@code isPartial}. */
+  final void sendRequest(
+      LongFunction<Q> requestFactory, Predicate<R> isPartial, Consumer<R> handler) {
     RequestStream<Q> openStream = connect();
     long requestId = ++lastRequestId;
     if (openStream == null) {
@@ -62,7 +71,7 @@ public abstract class NodeConnection<Q, R> {
       long responseCountAtSend = responseCount;
       EventLoop.Timer timer =
           loop.schedule(REQUEST_TIMEOUT_MS, () -> onTimeout(requestId, responseCountAtSend));
-      openRequests.put(requestId, new OpenRequest<>(handler, timer));
+      openRequests.put(requestId, new OpenRequest<>(isPartial, handler, timer));
     }
   }
 
@@ -88,6 +97,15 @@ public abstract class NodeConnection<Q, R> {
       disconnect(message);
     } else {
       completeRequest(requestId, createLocalFailure(false, message));
+    }
+  }
+
+  private void dispatchResponse(long requestId, R response) {
+    OpenRequest<R> request = openRequests.get(requestId);
+    if (request != null && request.isPartial().test(response)) {
+      request.handler().accept(response);
+    } else {
+      completeRequest(requestId, response);
     }
   }
 
@@ -128,7 +146,7 @@ public abstract class NodeConnection<Q, R> {
             if (number == streamNumber) {
               responseCount++;
               onMessage(response);
-              completeRequest(getRequestId(response), response);
+              dispatchResponse(getRequestId(response), response);
             }
           });
     }

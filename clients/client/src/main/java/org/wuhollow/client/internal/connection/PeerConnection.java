@@ -30,7 +30,11 @@ public final class PeerConnection extends NodeConnection<SessionRequest, Session
   }
 
   public void send(SessionRequest request, Consumer<SessionResponse> handler) {
-    sendRequest(requestId -> request.toBuilder().setRequestId(requestId).build(), handler);
+    boolean acceptsPartial = request.getEndorse().getAcceptsEarlyResults();
+    sendRequest(
+        requestId -> request.toBuilder().setRequestId(requestId).build(),
+        response -> acceptsPartial && response.getIsPartial(),
+        handler);
   }
 
   @Override
