@@ -72,6 +72,10 @@ public final class Peer extends Node {
     connection.send(
         request,
         response -> {
+          if (response.getIsPartial() && request.getEndorse().getAcceptsEarlyResults()) {
+            handler.accept(response);
+            return;
+          }
           if (!response.hasFailure()) {
             measurement.finish(loop.getTimeMs());
           } else if (response.getFailure().getCode() == Failure.Code.OVERLOADED) {

@@ -29,6 +29,9 @@ public final class PeerCall {
       return true;
     }
 
+    /** Receives early results. The call stays open, and can still fail or be rerouted. */
+    default void onPartialResponse(Peer peer, SessionResponse response) {}
+
     void onSuccess(Peer peer, SessionResponse response);
 
     /** The failure is that of the last peer, and its message names that peer. */
@@ -170,6 +173,12 @@ public final class PeerCall {
   }
 
   private void onResponse(Peer peer, long sendTimeMs, SessionResponse response) {
+    if (response.getIsPartial() && request.getEndorse().getAcceptsEarlyResults()) {
+      if (!isDone) {
+        listener.onPartialResponse(peer, response);
+      }
+      return;
+    }
     awaitedPeers.remove(peer);
     if (isDone) {
       return;
