@@ -1,5 +1,6 @@
 package org.wuhollow.peer.state.runs;
 
+import java.nio.file.Path;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,9 @@ final class Compactor {
   private static final int TIER_FAN_IN = 8;
 
   private static final int TABLES_PER_BASE_STEP = 4;
+
+  /** An operator creates this file to start a merge into the base, whose end deletes it. */
+  static final String REQUEST_FILE_NAME = "merge-requested";
 
   private final RunCatalog catalog;
   private final SectionWriter.WriteListener listener;
@@ -66,10 +70,14 @@ final class Compactor {
   /** Spends spare page cache on rarer merges. The runs go on growing during a merge. */
   private boolean isBaseMergeDue(List<Run> upperRuns, Run base, long baseBytes) {
     long spareBytes = catalog.getOptions().pageCacheBytes() - baseBytes;
-    return Run.sumOverTables(upperRuns, TableMetadata::getSizeBytes)
+    return catalog.getOptions().fileSystem().exists(getRequestFile()) || Run.sumOverTables(upperRuns, TableMetadata::getSizeBytes)
             >= Math.clamp(spareBytes / 2, baseBytes / 8, baseBytes)
         || Run.sumOverTables(upperRuns, TableMetadata::rowCount)
             >= Run.sumOverTables(List.of(base), TableMetadata::rowCount) / 2;
+  }
+
+  private Path getRequestFile() {
+    return catalog.getOptions().directory().resolve(REQUEST_FILE_NAME);
   }
 
   private static List<Run> findFullTier(List<Run> runs) {
@@ -120,7 +128,8 @@ final class Compactor {
     if (endKey == null) {
       catalog.commitEdit(List.of(), null, (runs, _) -> runs.removeAll(baseSources));
       baseSources = List.of();
-      LOG.info("Finished the merge into the base; {} runs remain", catalog.getRuns().size());
+ catalog.getOptions().fileSystem().deleteIfExists(getRequestFile());
+ LOG.info("Finished the merge into the base; {} runs remain", catalog.getRuns().size());
     } else {
       nextBaseTableIndex = nextIndex;
       nextBaseKey = endKey;
