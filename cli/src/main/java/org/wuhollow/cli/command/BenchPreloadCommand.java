@@ -1,5 +1,7 @@
 package org.wuhollow.cli.command;
 
+import org.wuhollow.bench.preload.Preloader;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -19,9 +21,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
-    name = "preload-references",
+    name = "preload",
     description =
-        "Adds its organization's share of a workload's preloaded_reference_count to a stopped peer.")
+        "Prepares a stopped peer of a preloaded network: regenerates initial-state.bin if it is missing,"
+ + " and adds its organization's share of the workload's preloaded_reference_count.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class BenchPreloadCommand implements Callable<Integer> {
   @Mixin private PeerDirectoryOption peerDirectory;
@@ -32,7 +35,15 @@ final class BenchPreloadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    long count = preloadPeer(peerDirectory.loadDirectory(), WorkloadParser.parseFile(workloadFile));
+    NodeDirectory node = peerDirectory.loadDirectory();
+    Workload workload = WorkloadParser.parseFile(workloadFile);
+    if (!Files.exists(node.getInitialStateFile())) {
+      try (var _ = DirectoryLock.acquire(node.path())) {
+        output.printProgress("regenerating " + node.getInitialStateFile());
+        Preloader.regenerateInitialState(node);
+      }
+    }
+    long count = preloadPeer(node, workload);
     output.printResult(Map.of("reference_count", count), "Preloaded " + count + " references");
     return ExitCodes.SUCCESS;
   }

@@ -13,7 +13,7 @@ import org.wuhollow.bench.workload.Workload;
 
 /**
  * The parameters from which, with the genesis configuration, the whole initial state follows. Each
- * organization's directory holds a copy.
+ * organization's and peer's directory holds a copy.
  */
 public record PreloadPlan(
     int formatVersion,
@@ -32,14 +32,14 @@ public record PreloadPlan(
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .build();
 
-  void writeFile(Path organizationDirectory) throws IOException {
+  void writeFile(Path directory) throws IOException {
     MAPPER
         .writerWithDefaultPrettyPrinter()
-        .writeValue(organizationDirectory.resolve(FILE_NAME).toFile(), this);
+        .writeValue(directory.resolve(FILE_NAME).toFile(), this);
   }
 
-  public static PreloadPlan readFile(Path organizationDirectory) throws IOException {
-    Path file = organizationDirectory.resolve(FILE_NAME);
+  public static PreloadPlan readFile(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
     if (!Files.exists(file)) {
       throw new BenchException(
           file

@@ -1,5 +1,13 @@
 package org.wuhollow.bench.preload;
 
+import java.util.concurrent.Executor;
+import org.wuhollow.protocol.NodeDefinition;
+import java.util.concurrent.Executors;
+import org.wuhollow.storage.StateFileReader;
+import org.wuhollow.core.config.NetworkConfiguration;
+import java.util.concurrent.ExecutorService;
+import java.nio.file.Files;
+import org.wuhollow.node.NodeDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -38,6 +46,10 @@ public final class Preloader implements InitialStateWriter {
   private static final String DEFAULT_WORKLOAD = "phases: [{duration_s: 1, rate: 0}]";
   private static final int RECEIPTS_PER_TASK = 64 * 1024;
   private static final int MAX_PENDING_TASKS = 16;
+
+  /** The only records that depend on secrets, as a state file. They hold public keys. */
+  private static final String IDENTITY_FILE_NAME = "preload-identities.bin";
+
   private static final Comparator<StateRecord> KEY_ORDER =
       Comparator.comparing(StateRecord::key, StateKeys::compare);
 
@@ -81,22 +93,51 @@ public final class Preloader implements InitialStateWriter {
             plan.balanceCount(),
             plan.accountCount(),
             plan.clientCount()));
-    var records = new GrainRecords(population, configuration);
-    try (var writer =
-        new StateFileWriter(LocalFileSystem.INSTANCE, cluster.getInitialStateFile())) {
-      // The sections are in the order of their keys: client, account, balance, receipt, site.
+    Path identityFile = cluster.path().resolve(IDENTITY_FILE_NAME);
+    try (var writer = new StateFileWriter(LocalFileSystem.INSTANCE, identityFile)) {
       for (int organization : sortByKeySegment(IntStream.range(0, members.getCount()), members)) {
-        Path directory =
-            cluster.getOrganizationPath(members.getOrganization(organization).getName());
+        Path directory = cluster.getOrganizationPath(members.getOrganization(organization).getName());
         plan.writeFile(directory);
-        int count =
-            BenchIdentities.countIdentities(plan.clientCount(), organization, members.getCount());
+        int count = BenchIdentities.countIdentities(plan.clientCount(), organization, members.getCount());
         writeIdentities(writer, members.getOrganization(organization), directory, count);
       }
+      writer.finish();
+    }
+    for (NodeDefinition peer : configuration.getPeersList()) {
+      Path directory = cluster.getNode(peer.getName()).path();
+      plan.writeFile(directory);
+      Files.createLink(directory.resolve(IDENTITY_FILE_NAME), identityFile);
+    }
+    Hash hash = writeStateFile(new GrainRecords(population, configuration), identityFile, cluster.getInitialStateFile());
+    Files.delete(identityFile);
+    return hash;
+  }
+
+  /** Writes a peer's initial state again, from the small files that its directory holds. */
+  public static void regenerateInitialState(NodeDirectory peer) throws IOException {
+    NetworkConfiguration genesis = peer.loadGenesisConfiguration();
+    var population = new Population(PreloadPlan.readFile(peer.path()), new Members(genesis.getOrganizations()));
+    Hash hash = writeStateFile(new GrainRecords(population, genesis.getMessage()), peer.path().resolve(IDENTITY_FILE_NAME), peer.getInitialStateFile());
+    if (!hash.toByteString().equals(genesis.getGenesis().getInitialStateHash())) {
+      Files.delete(peer.getInitialStateFile());
+      throw new BenchException("the regenerated state does not have the hash in the genesis; use the release that created the network");
+    }
+  }
+
+  private static Hash writeStateFile(GrainRecords records, Path identityFile, Path file) {
+    Population population = records.getPopulation();
+    PreloadPlan plan = population.getPlan();
+    Members members = population.getMembers();
+    try (var identities = StateFileReader.open(LocalFileSystem.INSTANCE, identityFile);
+        var writer = new StateFileWriter(LocalFileSystem.INSTANCE, file);
+        // The common pool would leave one core idle.
+        ExecutorService executor = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+      // The sections are in the order of their keys: client, account, balance, receipt, site.
+      identities.readRecords(writer::add);
       writeSorted(writer, IntStream.range(0, plan.accountCount()), records::createAccountRecord);
       writeSorted(writer, IntStream.range(0, plan.balanceCount()), records::createBalanceRecord);
       for (int warehouse : sortByKeySegment(Arrays.stream(members.warehouses), members)) {
-        writeReceipts(writer, records, warehouse);
+        writeReceipts(writer, records, warehouse, executor);
       }
       writeSorted(writer, population.listSiteBalances(), records::createSiteRecord);
       return writer.finish();
@@ -154,7 +195,7 @@ public final class Preloader implements InitialStateWriter {
   }
 
   /** Encodes and hashes ranges of slots in parallel, and writes them in order. */
-  private static void writeReceipts(StateFileWriter writer, GrainRecords records, int warehouse) {
+  private static void writeReceipts(StateFileWriter writer, GrainRecords records, int warehouse, Executor executor) {
     Population population = records.getPopulation();
     int slotCount = population.getPlan().receiptCount();
     int rangeSize = RECEIPTS_PER_TASK * population.getMembers().warehouses.length;
@@ -163,7 +204,7 @@ public final class Preloader implements InitialStateWriter {
       IntStream slots =
           IntStream.range(start, Math.min(slotCount, start + rangeSize))
               .filter(slot -> population.getWarehouse(population.getBalance(slot)) == warehouse);
-      pending.add(CompletableFuture.supplyAsync(() -> encodeReceipts(records, slots)));
+      pending.add(CompletableFuture.supplyAsync(() -> encodeReceipts(records, slots), executor));
       if (pending.size() == MAX_PENDING_TASKS) {
         pending.remove().join().forEach(writer::addChunk);
       }
