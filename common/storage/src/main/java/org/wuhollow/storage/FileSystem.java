@@ -50,5 +50,10 @@ public interface FileSystem {
   }
 
   /** Advises that a synced file will not be read soon, so that other files can use its memory. */
-  default void evictFromCache(Path file) {}
+  default void evictFromCache(Path file) {
+    evictFromCache(file, Long.MAX_VALUE);
+  }
+
+  /** Like {@link #evictFromCache(Path)}, for the first {@code sizeBytes}, which must be positive. */
+  default void evictFromCache(Path file, long sizeBytes) {}
 }

@@ -100,7 +100,6 @@ public final class LocalFileSystem implements FileSystem {
   }
 
   @Override
-  public void evictFromCache(Path file) {
-    PageCacheAdvice.evictFile(file);
+  public void evictFromCache(Path file, long sizeBytes) { PageCacheAdvice.evictFile(file, sizeBytes);
   }
 }

@@ -28,14 +28,14 @@ public final class PageCacheAdvice {
     return NativeFunction.IS_LINUX && Functions.MLOCK.invoke(mapping, mapping.byteSize()) == 0;
   }
 
-  static void evictFile(Path file) {
+  static void evictFile(Path file, long sizeBytes) {
     if (!NativeFunction.IS_LINUX) {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
       int descriptor = Functions.OPEN.invoke(arena.allocateFrom(file.toString()), O_RDONLY_CLOEXEC);
       if (descriptor >= 0) {
-        Functions.POSIX_FADVISE.invoke(descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
+        Functions.POSIX_FADVISE.invoke(descriptor, 0L, sizeBytes, POSIX_FADV_DONTNEED);
         Functions.CLOSE.invoke(descriptor);
       }
     }

@@ -49,6 +49,9 @@ class ReferenceRecoveryTest {
     createLedger();
     Path index = node.getDataDirectory().resolve("reference-index");
     processes.killNodes(List.of(SOURCE, PEER));
+    Files.delete(node.getInitialStateFile());
+    CommandResult.runCommand(List.of("bench", "preload", "--dir", node.path().toString(), "--workload", directory.resolve("workload.yaml").toString())).assertSuccess();
+    assertThat(node.getInitialStateFile()).hasSameBinaryContentAs(cluster.getDirectory().getInitialStateFile());
     startAndAssertReferenceUsed();
 
     processes.killNodes(List.of(PEER));
@@ -76,9 +79,14 @@ class ReferenceRecoveryTest {
     startPeer(PEER);
     processes.killNodes(List.of(SOURCE));
     assertReferenceUsed();
-    assertThat(LocalFileSystem.INSTANCE.listNames(index).getFirst())
-        .as("the preloaded run")
-        .startsWith("0".repeat(20));
+
+    wipePeer();
+    startPeer(SOURCE);
+    Files.writeString(node.path().resolve("node.yaml"), "catch_up_mode: snapshot\n", StandardOpenOption.APPEND);
+    startPeer(PEER);
+    processes.killNodes(List.of(SOURCE));
+    assertThat(processes.fetchStatus(List.of(PEER)).getFirst().details().get("first_height")).asString().as("block 1 is offline at every peer").isNotEqualTo("1");
+    assertReferenceUsed();
   }
 
   private void createLedger() throws Exception {
@@ -140,5 +148,7 @@ class ReferenceRecoveryTest {
     cluster
         .invokeGrain("bank1", OPERATION + "2", "--reference", "r1")
         .assertInvalidRequest("reference");
+    cluster.runCommand("status --as bank1 --reference preloaded-999").assertSuccess();
+    cluster.invokeGrain("bank1", OPERATION + "2", "--reference", "preloaded-0").assertInvalidRequest("reference");
   }
 }

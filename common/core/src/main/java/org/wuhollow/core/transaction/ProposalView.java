@@ -1,5 +1,9 @@
 package org.wuhollow.core.transaction;
 
+import org.wuhollow.core.crypto.HashDomain;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.crypto.Hasher;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.charset.StandardCharsets;
@@ -107,6 +111,33 @@ public record ProposalView(
         .readList(ProposalView::readArgument);
   }
 
+  public ByteString decodeReference() {
+    return isReferencePacked ? ReferenceCodec.unpackUuid(getEncodedReference()) : getEncodedReference();
+  }
+
+  /** Returns {@link Proposal#computeRequestHash} without decoding the arguments. */
+  public Hash computeRequestHash() {
+    var reader = new ByteReader(bytes, argumentsOffset, referenceOffset);
+    int argumentCount = reader.readInt();
+    int startOffset = reader.getArrayOffset();
+    int endOffset = startOffset;
+    int hashedCount = 0;
+    for (int count = 1; count <= argumentCount; count++) {
+      int lengthPlusOne = reader.readInt();
+      if (lengthPlusOne > 0) {
+        reader.skipRaw(lengthPlusOne - 1);
+        endOffset = reader.getArrayOffset();
+        hashedCount = count;
+      }
+    }
+    int contractOffset = identityOffset + identityLength;
+    return new Hasher(HashDomain.REQUEST)
+        .update(bytes, contractOffset, argumentsOffset - contractOffset)
+        .update(new ByteWriter(Short.BYTES).writeUvarint(hashedCount).toByteArray())
+        .update(bytes, startOffset, endOffset - startOffset)
+        .finish();
+  }
+
   public Proposal toProposal() {
     return new Proposal(
         organizationId,
@@ -114,9 +145,7 @@ public record ProposalView(
         contractId,
         functionId,
         arguments(),
-        isReferencePacked
-            ? ReferenceCodec.unpackUuid(getEncodedReference())
-            : getEncodedReference(),
+        decodeReference(),
         timestampMs,
         expiryHeight,
         checkedHeight);

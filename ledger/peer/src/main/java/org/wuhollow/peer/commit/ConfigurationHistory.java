@@ -1,5 +1,6 @@
 package org.wuhollow.peer.commit;
 
+import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -91,6 +92,11 @@ final class ConfigurationHistory implements AutoCloseable {
 
   long getUpdateHeight(long configurationNumber) {
     return epochs.get(Math.toIntExact(configurationNumber)).firstHeight() - 1;
+  }
+
+  /** Returns the height of the update to rules version 2, which is 0 for the genesis. */
+  OptionalLong findVersion2Height() {
+    return epochs.stream().filter(epoch -> epoch.rulesVersion() > 1).mapToLong(epoch -> epoch.firstHeight() - 1).findFirst();
   }
 
   /** Returns the first {@code count} updates with their heights. */

@@ -243,6 +243,12 @@ public final class Ledger implements LedgerView, AutoCloseable {
     return Math.min(height, storage.configurations().getFirstWindowHeight(height));
   }
 
+  /** Returns the last committed height under rules version 1, or 0. */
+  public long getLastVersion1Height() {
+    long height = getHeight();
+    return Math.min(height, storage.configurations().findVersion2Height().orElse(height));
+  }
+
   /** Returns the updates up to {@code configurationNumber}, with their heights. */
   public List<OrderedConfigurationUpdate> listOrderedUpdates(long configurationNumber) {
     return storage.configurations().readOrderedUpdates(configurationNumber);

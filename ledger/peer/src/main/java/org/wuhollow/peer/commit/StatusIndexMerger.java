@@ -1,5 +1,10 @@
 package org.wuhollow.peer.commit;
 
+import org.wuhollow.storage.MergePolicy;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.Map;
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,34 +15,25 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.wuhollow.storage.FileSystem;
 
-/**
- * Merges adjacent status index files. The result is at least twice as large as any input, so both
- * the number of files and the rewrites of an entry are logarithmic in the length of the ledger.
- */
+/** Merges adjacent status index files. */
 record StatusIndexMerger(FileSystem fileSystem, Path directory) {
-  private static final int MIN_INPUT_COUNT = 4;
+  
   private static final int MAX_INPUT_COUNT = 32;
 
   /** Bounds the temporary disk space and the memory of a merge: about 800 million entries. */
   private static final long MAX_OUTPUT_BYTES = 8L << 30;
 
+ private static final MergePolicy POLICY = new MergePolicy(/* minInputCount= */ 4, /* growthFactor= */ 2, MAX_OUTPUT_BYTES);
+
   /** Returns the files to merge next, or none. {@code files} are in the order of their heights. */
   List<StatusIndexFile> selectInputs(List<StatusIndexFile> files) throws IOException {
-    long[] sizesBytes = new long[files.size()];
-    for (int i = 0; i < sizesBytes.length; i++) {
-      try (var reader = new StatusIndexReader(fileSystem, directory, files.get(i))) {
-        sizesBytes[i] = reader.getSizeBytes();
+    Map<StatusIndexFile, Long> sizeBytesByFile = new HashMap<>();
+    for (StatusIndexFile file : files) {
+      try (var reader = new StatusIndexReader(fileSystem, directory, file)) {
+        sizeBytesByFile.put(file, reader.getSizeBytes());
       }
     }
-    for (int start = 0; start < files.size(); start++) {
-      for (int end = findContiguousEnd(files, start); end - start >= MIN_INPUT_COUNT; end--) {
-        LongSummaryStatistics sizes = Arrays.stream(sizesBytes, start, end).summaryStatistics();
-        if (sizes.getSum() >= 2 * sizes.getMax() && sizes.getSum() <= MAX_OUTPUT_BYTES) {
-          return files.subList(start, end);
-        }
-      }
-    }
-    return List.of();
+    return POLICY.selectInputs(files, file -> Objects.requireNonNull(sizeBytesByFile.get(file)), StatusIndexMerger::isMergeable);
   }
 
   /** Leaves the inputs in place. */
@@ -65,14 +61,9 @@ record StatusIndexMerger(FileSystem fileSystem, Path directory) {
     return output;
   }
 
-  private static int findContiguousEnd(List<StatusIndexFile> files, int start) {
-    int end = start + 1;
-    while (end < Math.min(files.size(), start + MAX_INPUT_COUNT)
-        && files.get(end).firstHeight() == files.get(end - 1).lastHeight() + 1
-        && files.get(end).lastHeight() - files.get(start).firstHeight()
-            < StatusIndexFile.MAX_BLOCK_COUNT) {
-      end++;
-    }
-    return end;
+  private static boolean isMergeable(List<StatusIndexFile> files) {
+    return files.size() <= MAX_INPUT_COUNT
+        && files.getLast().lastHeight() - files.getFirst().firstHeight() < StatusIndexFile.MAX_BLOCK_COUNT
+        && IntStream.range(1, files.size()).allMatch(i -> files.get(i).firstHeight() == files.get(i - 1).lastHeight() + 1);
   }
 }

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.recovery;
 
+import org.wuhollow.peer.reference.OrganizationPeers;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -107,6 +108,10 @@ public final class Recovery {
     return progress;
   }
 
+  public OrganizationPeers createOrganizationPeers() {
+    return new ReferenceClient(context);
+  }
+
   public HistorySource createHistorySource() {
     return new StripedReplay(context, replayPermit);
   }
@@ -114,10 +119,13 @@ public final class Recovery {
   /** Opens the ledger. What it lacks for that comes from a snapshot or from other peers. */
   public Ledger openLedger() throws IOException, InterruptedException {
     waitStartNanos = System.nanoTime();
-    try (connections) {
-      while (true) {
-        try {
-          Ledger ledger = openOrBuildLedger();
+    try (connections; var references = new ReferencePrefetcher(context)) { while (true) { try { Ledger ledger = openOrBuildLedger(references);
+ try {
+   references.awaitCompletion(progress);
+ } catch (InterruptedException e) {
+   ledger.close();
+   throw e;
+ }
           progress.setPhase(RecoveryProgress.Phase.NONE);
           return ledger;
         } catch (IOException failure) {
@@ -320,9 +328,8 @@ public final class Recovery {
         : CatchUpEstimates.estimateLoadSeconds(fileBytes);
   }
 
-  private Ledger openOrBuildLedger() throws IOException, InterruptedException {
-    for (int attempt = 0; ; attempt++) {
-      installStagedSnapshot();
+  private Ledger openOrBuildLedger(ReferencePrefetcher references) throws IOException, InterruptedException {
+    for (int attempt = 0; ; attempt++) { installStagedSnapshot(references);
       progress.setPhase(RecoveryProgress.Phase.OPENING_LEDGER);
       Optional<Ledger> ledger = Ledger.openExisting(environment);
       if (ledger.isPresent()) {
@@ -332,7 +339,8 @@ public final class Recovery {
       if (survey.getOwnOrganizationId() == 0) {
         learnConfiguration();
       }
-      if (attempt == MAX_SNAPSHOT_ATTEMPTS_AT_START
+      references.startOnce();
+ if (attempt == MAX_SNAPSHOT_ATTEMPTS_AT_START
           || (canReplay ? !prefersWholeState() : survey.isOnlyPeerOfOrganization())) {
         progress.setPhase(RecoveryProgress.Phase.OPENING_LEDGER);
         return Ledger.rebuild(environment);
@@ -346,7 +354,7 @@ public final class Recovery {
     }
   }
 
-  private void installStagedSnapshot() throws IOException {
+  private void installStagedSnapshot(ReferencePrefetcher references) throws IOException {
     try (StagedSnapshot staged =
         StagedSnapshot.open(environment.fileSystem(), getStagingDirectory()).orElse(null)) {
       if (staged == null || !staged.isMarkedComplete()) {
@@ -357,7 +365,8 @@ public final class Recovery {
         throw new IOException(getStagingDirectory() + " belongs to another network; delete it");
       }
       progress.setPhase(RecoveryProgress.Phase.INSTALLING_SNAPSHOT);
-      staged.install(environment, progress);
+      references.startOnce();
+ staged.install(environment, progress);
       planner.recordInstallation();
       maxGapBlocks = 0;
       LOG.info("Installed the snapshot at height {}", staged.getManifest().getHeight());

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.reference;
 
+import org.wuhollow.core.transaction.ProposalView;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.Objects;
@@ -26,18 +27,9 @@ record Holder(
   static final Comparator<Holder> BY_KEY_THEN_POSITION =
       Comparator.comparing(Holder::key).thenComparingLong(Holder::position);
 
-  /** Returns null unless the transaction took a reference. */
-  static @Nullable Holder fromTransaction(
-      Proposal proposal, Hash id, ValidityFlag flag, long position) {
-    int rulesVersion = proposal.checkedHeight() == Proposal.UNCHECKED ? 1 : 2;
-    return proposal.reference().isEmpty() || !ValidityFlags.takesReference(flag, rulesVersion)
-        ? null
-        : new Holder(
-            ReferenceKey.of(proposal.reference()),
-            position,
-            flag,
-            proposal.computeRequestHash().word0(),
-            id);
+  /** The transaction must {@linkplain ProposalView#takesReference take a reference}. */
+  static Holder fromTransaction(ProposalView proposal, Hash id, ValidityFlag flag, long position) {
+    return new Holder(ReferenceKey.of(proposal.decodeReference()), position, flag, proposal.computeRequestHash().word0(), id);
   }
 
   static ReferenceKey readKey(ByteBuffer records, int index) {

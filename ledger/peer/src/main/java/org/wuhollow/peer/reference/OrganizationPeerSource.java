@@ -1,5 +1,7 @@
 package org.wuhollow.peer.reference;
 
+import java.util.ArrayList;
+import java.util.function.Predicate;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -15,72 +17,83 @@ import org.wuhollow.protocol.ReadReferencePagesRequest;
 import org.wuhollow.protocol.ReferencePages;
 import org.wuhollow.protocol.ReferenceServiceGrpc;
 
-/** Fills a gap with a copy of a run of another peer of the same organization. */
+/** Copies the runs of other peers of the same organization. */
 final class OrganizationPeerSource implements GapSource {
   private static final Logger LOG = LoggerFactory.getLogger(OrganizationPeerSource.class);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-  private final Supplier<List<NodeDefinition>> peers;
-  private final IntFunction<ManagedChannel> channelFactory;
+  private final OrganizationPeers peers;
 
-  OrganizationPeerSource(
-      Supplier<List<NodeDefinition>> peers, IntFunction<ManagedChannel> channelFactory) {
+  OrganizationPeerSource(OrganizationPeers peers) {
     this.peers = peers;
-    this.channelFactory = channelFactory;
   }
 
   @Override
-  public boolean fillGap(HeightSpan gap, RunDirectory runs)
+  public boolean fillGap(HeightSpan gap, RunDirectory runs) throws IOException, InterruptedException {
+    try {
+      return copyRun(gap.first(), span -> span.contains(gap.first()), runs);
+    } finally {
+      peers.closeConnections();
+    }
+  }
+
+  /** Appends runs until no peer has a later one. */
+  void copyLaterRuns(RunDirectory runs) throws IOException, InterruptedException {
+    try {
+      for (boolean hasCopied = true; hasCopied; ) {
+        long height = runs.listRuns().stream().mapToLong(run -> run.getSpan().last() + 1).max().orElse(0);
+        hasCopied = copyRun(height, span -> span.last() >= height, runs);
+      }
+    } finally {
+      peers.closeConnections();
+    }
+  }
+
+  /** Copies the first run that reaches {@code height} at any peer, if its span is accepted. */
+  private boolean copyRun(long height, Predicate<HeightSpan> isAccepted, RunDirectory runs)
       throws IOException, InterruptedException {
-    // Clients prefer the first peers.
-    for (NodeDefinition peer : peers.get().reversed()) {
-      ManagedChannel channel = channelFactory.apply(peer.getId());
+    for (NodeDefinition peer : peers.listPeers()) {
+      List<ReferencePages> responses = new ArrayList<>();
       try {
-        // An index without a first run also lacks the source's run for height 0, if there is one.
-        boolean hasEarlierRun =
-            runs.listRuns().stream().anyMatch(run -> run.getSpan().first() < gap.first());
-        long height = hasEarlierRun ? gap.first() : 0;
-        ReferencePages first = readPages(channel, height, 0);
-        if (first.getFirstHeight() <= gap.first() && first.getLastHeight() >= height) {
-          runs.addRun(getSpan(first), file -> copyRun(channel, height, first, file));
+        if (peers.readPages(peer, 1, _ -> createRequest(height, 0), (_, response) -> responses.add(response))
+            && isAccepted.test(getSpan(responses.getFirst()))) {
+          ReferencePages first = responses.getFirst();
+          runs.addRun(getSpan(first), file -> copyPages(peer, height, first, file));
           return true;
         }
-      } catch (StatusRuntimeException | DamagedRunException e) {
-        LOG.debug(
-            "{} gave no references for height {}: {}", peer.getName(), gap.first(), e.getMessage());
-      } finally {
-        channel.shutdownNow();
+      } catch (DamagedRunException e) {
+        LOG.info("Cannot copy a run of references from {}: {}", peer.getName(), e.getMessage());
       }
     }
     return false;
   }
 
-  private static void copyRun(
-      ManagedChannel channel, long height, ReferencePages first, PageFile file) throws IOException {
-    for (long page = 0; page < first.getPageCount(); ) {
-      ReferencePages response = page == 0 ? first : readPages(channel, height, page);
-      int sizeBytes = response.getPages().size();
-      if (!getSpan(response).equals(file.getSpan())
-          || !response.getHeaderPage().equals(first.getHeaderPage())
-          || sizeBytes == 0
-          || sizeBytes % PageFile.PAGE_BYTES != 0) {
-        throw new DamagedRunException(file, "its source replaced the run during the copy");
-      }
-      ByteBuffer pages = ByteBuffer.wrap(response.getPages().toByteArray());
-      file.verifyPages(page, pages);
-      file.writePages(page, pages);
-      page += sizeBytes / PageFile.PAGE_BYTES;
+  private void copyPages(NodeDefinition peer, long height, ReferencePages first, PageFile file)
+      throws IOException, InterruptedException {
+    writeResponse(first, 0, first, file);
+    if (!peers.readPages(
+        peer,
+        Math.toIntExact((first.getPageCount() - 1) / ReferenceService.RESPONSE_PAGES),
+        index -> createRequest(height, index + 1),
+        (index, response) -> writeResponse(first, index + 1, response, file))) {
+      throw new DamagedRunException(file, "its source failed during the copy");
     }
   }
 
-  private static ReferencePages readPages(ManagedChannel channel, long height, long firstPage) {
-    return ReferenceServiceGrpc.newBlockingStub(channel)
-        .withDeadlineAfter(REQUEST_TIMEOUT)
-        .readReferencePages(
-            ReadReferencePagesRequest.newBuilder()
-                .setHeight(height)
-                .setFirstPage(firstPage)
-                .build());
+  private static void writeResponse(ReferencePages first, int index, ReferencePages response, PageFile file) throws IOException {
+    long firstPage = (long) index * ReferenceService.RESPONSE_PAGES;
+    long pageCount = Math.min(ReferenceService.RESPONSE_PAGES, first.getPageCount() - firstPage);
+    if (!getSpan(response).equals(file.getSpan())
+        || !response.getHeaderPage().equals(first.getHeaderPage())
+        || response.getPages().size() != pageCount * PageFile.PAGE_BYTES) {
+      throw new DamagedRunException(file, "its source replaced the run during the copy");
+    }
+    ByteBuffer pages = ByteBuffer.wrap(response.getPages().toByteArray());
+    file.verifyPages(firstPage, pages);
+    file.writePages(firstPage, pages);
+  }
+
+  private static ReadReferencePagesRequest createRequest(long height, int index) {
+    return ReadReferencePagesRequest.newBuilder().setHeight(height).setFirstPage((long) index * ReferenceService.RESPONSE_PAGES).build();
   }
 
   private static HeightSpan getSpan(ReferencePages response) {

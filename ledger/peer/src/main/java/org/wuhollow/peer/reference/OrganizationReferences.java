@@ -32,19 +32,17 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
   private final HolderDescriber describer = new HolderDescriber(this::findBlock);
 
   /** Call it on the commit thread, or while no block is being committed. */
-  public OrganizationReferences(NodeContext context, int organizationId, Ledger ledger) {
+  public OrganizationReferences(NodeContext context, int organizationId, Ledger ledger, OrganizationPeers peers) {
     this.ledger = ledger;
     this.organizationId = organizationId;
     var owner = new RunHeader.Owner(ledger.getConfiguration().getNetworkId(), organizationId);
     List<GapSource> gapSources =
         List.of(
             new StateKeySource(
-                ledger, organizationId, findLastVersion1Height(context.getGenesisConfiguration())),
+                ledger, organizationId, ledger.getLastVersion1Height()),
             selectByGapLength(
                 new StoredBlockSource(this::findBlock, owner),
-                new OrganizationPeerSource(
-                    () -> listOtherPeers(context.getNodeId()),
-                    context.getTransport()::createChannel)));
+                new OrganizationPeerSource(peers)));
     try {
       var runs =
           new RunDirectory(
@@ -57,6 +55,18 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
     ledger.addCommitListener(this::indexBlock);
     Gauge.builder("wuhollow.reference.index.entries", index::countFlushedHolders)
         .register(context.getMeterRegistry());
+  }
+
+  /**
+   * Copies the runs above the last local one from {@code peers}, as far as they have them. The index
+   * must not be open.
+   */
+  public static void copyMissingRuns(NodeContext context, int organizationId, OrganizationPeers peers)
+      throws IOException, InterruptedException {
+    try (var runs = new RunDirectory(context.getFileSystem(), context.getDataDirectory().resolve(DIRECTORY_NAME),
+        new RunHeader.Owner(context.getGenesisConfiguration().getNetworkId(), organizationId))) {
+      new OrganizationPeerSource(peers).copyLaterRuns(runs);
+    }
   }
 
   public BindableService getService() {
@@ -115,16 +125,8 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
   private void indexBlock(CommittedBlock block) {
     List<Holder> holders = new ArrayList<>();
     for (CommittedTransaction transaction : block.transactions()) {
-      if (transaction.organizationId() == organizationId) {
-        Holder holder =
-            Holder.fromTransaction(
-                transaction.proposal(),
-                transaction.id(),
-                transaction.flag(),
-                Versions.of(block.height(), transaction.index()));
-        if (holder != null) {
-          holders.add(holder);
-        }
+      if (transaction.organizationId() == organizationId && transaction.takesReference()) {
+        holders.add(Holder.fromTransaction(transaction.proposalView(), transaction.id(), transaction.flag(), Versions.of(block.height(), transaction.index())));
       }
     }
     try {
@@ -144,24 +146,5 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
     }
   }
 
-  private List<NodeDefinition> listOtherPeers(int ownNodeId) {
-    return ledger.getConfiguration().getPeers(organizationId).stream()
-        .filter(peer -> peer.getId() != ownNodeId)
-        .toList();
-  }
-
-  private long findLastVersion1Height(NetworkConfiguration genesis) {
-    if (genesis.getRulesVersion() > 1) {
-      return 0;
-    }
-    NetworkConfiguration configuration = genesis;
-    for (OrderedConfigurationUpdate update :
-        ledger.listOrderedUpdates(ledger.getConfiguration().getNumber())) {
-      configuration = configuration.applyUpdate(update.getUpdate());
-      if (configuration.getRulesVersion() > 1) {
-        return update.getHeight();
-      }
-    }
-    return ledger.getHeight();
-  }
+  
 }

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.reference;
 
+import org.wuhollow.storage.FileSystem;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,12 +17,19 @@ final class PageFile implements Closeable {
   /** Syncing in steps keeps the writeback from delaying the block log's fsync. */
   private static final int SYNC_INTERVAL_PAGES = 1024;
 
+  /**
+   * A copy or merge of a large run evicts its pages in steps of this many, since they would
+   * otherwise displace the state from the page cache.
+   */
+  private static final int EVICTION_INTERVAL_PAGES = 4 * SYNC_INTERVAL_PAGES;
+
+  private final FileSystem fileSystem;
   private final Path path;
   private final FileHandle handle;
   private final HeightSpan span;
   private long unsyncedPageCount;
 
-  PageFile(Path path, FileHandle handle, HeightSpan span) {
+  PageFile(FileSystem fileSystem, Path path, FileHandle handle, HeightSpan span) { this.fileSystem = fileSystem;
     this.path = path;
     this.handle = handle;
     this.span = span;
@@ -53,6 +61,7 @@ final class PageFile implements Closeable {
       throw new DamagedRunException(this, "page " + firstPage + " is unreadable: " + e);
     }
     verifyPages(firstPage, pages.flip());
+ evictEarlierPages(firstPage, pageCount);
     return pages;
   }
 
@@ -75,9 +84,8 @@ final class PageFile implements Closeable {
     }
     handle.write(firstPage * PAGE_BYTES, pages);
     unsyncedPageCount += pageCount;
-    if (unsyncedPageCount >= SYNC_INTERVAL_PAGES) {
-      sync();
-    }
+    if (unsyncedPageCount >= SYNC_INTERVAL_PAGES) { sync(); }
+ evictEarlierPages(firstPage, pageCount);
   }
 
   void sync() throws IOException {
@@ -88,6 +96,12 @@ final class PageFile implements Closeable {
   @Override
   public void close() throws IOException {
     handle.close();
+  }
+
+  private void evictEarlierPages(long firstPage, int pageCount) {
+    if (pageCount > 1 && firstPage % EVICTION_INTERVAL_PAGES + pageCount >= EVICTION_INTERVAL_PAGES) {
+      fileSystem.evictFromCache(path, (firstPage + pageCount) * PAGE_BYTES);
+    }
   }
 
   private int computeChecksum(long page, ByteBuffer content) {

@@ -7,9 +7,10 @@ import java.nio.ByteOrder;
 
 /**
  * A split-block Bloom filter outside the heap. A key sets one bit in each word of one cache line.
- * With 16 bits per key, about 0.1% of absent keys pass.
+ * With 16 bits per key, about 0.1% of absent keys pass. Each of those costs disk reads, so the
+ * state store's one-word filter, which passes five times as many, does not suit.
  */
-final class BloomFilter implements AutoCloseable {
+final class ReferenceFilter implements AutoCloseable {
   private static final int LINE_WORDS = 8;
   private static final int LINE_BYTES = LINE_WORDS * Long.BYTES;
   private static final int KEYS_PER_LINE = 32;
@@ -19,7 +20,7 @@ final class BloomFilter implements AutoCloseable {
   private final Arena arena = Arena.ofShared();
   private final MemorySegment lines;
 
-  BloomFilter(long keyCapacity) {
+  ReferenceFilter(long keyCapacity) {
     lines = arena.allocate(computeSizeBytes(keyCapacity), LINE_BYTES);
   }
 

@@ -1,5 +1,7 @@
 package org.wuhollow.peer.reference;
 
+import java.util.function.ToLongFunction;
+import org.wuhollow.storage.MergePolicy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -25,6 +27,12 @@ final class ReferenceIndex implements Closeable {
   private static final Duration GAP_RETRY_INTERVAL = Duration.ofMillis(500);
   private static final double MERGE_CORE_FRACTION = 0.1;
   private static final long MERGE_BYTES_PER_SECOND = 16 << 20;
+
+  /** Counts holders. The largest run has 17 GiB. */
+  private static final MergePolicy MERGE_POLICY = new MergePolicy(/* minInputCount= */ 4, /* growthFactor= */ 4, /* maxOutputSize= */ 1L << 28);
+
+  /** Smaller runs count as this size, so that nearly empty ones are merged too. */
+  private static final long MIN_COUNTED_HOLDERS = 4096;
 
   /** The index cannot tell whether a reference is used. */
   static final class IncompleteException extends RuntimeException {
@@ -118,6 +126,10 @@ final class ReferenceIndex implements Closeable {
     runs.close();
   }
 
+  static <T> List<T> selectMergeInputs(List<T> runs, ToLongFunction<T> holderCounter) {
+    return MERGE_POLICY.selectInputs(runs, run -> Math.max(MIN_COUNTED_HOLDERS, holderCounter.applyAsLong(run)), _ -> true);
+  }
+
   private static Optional<Holder> searchRuns(
       List<ReferenceRun> runs, ReferenceKey key, long flushedHeight) {
     Optional<HeightSpan> gap = RunDirectory.findGap(runs, flushedHeight);
@@ -188,7 +200,7 @@ final class ReferenceIndex implements Closeable {
     // Runs above the flushed height, of a ledger that lost its last blocks, may not be adjacent.
     long flushedHeight = recent.getFlushedHeight();
     List<ReferenceRun> inputs =
-        MergePolicy.selectRuns(
+        selectMergeInputs(
             runs.listRuns().stream()
                 .takeWhile(run -> run.getSpan().last() <= flushedHeight)
                 .toList(),

@@ -21,7 +21,7 @@ final class ReferenceRun implements Closeable {
   private final RunHeader header;
 
   /** Null until it is loaded, which a start does not wait for. */
-  private volatile @Nullable BloomFilter filter;
+  private volatile @Nullable ReferenceFilter filter;
 
   ReferenceRun(PageFile file, RunHeader header) {
     this.file = file;
@@ -45,7 +45,7 @@ final class ReferenceRun implements Closeable {
   }
 
   void loadFilter() {
-    var loaded = new BloomFilter(header.filterCapacity());
+    var loaded = new ReferenceFilter(header.filterCapacity());
     try {
       PageCursor pages = new PageCursor(header.getFirstFilterPage());
       for (MemorySegment rest = loaded.getBytes(); rest.byteSize() > 0; ) {
@@ -62,7 +62,7 @@ final class ReferenceRun implements Closeable {
   }
 
   @Nullable Holder findHolder(ReferenceKey key) {
-    BloomFilter loaded = filter;
+    ReferenceFilter loaded = filter;
     return loaded == null || loaded.mayContain(key) ? searchPages(key) : null;
   }
 
@@ -93,7 +93,7 @@ final class ReferenceRun implements Closeable {
 
   @Override
   public void close() throws IOException {
-    BloomFilter loaded = filter;
+    ReferenceFilter loaded = filter;
     if (loaded != null) {
       loaded.close();
     }

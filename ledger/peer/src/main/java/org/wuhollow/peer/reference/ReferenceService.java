@@ -16,8 +16,8 @@ import org.wuhollow.transport.CallerIdentity;
 /** Serves runs to the other peers of this peer's organization. */
 final class ReferenceService extends ReferenceServiceGrpc.ReferenceServiceImplBase
     implements AutoCloseable {
-  private static final int RESPONSE_PAGES = 256;
-  private static final int MAX_PENDING_REQUESTS = 8;
+  static final int RESPONSE_PAGES = 256;
+  private static final int MAX_PENDING_REQUESTS = 32;
 
   private final ReferenceIndex index;
   private final int organizationId;

@@ -180,7 +180,7 @@ final class RunDirectory implements Closeable {
   private Path writeTemporaryFile(HeightSpan span, Content content)
       throws IOException, InterruptedException {
     Path path = directory.resolve(temporaryFileCount.incrementAndGet() + TEMPORARY_SUFFIX);
-    try (var file = new PageFile(path, fileSystem.openForWriting(path), span)) {
+    try (var file = new PageFile(fileSystem, path, fileSystem.openForWriting(path), span)) {
       content.writeTo(file);
       file.sync();
       return path;
@@ -191,7 +191,7 @@ final class RunDirectory implements Closeable {
   }
 
   private ReferenceRun openRun(Path path, HeightSpan span) throws IOException {
-    var file = new PageFile(path, fileSystem.openForReading(path), span);
+    var file = new PageFile(fileSystem, path, fileSystem.openForReading(path), span);
     try {
       return new ReferenceRun(file, RunHeader.read(file, owner));
     } catch (IOException | RuntimeException e) {

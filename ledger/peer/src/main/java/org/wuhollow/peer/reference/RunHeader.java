@@ -59,6 +59,6 @@ record RunHeader(Owner owner, long holderCount, long filterCapacity) {
 
   long countPages() {
     return getFirstFilterPage()
-        + Math.ceilDiv(BloomFilter.computeSizeBytes(filterCapacity), PageFile.CONTENT_BYTES);
+        + Math.ceilDiv(ReferenceFilter.computeSizeBytes(filterCapacity), PageFile.CONTENT_BYTES);
   }
 }

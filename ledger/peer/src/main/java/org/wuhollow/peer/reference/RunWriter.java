@@ -31,7 +31,7 @@ final class RunWriter {
   /** Writes the first holder of each key. {@code holders} has at most {@code maxCount}, sorted. */
   void writeRun(RunHeader.Owner owner, Iterator<Holder> holders, long maxCount)
       throws IOException, InterruptedException {
-    try (var filter = new BloomFilter(maxCount)) {
+    try (var filter = new ReferenceFilter(maxCount)) {
       long count = 0;
       ReferenceKey previousKey = null;
       ByteBuffer page = ByteBuffer.allocate(0);

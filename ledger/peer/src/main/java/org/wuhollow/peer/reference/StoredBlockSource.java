@@ -1,5 +1,6 @@
 package org.wuhollow.peer.reference;
 
+import org.wuhollow.core.transaction.ProposalView;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -48,18 +49,12 @@ final class StoredBlockSource implements GapSource {
   private void addHolders(long height, StoredBlock block, HolderTable table) {
     for (StoredTransaction transaction : StoredTransaction.decodeAll(block)) {
       BundleEntry.Transaction entry = transaction.entry();
-      if (entry != null
-          && ValidityFlags.isFinal(transaction.flag())
-          && new ByteReader(entry.proposal()).readInt() == owner.organizationId()) {
-        Holder holder =
-            Holder.fromTransaction(
-                Proposal.decode(entry.proposal()),
-                entry.computeId(owner.networkId()),
-                transaction.flag(),
-                Versions.of(height, transaction.index()));
-        if (holder != null) {
-          table.addHolder(holder);
-        }
+      if (entry == null || !ValidityFlags.isFinal(transaction.flag())) {
+        continue;
+      }
+      ProposalView proposal = ProposalView.parse(entry.proposal());
+      if (proposal.organizationId() == owner.organizationId() && proposal.takesReference(transaction.flag())) {
+        table.addHolder(Holder.fromTransaction(proposal, entry.computeId(owner.networkId()), transaction.flag(), Versions.of(height, transaction.index())));
       }
     }
   }

@@ -86,7 +86,30 @@ class ReferenceIndexTest {
   }
 
   @Test
-  void damageToAnyPageNeverHidesAHolder() throws Exception {
+  void powerLossAtAnyOperationNeverFreesAReferenceOfTheFirstBlock() throws Exception {
+    Random random = new Random(1);
+    try (ReferenceIndex index = openIndex(0)) {
+      addBlocks(index, 1, 1);
+    }
+    for (int height = 1; height < 60; height++) {
+      // Block 1 is offline, so its holders survive only in runs, which these restarts also merge.
+      try (var index = new ReferenceIndex(new RunDirectory(fileSystem, DIRECTORY, OWNER), height,
+          List.of((gap, runs) -> gap.first() > 1 && fillGap(gap, runs)), fatalErrors::add)) {
+        areBlocksOnline.set(true);
+        waitUntil(() -> index.findGap().isEmpty());
+        assertHolder(index, 1, height);
+        assertThat(fatalErrors).isEmpty();
+        fileSystem.failAfterOperations(random.nextInt(20));
+        addBlocks(index, height + 1, height + 1);
+      } catch (IOException injectedFailure) {
+        fatalErrors.add(injectedFailure);
+      }
+      fileSystem.crash(random);
+      fatalErrors.clear();
+    }
+  }
+
+  @Test void damageToAnyPageNeverHidesAHolder() throws Exception {
     try (ReferenceIndex index = openIndex(0)) {
       addBlocks(index, 1, 1);
     }
@@ -152,9 +175,9 @@ class ReferenceIndexTest {
     for (int i = 0; i < 3_000; i++) {
       sizes.add(random.nextLong(30_000, 65_000));
       addedCount += sizes.getLast();
-      for (List<Long> inputs = MergePolicy.selectRuns(sizes, size -> size);
+      for (List<Long> inputs = ReferenceIndex.selectMergeInputs(sizes, size -> size);
           !inputs.isEmpty();
-          inputs = MergePolicy.selectRuns(sizes, size -> size)) {
+          inputs = ReferenceIndex.selectMergeInputs(sizes, size -> size)) {
         long total = inputs.stream().mapToLong(size -> size).sum();
         inputs.clear();
         inputs.add(total);

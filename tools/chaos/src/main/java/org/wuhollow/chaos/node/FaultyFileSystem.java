@@ -163,8 +163,7 @@ final class FaultyFileSystem implements FileSystem {
   }
 
   @Override
-  public void evictFromCache(Path file) {
-    LOCAL.evictFromCache(file);
+  public void evictFromCache(Path file, long sizeBytes) { LOCAL.evictFromCache(file, sizeBytes);
   }
 
   private final class Handle implements FileHandle {

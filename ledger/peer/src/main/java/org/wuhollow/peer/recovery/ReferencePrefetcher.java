@@ -1,0 +1,55 @@
+package org.wuhollow.peer.recovery;
+
+import org.wuhollow.peer.reference.OrganizationReferences;
+import org.slf4j.Logger;
+import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.node.NodeContext;
+import java.io.IOException;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies the organization's reference index while a peer builds its state. On an old ledger the
+ * index is the larger of the two. Whatever it fails to copy is a gap, which the open index fills.
+ */
+final class ReferencePrefetcher implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReferencePrefetcher.class);
+
+  private final NodeContext context;
+  private final Thread thread;
+
+  ReferencePrefetcher(NodeContext context) {
+    this.context = context;
+    thread = Threads.createLoop("reference-prefetch", this::copyRuns, context::reportFatalError);
+  }
+
+  /** Later calls have no effect. */
+  void startOnce() {
+    if (thread.getState() == Thread.State.NEW) {
+      thread.start();
+    }
+  }
+
+  void awaitCompletion(RecoveryProgress progress) throws InterruptedException {
+    if (thread.isAlive()) {
+      progress.setPhase(RecoveryProgress.Phase.FETCHING_REFERENCES);
+      thread.join();
+    }
+  }
+
+  @Override
+  public void close() {
+    Threads.stopLoop(thread);
+  }
+
+  private void copyRuns() throws InterruptedException {
+    NodeDefinition self = context.getConfiguration().findPeer(context.getNodeId());
+    try {
+      if (self != null) {
+        OrganizationReferences.copyMissingRuns(context, self.getOrganizationId(), new ReferenceClient(context));
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot copy the reference index: {}", e.getMessage());
+    }
+  }
+}

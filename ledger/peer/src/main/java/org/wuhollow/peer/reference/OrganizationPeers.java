@@ -1,0 +1,27 @@
+package org.wuhollow.peer.reference;
+
+import org.wuhollow.protocol.ReferencePages;
+import org.wuhollow.protocol.ReadReferencePagesRequest;
+import java.util.List;
+import org.wuhollow.protocol.NodeDefinition;
+import java.io.IOException;
+import java.util.function.IntFunction;
+
+/** Reaches the reference services of the other peers of this peer's organization. */
+public interface OrganizationPeers {
+  /** Receives each response on the caller's thread, in the order of the requests. */
+  @FunctionalInterface
+  interface ResponseConsumer {
+    void acceptResponse(int index, ReferencePages response) throws IOException;
+  }
+
+  /** Returns the peers in the order in which to try them. */
+  List<NodeDefinition> listPeers();
+
+  /** Returns false if {@code peer} fails one of the requests. */
+  boolean readPages(NodeDefinition peer, int requestCount, IntFunction<ReadReferencePagesRequest> requests, ResponseConsumer consumer)
+      throws IOException, InterruptedException;
+
+  /** A later request connects again. */
+  void closeConnections();
+}
