@@ -37,6 +37,12 @@ The last needs a contract that reads before it writes and never deletes, as the 
 Integers that change by deltas have no such chain, so the daily position uses a second index of sums
 per quarter of an hour, subtracted from the current balance.
 
+At an earlier height, the peer undoes the later blocks for the keys of the scanned range, half a second
+per request, and keeps the progress. An index of deltas by key was rejected: it needs two postings per
+payment, for a rare question. The first version took the totals up to the height's quarter of an hour from
+the index, and read only that interval's blocks. It assumed that block time never decreases, which is
+false after a clock error, so the totals are now undone block by block too. The speed was not measured.
+
 ## Measurements
 
 One shared 32-core machine with a load average of 70 to 230, so elapsed times are pessimistic and

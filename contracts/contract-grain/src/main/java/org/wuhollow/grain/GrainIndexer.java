@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.wuhollow.contract.IntegerValues;
@@ -139,6 +140,15 @@ final class GrainIndexer implements Indexer {
                 ? parseDifference(effect.returnValue())
                 : IntegerValues.decode(value);
     totals.accept(buildTotalName(effect.key(), movement), amount);
+  }
+
+  @Override
+  public OptionalLong findReplacedInteger(KeyEffect write) {
+    byte[] value = write.value();
+    // The difference applies to the balance and to the sum of its adjustments alike.
+    return value != null && write.function().equals("adjust_stock")
+        ? OptionalLong.of(IntegerValues.decode(value) - parseDifference(write.returnValue()))
+        : OptionalLong.empty();
   }
 
   static String buildOfferTerm(int buyerId) {

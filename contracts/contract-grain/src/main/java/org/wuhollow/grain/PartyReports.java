@@ -30,9 +30,7 @@ final class PartyReports {
 
   private PartyReports() {}
 
-  /**
-   * The answer is one page, because deltas leave no history from which a later page could be read.
-   */
+  /** The answer is one page, because each later page would undo the deltas since the first. */
   static void listAccounts(Request request, ReportSource source, JsonObject json) {
     GrainArguments arguments = request.arguments();
     int partyId = GrainReports.getOrganizationIdOrCaller(request, "party");

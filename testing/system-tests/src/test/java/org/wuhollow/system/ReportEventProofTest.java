@@ -15,6 +15,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -193,6 +194,45 @@ class ReportEventProofTest {
         .isEqualTo("0.000 0.000 0.000 0.000 0.000 0.000 0.000");
     assertThat(readPosition("origin", today.plusDays(1), zone))
         .isEqualTo("2393.000 0.000 0.000 0.000 0.000 0.000 2393.000");
+  }
+
+  @Test
+  void repeatsBalancesAndSearchesAtEarlierHeights() throws IOException {
+    ZoneOffset zone = ZoneOffset.ofHours(12 - Instant.now().atOffset(ZoneOffset.UTC).getHour());
+    List<String> calls =
+        List.of(
+            "accounts party=bank1",
+            "accounts party=trader1",
+            "daily_position site=past time_zone=" + zone,
+            "search text=T902",
+            "search text=900",
+            "holding_totals site=past");
+    issueReceipts("past", 900, 901);
+    Map<String, JsonNode> expectedByCall = new LinkedHashMap<>();
+    for (String step :
+        List.of(
+            "bank1 open_account owner=trader1 account=past",
+            "bank1 deposit_cash owner=trader1 account=past amount=70",
+            "trader1 redeem_receipt warehouse=warehouse1 serial=900 quantity=100",
+            "warehouse1 adjust_stock site=past commodity=corn measured=1500 reason=shrink",
+            "warehouse1 issue_receipt site=past ticket=T902 serial=902 owner=trader1 commodity=wheat grade=2 gross=300",
+            "bank1 open_account owner=trader1 account=later",
+            "bank1 deposit_cash owner=trader1 account=later amount=5",
+            "bank1 deposit_cash owner=trader1 account=past amount=30",
+            "trader1 redeem_receipt warehouse=warehouse1 serial=901")) {
+      String[] parts = step.split(" ", 2);
+      commit(parts[0], parts[1]);
+      for (String call : calls) {
+        JsonNode page = runReport(WAREHOUSE, call);
+        expectedByCall.put(call + " --height " + page.get("height").asText(), page);
+      }
+    }
+
+    for (Map.Entry<String, JsonNode> expected : expectedByCall.entrySet()) {
+      assertThat(runReport(WAREHOUSE, expected.getKey())).isEqualTo(expected.getValue());
+      assertThat(runReport(BANK, expected.getKey().replace("site=", "warehouse=warehouse1 site=")))
+          .isEqualTo(expected.getValue());
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.wuhollow.contract.report;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -38,4 +39,12 @@ public interface Indexer {
 
   /** Adds amounts to named totals, at the time of the transaction's block. */
   default void addTotals(KeyEffect effect, ObjLongConsumer<String> totals) {}
+
+  /**
+   * Returns the integer that a write replaced. Without it, a key that both writes and deltas change
+   * cannot be read below its last write.
+   */
+  default OptionalLong findReplacedInteger(KeyEffect write) {
+    return OptionalLong.empty();
+  }
 }

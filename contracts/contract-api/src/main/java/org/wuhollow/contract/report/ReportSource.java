@@ -43,7 +43,7 @@ public interface ReportSource extends IndexedState {
 
   /**
    * Returns the totals whose names have {@code namePrefix}, summed over the blocks with a time from
-   * {@code startMs} up to but excluding {@code endMs}. Available at the current height only.
+   * {@code startMs} up to but excluding {@code endMs}.
    */
   Map<String, BigInteger> sumTotals(String namePrefix, long startMs, long endMs);
 }

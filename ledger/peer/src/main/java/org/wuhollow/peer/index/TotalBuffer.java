@@ -16,8 +16,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.report.ReportSource;
-import org.wuhollow.core.transaction.Change;
-import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
@@ -69,15 +67,7 @@ final class TotalBuffer implements IndexBuffer {
   public void addTransaction(String function, TransactionResult result, long blockTimeMs) {
     for (KeyEntry entry : result.keys()) {
       if (entry.change() != null && IndexBuffer.hasAnyPrefix(entry.stateKey(), keyPrefixes)) {
-        var effect =
-            new Indexer.KeyEffect(
-                function,
-                StateKeys.getContractKey(entry.stateKey()).toStringUtf8(),
-                entry.change() instanceof Change.Write write ? write.value().toByteArray() : null,
-                entry.change() instanceof Change.Add add
-                    ? add.deltas().stream().mapToLong(Delta::amount).sum()
-                    : 0,
-                result.returnValue().toByteArray());
+        var effect = new KeyChange(function, entry, result.returnValue()).toEffect();
         try {
           indexer.addTotals(effect, (name, amount) -> addAmount(name, blockTimeMs, amount));
         } catch (RuntimeException e) {

@@ -4,12 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
+import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.report.Revision;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.block.StoredTransaction;
@@ -32,6 +39,7 @@ import org.wuhollow.storage.StateRecord;
 /**
  * One contract's state at a height at or below a snapshot's. It needs no index: a transaction that
  * read a key before writing it names the previous version, and a version names a transaction.
+ * Deltas are undone by {@link IntegerRollback}.
  */
 final class HistoricalState implements StateReader {
   /**
@@ -47,24 +55,29 @@ final class HistoricalState implements StateReader {
       List<String> changedKeys) {}
 
   private static final int MAX_BLOCK_READS = 2_000;
+  private static final long MAX_ROLLBACK_NANOS = Duration.ofMillis(500).toNanos();
 
   private final LedgerSnapshot snapshot;
   private final ContractDefinition contract;
+  private final Indexer indexer;
   private final long height;
   private final BlockSource blocks;
   private final InitialValues initialValues;
   private final HistoryCache cache;
+  private final long startNanos = System.nanoTime();
   private int blockReadCount;
 
   HistoricalState(
       LedgerSnapshot snapshot,
       ContractDefinition contract,
+      Indexer indexer,
       long height,
       BlockSource blocks,
       InitialValues initialValues,
       HistoryCache cache) {
     this.snapshot = snapshot;
     this.contract = contract;
+    this.indexer = indexer;
     this.height = height;
     this.blocks = blocks;
     this.initialValues = initialValues;
@@ -82,7 +95,7 @@ final class HistoricalState implements StateReader {
 
   HistoricalState toCurrent() {
     return new HistoricalState(
-        snapshot, contract, snapshot.getHeight(), blocks, initialValues, cache);
+        snapshot, contract, indexer, snapshot.getHeight(), blocks, initialValues, cache);
   }
 
   /** Returns keys with {@code prefix}: a superset of those at the height, since none is deleted. */
@@ -109,31 +122,44 @@ final class HistoricalState implements StateReader {
     return height == snapshot.getHeight();
   }
 
-  void requireCurrentHeight() {
-    if (!isCurrent()) {
-      throw new ContractRejection(
-          "the report is available at the current height only, not at height "
-              + height
-              + ", because it reads key ranges or balances, whose earlier contents a peer does not index; omit the height");
+  /** Returns the time of the block at the height, unless the peer does not hold one. */
+  OptionalLong findBlockTimeMs() {
+    return height < blocks.getFirstHeight()
+        ? OptionalLong.empty()
+        : OptionalLong.of(BlockSource.decodeHeader(blocks.readBlock(height)).timeMs());
+  }
+
+  /** Subtracts the blocks above the height from {@code currentSums}, the totals of a period. */
+  Map<String, BigInteger> rollBackTotals(
+      String namePrefix, long startMs, long endMs, Map<String, BigInteger> currentSums) {
+    if (isCurrent() || currentSums.isEmpty()) {
+      return currentSums;
     }
+    var target =
+        new HistoryCache.TotalsTarget(contract.getId(), namePrefix, startMs, endMs, height);
+    TotalsRollback totals =
+        cache.getTotals(
+            target,
+            () -> new TotalsRollback(contract, indexer, target, currentSums, snapshot.getHeight()));
+    totals.readRemainingBlocks(blocks, this::isRollbackBudgetSpent);
+    return totals.getSums();
+  }
+
+  private boolean isRollbackBudgetSpent() {
+    return System.nanoTime() - startNanos > MAX_ROLLBACK_NANOS;
   }
 
   @Override
   public StateReader.@Nullable Row get(byte[] key) {
-    var entry = snapshot.get(toStateKey(key));
-    if (entry == null) {
-      return null;
-    }
-    if (Versions.getHeight(entry.version()) <= height) {
-      return new StateReader.Row(
-          key, entry.version(), entry.storedGuards().toList(), entry.value().toByteArray());
+    Row current = new SnapshotStateReader(snapshot, contract.getId()).get(key);
+    if (current == null || !hasChanged(current)) {
+      return current;
     }
     var target = new HistoryCache.Target(toStateKey(key), height);
     HistoryCache.Search search =
         Objects.requireNonNullElse(
             cache.findSearch(target),
-            new HistoryCache.Search(
-                entry.version(), Versions.ABSENT, null, entry.storedGuards().toList()));
+            new HistoryCache.Search(current.version(), Versions.ABSENT, null, current.guards()));
     while (search.nextVersion() != Versions.ABSENT) {
       if (blockReadCount >= MAX_BLOCK_READS) {
         throw new IndexNotReadyException(
@@ -142,7 +168,15 @@ final class HistoricalState implements StateReader {
                 + ": at height "
                 + Versions.getHeight(search.nextVersion()));
       }
-      search = advanceSearch(key, search);
+      LinkedRevision linked = findRevision(key, search.nextVersion());
+      if (linked == null) {
+        IntegerRollback rollback = rollBackRange(key, createSuccessor(key), List.of(current));
+        if (!rollback.hasResult(key)) {
+          throw rejectVersion(key, search.nextVersion());
+        }
+        return rollback.findRow(key);
+      }
+      search = advanceSearch(key, search, linked);
       cache.putSearch(target, search);
     }
     return search.value() == null
@@ -154,8 +188,8 @@ final class HistoricalState implements StateReader {
             search.value().toByteArray());
   }
 
-  private HistoryCache.Search advanceSearch(byte[] key, HistoryCache.Search search) {
-    LinkedRevision linked = readRevision(key, search.nextVersion());
+  private HistoryCache.Search advanceSearch(
+      byte[] key, HistoryCache.Search search, LinkedRevision linked) {
     if (Versions.getHeight(search.nextVersion()) > height) {
       return new HistoryCache.Search(
           getPreviousVersion(key, linked),
@@ -176,12 +210,67 @@ final class HistoricalState implements StateReader {
 
   @Override
   public List<StateReader.Row> scan(byte[] startKey, byte[] endKey, int rowLimit) {
-    requireCurrentHeight();
-    return new SnapshotStateReader(snapshot, contract.getId()).scan(startKey, endKey, rowLimit);
+    var currentState = new SnapshotStateReader(snapshot, contract.getId());
+    List<Row> rows = new ArrayList<>();
+    byte[] pageStartKey = startKey;
+    while (rows.size() < rowLimit) {
+      List<Row> page = currentState.scan(pageStartKey, endKey, rowLimit);
+      boolean isLastPage = page.size() < rowLimit;
+      byte[] pageEndKey = isLastPage ? endKey : createSuccessor(page.getLast().key());
+      IntegerRollback rollback =
+          page.stream().anyMatch(row -> hasChanged(row) && IntegerRollback.isInteger(row))
+              ? rollBackRange(pageStartKey, pageEndKey, page)
+              : null;
+      page.stream()
+          .map(row -> findEarlierRow(row, rollback))
+          .filter(Objects::nonNull)
+          .limit(rowLimit - rows.size())
+          .forEach(rows::add);
+      if (isLastPage) {
+        break;
+      }
+      pageStartKey = pageEndKey;
+    }
+    return rows;
+  }
+
+  private @Nullable Row findEarlierRow(Row current, @Nullable IntegerRollback rollback) {
+    if (!hasChanged(current)) {
+      return current;
+    }
+    return rollback != null && rollback.hasResult(current.key())
+        ? rollback.findRow(current.key())
+        : get(current.key());
+  }
+
+  private IntegerRollback rollBackRange(byte[] startKey, byte[] endKey, List<Row> currentRows) {
+    IntegerRollback rollback =
+        cache.getRollback(
+            new HistoryCache.RangeTarget(toStateKey(startKey), toStateKey(endKey), height),
+            () -> new IntegerRollback(contract, indexer, currentRows, height));
+    rollback.readRemainingBlocks(blocks, this::isRollbackBudgetSpent);
+    return rollback;
+  }
+
+  private boolean hasChanged(Row current) {
+    return Versions.getHeight(current.version()) > height;
+  }
+
+  private static byte[] createSuccessor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
   }
 
   /** {@code version} must be one that {@code key} has had. */
   LinkedRevision readRevision(byte[] key, long version) {
+    LinkedRevision revision = findRevision(key, version);
+    if (revision == null) {
+      throw rejectVersion(key, version);
+    }
+    return revision;
+  }
+
+  /** Returns null if {@code version} is that of a delta. */
+  private @Nullable LinkedRevision findRevision(byte[] key, long version) {
     ByteString stateKey = toStateKey(key);
     if (version == Versions.INITIAL) {
       var entry = snapshot.get(stateKey);
@@ -227,12 +316,16 @@ final class HistoricalState implements StateReader {
         }
       }
     }
-    throw new ContractRejection(
+    return null;
+  }
+
+  private static ContractRejection rejectVersion(byte[] key, long version) {
+    return new ContractRejection(
         String.format(
             Locale.ROOT,
             "transaction %d of block %d wrote no value for key %s, so its history is unknown",
-            index,
-            writeHeight,
+            Versions.getTransactionIndex(version),
+            Versions.getHeight(version),
             new String(key, UTF_8)));
   }
 

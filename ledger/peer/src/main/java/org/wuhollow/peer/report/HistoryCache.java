@@ -4,11 +4,12 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers how far the history of a key has been followed toward a height, so that a search that
- * exceeds one request's block reads continues in the next. Thread-safe.
+ * Remembers how far the history of a key or a range has been followed toward a height, so that a
+ * search that exceeds one request's block reads continues in the next. Thread-safe.
  */
 final class HistoryCache {
   private static final long MAX_BYTES = 16 << 20;
@@ -33,6 +34,31 @@ final class HistoryCache {
           .maximumWeight(MAX_BYTES)
           .weigher(HistoryCache::estimateBytes)
           .build();
+
+  /** The range from {@code startKey} up to but excluding {@code endKey}, both state keys. */
+  record RangeTarget(ByteString startKey, ByteString endKey, long height) {}
+
+  record TotalsTarget(int contractId, String namePrefix, long startMs, long endMs, long height) {}
+
+  private final Cache<RangeTarget, IntegerRollback> rollbacks = createRollbackCache();
+  private final Cache<TotalsTarget, TotalsRollback> totals = createRollbackCache();
+
+  IntegerRollback getRollback(RangeTarget target, Supplier<IntegerRollback> factory) {
+    return rollbacks.asMap().computeIfAbsent(target, _ -> factory.get());
+  }
+
+  TotalsRollback getTotals(TotalsTarget target, Supplier<TotalsRollback> factory) {
+    return totals.asMap().computeIfAbsent(target, _ -> factory.get());
+  }
+
+  private static <K, V extends BlockRollback> Cache<K, V> createRollbackCache() {
+    // Each segment has its own share of the weight, which one large range could exceed.
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .maximumWeight(MAX_BYTES)
+        .<K, V>weigher((_, rollback) -> rollback.estimateBytes())
+        .build();
+  }
 
   @Nullable Search findSearch(Target target) {
     return searches.getIfPresent(target);

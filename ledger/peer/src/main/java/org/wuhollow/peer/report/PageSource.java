@@ -33,6 +33,7 @@ final class PageSource implements ReportSource {
 
   private static final long MAX_PAGE_VALUE_BYTES = 2 << 20;
   private static final int SCAN_ROW_COUNT = 256;
+  private static final int MAX_UNINDEXED_KEY_COUNT = 20_000;
 
   private final HistoricalState state;
   private final @Nullable ContractIndexes indexes;
@@ -114,8 +115,29 @@ final class PageSource implements ReportSource {
               }
             });
     if (!isIndexed) {
+      for (ByteString key : listKeysWithTerms()) {
+        findEntry(key.toStringUtf8())
+            .ifPresent(
+                entry ->
+                    requireIndexes().listTerms(entry.key(), entry.value()).stream()
+                        .filter(term -> term.startsWith(termPrefix) && termFilter.test(term))
+                        .forEach(_ -> visitor.accept(entry)));
+      }
+    }
+  }
+
+  /** Replaces the index below its start, for a state whose history fits in the cache. */
+  private List<ByteString> listKeysWithTerms() {
+    List<ByteString> keys = new ArrayList<>();
+    for (String keyPrefix : requireIndexes().listTermKeyPrefixes()) {
+      ByteString prefix = ByteString.copyFromUtf8(keyPrefix);
+      keys.addAll(state.listCurrentKeys(prefix, prefix, MAX_UNINDEXED_KEY_COUNT + 1));
+    }
+    if (keys.size() > MAX_UNINDEXED_KEY_COUNT
+        || !requireIndexes().hasCurrentContractVersion(state.getHeight())) {
       throw rejectUnindexedHeight();
     }
+    return keys;
   }
 
   @Override
@@ -240,12 +262,15 @@ final class PageSource implements ReportSource {
 
   @Override
   public Map<String, BigInteger> sumTotals(String namePrefix, long startMs, long endMs) {
-    state.requireCurrentHeight();
     if (startMs % TOTAL_INTERVAL_MS != 0
         || (endMs != Long.MAX_VALUE && endMs % TOTAL_INTERVAL_MS != 0)) {
       throw new ContractRejection("a period must start and end at a quarter of an hour in UTC");
     }
-    return requireIndexes().sumTotals(state.getHeight(), namePrefix, startMs, endMs);
+    return state.rollBackTotals(
+        namePrefix,
+        startMs,
+        endMs,
+        requireIndexes().sumTotals(state.toCurrent().getHeight(), namePrefix, startMs, endMs));
   }
 
   private ContractIndexes requireIndexes() {

@@ -97,10 +97,15 @@ final class ReportRunner {
         new HistoricalState(
             snapshot,
             definition,
+            contract.getIndexer(),
             cursor.height(),
             environment.blocks(),
             initialValues,
             historyCache);
+    if (request.getCursor().isEmpty() && request.hasHeight()) {
+      cursor =
+          PageCursor.ofFirstPage(cursor.height(), state.findBlockTimeMs().orElse(cursor.timeMs()));
+    }
     var source = new PageSource(state, indexes, invariants, cursor, request.getRowLimit());
     ByteString value =
         invokeHandler(
@@ -125,7 +130,13 @@ final class ReportRunner {
     ContractDefinition definition = resolveDefinition(snapshot, call);
     var state =
         new HistoricalState(
-            snapshot, definition, height, environment.blocks(), initialValues, historyCache);
+            snapshot,
+            definition,
+            resolveContract(definition).getIndexer(),
+            height,
+            environment.blocks(),
+            initialValues,
+            historyCache);
     var source =
         new PageSource(
             state, null, invariants, PageCursor.ofFirstPage(height, blockTimeMs), MAX_ROW_LIMIT);

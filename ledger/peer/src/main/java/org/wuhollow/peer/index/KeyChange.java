@@ -1,0 +1,57 @@
+package org.wuhollow.peer.index;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.core.block.StoredTransaction;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Delta;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.StoredBlock;
+
+/** The change of one key by a valid transaction. */
+public record KeyChange(String function, KeyEntry entry, ByteString returnValue) {
+  /** Returns, in order, the block's changes of the contract's keys with {@code keyPrefix}. */
+  public static List<KeyChange> listChanges(
+      StoredBlock block, ContractDefinition contract, byte[] keyPrefix) {
+    ByteString stateKeyPrefix = StateKeys.create(contract.getId(), ByteString.copyFrom(keyPrefix));
+    List<KeyChange> changes = new ArrayList<>();
+    for (StoredTransaction stored : StoredTransaction.decodeAll(block)) {
+      BundleEntry.Transaction transaction = stored.findValidEntry();
+      // Searching for the prefix costs less than decoding.
+      if (transaction == null || Bytes.indexOf(transaction.result().toByteArray(), keyPrefix) < 0) {
+        continue;
+      }
+      Proposal proposal = Proposal.decode(transaction.proposal());
+      TransactionResult result = TransactionResult.decode(proposal, transaction.result());
+      for (KeyEntry entry : result.keys()) {
+        if (entry.change() != null && entry.stateKey().startsWith(stateKeyPrefix)) {
+          String function =
+              proposal.functionId() < contract.getFunctionsCount()
+                  ? contract.getFunctions(proposal.functionId()).getName()
+                  : "";
+          changes.add(new KeyChange(function, entry, result.returnValue()));
+        }
+      }
+    }
+    return changes;
+  }
+
+  public Indexer.KeyEffect toEffect() {
+    return new Indexer.KeyEffect(
+        function,
+        StateKeys.getContractKey(entry.stateKey()).toStringUtf8(),
+        entry.change() instanceof Change.Write write ? write.value().toByteArray() : null,
+        entry.change() instanceof Change.Add add
+            ? add.deltas().stream().mapToLong(Delta::amount).sum()
+            : 0,
+        returnValue.toByteArray());
+  }
+}
