@@ -1,12 +1,12 @@
 package org.wuhollow.cli.command;
 
-import org.wuhollow.bench.preload.Preloader;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.wuhollow.bench.preload.Members;
+import org.wuhollow.bench.preload.Preloader;
 import org.wuhollow.bench.preload.ReferenceShares;
 import org.wuhollow.bench.workload.Workload;
 import org.wuhollow.bench.workload.WorkloadParser;
@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
     name = "preload",
     description =
         "Prepares a stopped peer of a preloaded network: regenerates initial-state.bin if it is missing,"
- + " and adds its organization's share of the workload's preloaded_reference_count.")
+            + " and adds its organization's share of the workload's preloaded_reference_count.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class BenchPreloadCommand implements Callable<Integer> {
   @Mixin private PeerDirectoryOption peerDirectory;

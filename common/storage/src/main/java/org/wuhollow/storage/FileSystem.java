@@ -54,6 +54,8 @@ public interface FileSystem {
     evictFromCache(file, Long.MAX_VALUE);
   }
 
-  /** Like {@link #evictFromCache(Path)}, for the first {@code sizeBytes}, which must be positive. */
+  /**
+   * Like {@link #evictFromCache(Path)}, for the first {@code sizeBytes}, which must be positive.
+   */
   default void evictFromCache(Path file, long sizeBytes) {}
 }

@@ -100,6 +100,7 @@ public final class LocalFileSystem implements FileSystem {
   }
 
   @Override
-  public void evictFromCache(Path file, long sizeBytes) { PageCacheAdvice.evictFile(file, sizeBytes);
+  public void evictFromCache(Path file, long sizeBytes) {
+    PageCacheAdvice.evictFile(file, sizeBytes);
   }
 }

@@ -1,8 +1,8 @@
 package org.wuhollow.storage;
 
-import java.util.function.ToLongFunction;
-import java.util.function.Predicate;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Chooses adjacent immutable files to merge, so that their number and the rewrites of each entry

@@ -169,7 +169,9 @@ public final class PeerNode implements AutoCloseable {
     if (self == null) {
       return;
     }
-    var references = new OrganizationReferences(context, self.getOrganizationId(), ledger, recovery.createOrganizationPeers());
+    var references =
+        new OrganizationReferences(
+            context, self.getOrganizationId(), ledger, recovery.createOrganizationPeers());
     resources.push(references);
     missingReferenceHeights = references::listMissingHeights;
     var blocks = new BlockSource(ledger::getFirstHeight, ledger::readBlock);

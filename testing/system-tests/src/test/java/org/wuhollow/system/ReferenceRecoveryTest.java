@@ -50,8 +50,17 @@ class ReferenceRecoveryTest {
     Path index = node.getDataDirectory().resolve("reference-index");
     processes.killNodes(List.of(SOURCE, PEER));
     Files.delete(node.getInitialStateFile());
-    CommandResult.runCommand(List.of("bench", "preload", "--dir", node.path().toString(), "--workload", directory.resolve("workload.yaml").toString())).assertSuccess();
-    assertThat(node.getInitialStateFile()).hasSameBinaryContentAs(cluster.getDirectory().getInitialStateFile());
+    CommandResult.runCommand(
+            List.of(
+                "bench",
+                "preload",
+                "--dir",
+                node.path().toString(),
+                "--workload",
+                directory.resolve("workload.yaml").toString()))
+        .assertSuccess();
+    assertThat(node.getInitialStateFile())
+        .hasSameBinaryContentAs(cluster.getDirectory().getInitialStateFile());
     startAndAssertReferenceUsed();
 
     processes.killNodes(List.of(PEER));
@@ -79,14 +88,22 @@ class ReferenceRecoveryTest {
     startPeer(PEER);
     processes.killNodes(List.of(SOURCE));
     assertReferenceUsed();
+    assertPreloadedReferenceUsed();
 
     wipePeer();
     startPeer(SOURCE);
-    Files.writeString(node.path().resolve("node.yaml"), "catch_up_mode: snapshot\n", StandardOpenOption.APPEND);
+    Path settings = node.path().resolve("node.yaml");
+    Files.writeString(
+        settings,
+        Files.readString(settings).replaceFirst("catch_up_mode: .*", "catch_up_mode: snapshot"));
     startPeer(PEER);
     processes.killNodes(List.of(SOURCE));
-    assertThat(processes.fetchStatus(List.of(PEER)).getFirst().details().get("first_height")).asString().as("block 1 is offline at every peer").isNotEqualTo("1");
+    assertThat(processes.fetchStatus(List.of(PEER)).getFirst().details().get("first_height"))
+        .asString()
+        .as("block 1 is offline at every peer")
+        .isNotEqualTo("1");
     assertReferenceUsed();
+    assertPreloadedReferenceUsed();
   }
 
   private void createLedger() throws Exception {
@@ -148,7 +165,13 @@ class ReferenceRecoveryTest {
     cluster
         .invokeGrain("bank1", OPERATION + "2", "--reference", "r1")
         .assertInvalidRequest("reference");
+  }
+
+  /** A preloaded reference is in no block, so it survives only in a copy of its run. */
+  private void assertPreloadedReferenceUsed() {
     cluster.runCommand("status --as bank1 --reference preloaded-999").assertSuccess();
-    cluster.invokeGrain("bank1", OPERATION + "2", "--reference", "preloaded-0").assertInvalidRequest("reference");
+    cluster
+        .invokeGrain("bank1", OPERATION + "2", "--reference", "preloaded-0")
+        .assertInvalidRequest("reference");
   }
 }

@@ -1,16 +1,16 @@
 package org.wuhollow.core.transaction;
 
-import org.wuhollow.core.crypto.HashDomain;
-import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.core.codec.ByteWriter;
-import org.wuhollow.core.crypto.Hasher;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.HashDomain;
+import org.wuhollow.core.crypto.Hasher;
 import org.wuhollow.protocol.ValidityFlag;
 
 /**
@@ -112,7 +112,9 @@ public record ProposalView(
   }
 
   public ByteString decodeReference() {
-    return isReferencePacked ? ReferenceCodec.unpackUuid(getEncodedReference()) : getEncodedReference();
+    return isReferencePacked
+        ? ReferenceCodec.unpackUuid(getEncodedReference())
+        : getEncodedReference();
   }
 
   /** Returns {@link Proposal#computeRequestHash} without decoding the arguments. */

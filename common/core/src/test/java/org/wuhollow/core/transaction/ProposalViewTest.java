@@ -1,12 +1,13 @@
 package org.wuhollow.core.transaction;
 
-import java.util.Optional;
-import com.google.protobuf.ByteString;
-import java.util.List;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 
 class ProposalViewTest {
   @Test
@@ -19,9 +20,12 @@ class ProposalViewTest {
         random.nextBytes(argument);
         arguments.add(Optional.of(ByteString.copyFrom(argument)).filter(_ -> random.nextBoolean()));
       }
-      var proposal = new Proposal(1 + i, "clerk", 1 + i % 255, i, arguments, ByteString.copyFromUtf8("r" + i), 1, 9, 5);
+      var proposal =
+          new Proposal(
+              1 + i, "clerk", 1 + i % 255, i, arguments, ByteString.copyFromUtf8("r" + i), 1, 9, 5);
 
-      assertThat(ProposalView.parse(proposal.encode()).computeRequestHash()).isEqualTo(proposal.computeRequestHash());
+      assertThat(ProposalView.parse(proposal.encode()).computeRequestHash())
+          .isEqualTo(proposal.computeRequestHash());
     }
   }
 }

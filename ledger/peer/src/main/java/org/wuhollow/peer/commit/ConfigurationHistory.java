@@ -1,10 +1,10 @@
 package org.wuhollow.peer.commit;
 
-import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
@@ -96,7 +96,10 @@ final class ConfigurationHistory implements AutoCloseable {
 
   /** Returns the height of the update to rules version 2, which is 0 for the genesis. */
   OptionalLong findVersion2Height() {
-    return epochs.stream().filter(epoch -> epoch.rulesVersion() > 1).mapToLong(epoch -> epoch.firstHeight() - 1).findFirst();
+    return epochs.stream()
+        .filter(epoch -> epoch.rulesVersion() > 1)
+        .mapToLong(epoch -> epoch.firstHeight() - 1)
+        .findFirst();
   }
 
   /** Returns the first {@code count} updates with their heights. */

@@ -1,29 +1,28 @@
 package org.wuhollow.peer.commit;
 
-import org.wuhollow.storage.MergePolicy;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.Map;
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.wuhollow.storage.FileSystem;
+import org.wuhollow.storage.MergePolicy;
 
 /** Merges adjacent status index files. */
 record StatusIndexMerger(FileSystem fileSystem, Path directory) {
-  
+
   private static final int MAX_INPUT_COUNT = 32;
 
   /** Bounds the temporary disk space and the memory of a merge: about 800 million entries. */
   private static final long MAX_OUTPUT_BYTES = 8L << 30;
 
- private static final MergePolicy POLICY = new MergePolicy(/* minInputCount= */ 4, /* growthFactor= */ 2, MAX_OUTPUT_BYTES);
+  private static final MergePolicy POLICY =
+      new MergePolicy(/* minInputCount= */ 4, /* growthFactor= */ 2, MAX_OUTPUT_BYTES);
 
   /** Returns the files to merge next, or none. {@code files} are in the order of their heights. */
   List<StatusIndexFile> selectInputs(List<StatusIndexFile> files) throws IOException {
@@ -33,7 +32,10 @@ record StatusIndexMerger(FileSystem fileSystem, Path directory) {
         sizeBytesByFile.put(file, reader.getSizeBytes());
       }
     }
-    return POLICY.selectInputs(files, file -> Objects.requireNonNull(sizeBytesByFile.get(file)), StatusIndexMerger::isMergeable);
+    return POLICY.selectInputs(
+        files,
+        file -> Objects.requireNonNull(sizeBytesByFile.get(file)),
+        StatusIndexMerger::isMergeable);
   }
 
   /** Leaves the inputs in place. */
@@ -63,7 +65,9 @@ record StatusIndexMerger(FileSystem fileSystem, Path directory) {
 
   private static boolean isMergeable(List<StatusIndexFile> files) {
     return files.size() <= MAX_INPUT_COUNT
-        && files.getLast().lastHeight() - files.getFirst().firstHeight() < StatusIndexFile.MAX_BLOCK_COUNT
-        && IntStream.range(1, files.size()).allMatch(i -> files.get(i).firstHeight() == files.get(i - 1).lastHeight() + 1);
+        && files.getLast().lastHeight() - files.getFirst().firstHeight()
+            < StatusIndexFile.MAX_BLOCK_COUNT
+        && IntStream.range(1, files.size())
+            .allMatch(i -> files.get(i).firstHeight() == files.get(i - 1).lastHeight() + 1);
   }
 }

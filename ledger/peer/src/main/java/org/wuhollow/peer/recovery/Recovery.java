@@ -1,6 +1,5 @@
 package org.wuhollow.peer.recovery;
 
-import org.wuhollow.peer.reference.OrganizationPeers;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +28,7 @@ import org.wuhollow.peer.commit.InitialStateException;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Throttle;
+import org.wuhollow.peer.reference.OrganizationPeers;
 import org.wuhollow.peer.sync.HistorySource;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.storage.AtomicFile;
@@ -119,13 +119,17 @@ public final class Recovery {
   /** Opens the ledger. What it lacks for that comes from a snapshot or from other peers. */
   public Ledger openLedger() throws IOException, InterruptedException {
     waitStartNanos = System.nanoTime();
-    try (connections; var references = new ReferencePrefetcher(context)) { while (true) { try { Ledger ledger = openOrBuildLedger(references);
- try {
-   references.awaitCompletion(progress);
- } catch (InterruptedException e) {
-   ledger.close();
-   throw e;
- }
+    try (connections;
+        var references = new ReferencePrefetcher(context)) {
+      while (true) {
+        try {
+          Ledger ledger = openOrBuildLedger(references);
+          try {
+            references.awaitCompletion(progress);
+          } catch (InterruptedException e) {
+            ledger.close();
+            throw e;
+          }
           progress.setPhase(RecoveryProgress.Phase.NONE);
           return ledger;
         } catch (IOException failure) {
@@ -328,8 +332,10 @@ public final class Recovery {
         : CatchUpEstimates.estimateLoadSeconds(fileBytes);
   }
 
-  private Ledger openOrBuildLedger(ReferencePrefetcher references) throws IOException, InterruptedException {
-    for (int attempt = 0; ; attempt++) { installStagedSnapshot(references);
+  private Ledger openOrBuildLedger(ReferencePrefetcher references)
+      throws IOException, InterruptedException {
+    for (int attempt = 0; ; attempt++) {
+      installStagedSnapshot(references);
       progress.setPhase(RecoveryProgress.Phase.OPENING_LEDGER);
       Optional<Ledger> ledger = Ledger.openExisting(environment);
       if (ledger.isPresent()) {
@@ -340,7 +346,7 @@ public final class Recovery {
         learnConfiguration();
       }
       references.startOnce();
- if (attempt == MAX_SNAPSHOT_ATTEMPTS_AT_START
+      if (attempt == MAX_SNAPSHOT_ATTEMPTS_AT_START
           || (canReplay ? !prefersWholeState() : survey.isOnlyPeerOfOrganization())) {
         progress.setPhase(RecoveryProgress.Phase.OPENING_LEDGER);
         return Ledger.rebuild(environment);
@@ -366,7 +372,7 @@ public final class Recovery {
       }
       progress.setPhase(RecoveryProgress.Phase.INSTALLING_SNAPSHOT);
       references.startOnce();
- staged.install(environment, progress);
+      staged.install(environment, progress);
       planner.recordInstallation();
       maxGapBlocks = 0;
       LOG.info("Installed the snapshot at height {}", staged.getManifest().getHeight());

@@ -1,25 +1,25 @@
 package org.wuhollow.peer.recovery;
 
-import java.time.Duration;
-import java.util.List;
-import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.node.NodeContext;
-import java.io.IOException;
-import org.wuhollow.protocol.ReadReferencePagesRequest;
-import java.util.ArrayList;
-import org.wuhollow.peer.reference.OrganizationPeers;
-import org.wuhollow.protocol.ReferenceServiceGrpc;
-import java.util.Collections;
-import java.util.function.IntFunction;
-import org.wuhollow.protocol.ReferencePages;
 import io.grpc.stub.ClientCalls;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.peer.reference.OrganizationPeers;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.ReadReferencePagesRequest;
+import org.wuhollow.protocol.ReferencePages;
+import org.wuhollow.protocol.ReferenceServiceGrpc;
 
 /** Calls reference services over its own connections, since one copy can take minutes. */
 final class ReferenceClient implements OrganizationPeers {
   /** Sustains a source's rate limit at a round trip of 60 ms. */
   private static final int WINDOW_PARTS = 4;
 
- private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private final PeerConnections connections;
   private final PeerSurvey survey;
@@ -40,11 +40,16 @@ final class ReferenceClient implements OrganizationPeers {
   }
 
   @Override
-  public boolean readPages(NodeDefinition peer, int requestCount, IntFunction<ReadReferencePagesRequest> requests, ResponseConsumer consumer)
+  public boolean readPages(
+      NodeDefinition peer,
+      int requestCount,
+      IntFunction<ReadReferencePagesRequest> requests,
+      ResponseConsumer consumer)
       throws IOException, InterruptedException {
     try {
       new ParallelDownload(connections, List.of(peer), WINDOW_PARTS)
-          .downloadParts(requestCount, index -> createCall(requests.apply(index)), consumer::acceptResponse);
+          .downloadParts(
+              requestCount, index -> createCall(requests.apply(index)), consumer::acceptResponse);
       return true;
     } catch (SourcesUnavailableException e) {
       return false;
@@ -56,7 +61,13 @@ final class ReferenceClient implements OrganizationPeers {
     connections.close();
   }
 
-  private static PeerConnections.Call<ReferencePages> createCall(ReadReferencePagesRequest request) {
-    return stub -> ClientCalls.blockingUnaryCall(stub.getChannel(), ReferenceServiceGrpc.getReadReferencePagesMethod(), stub.getCallOptions().withDeadlineAfter(REQUEST_TIMEOUT), request);
+  private static PeerConnections.Call<ReferencePages> createCall(
+      ReadReferencePagesRequest request) {
+    return stub ->
+        ClientCalls.blockingUnaryCall(
+            stub.getChannel(),
+            ReferenceServiceGrpc.getReadReferencePagesMethod(),
+            stub.getCallOptions().withDeadlineAfter(REQUEST_TIMEOUT),
+            request);
   }
 }

@@ -1,12 +1,12 @@
 package org.wuhollow.peer.recovery;
 
-import org.wuhollow.peer.reference.OrganizationReferences;
-import org.slf4j.Logger;
-import org.wuhollow.peer.concurrent.Threads;
-import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.node.NodeContext;
 import java.io.IOException;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.peer.reference.OrganizationReferences;
+import org.wuhollow.protocol.NodeDefinition;
 
 /**
  * Copies the organization's reference index while a peer builds its state. On an old ledger the
@@ -46,7 +46,8 @@ final class ReferencePrefetcher implements AutoCloseable {
     NodeDefinition self = context.getConfiguration().findPeer(context.getNodeId());
     try {
       if (self != null) {
-        OrganizationReferences.copyMissingRuns(context, self.getOrganizationId(), new ReferenceClient(context));
+        OrganizationReferences.copyMissingRuns(
+            context, self.getOrganizationId(), new ReferenceClient(context));
       }
     } catch (IOException e) {
       LOG.warn("Cannot copy the reference index: {}", e.getMessage());

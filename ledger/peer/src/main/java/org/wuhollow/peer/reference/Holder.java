@@ -1,13 +1,10 @@
 package org.wuhollow.peer.reference;
 
-import org.wuhollow.core.transaction.ProposalView;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.core.transaction.Proposal;
-import org.wuhollow.core.transaction.ValidityFlags;
+import org.wuhollow.core.transaction.ProposalView;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.protocol.ValidityFlag;
 
@@ -29,7 +26,12 @@ record Holder(
 
   /** The transaction must {@linkplain ProposalView#takesReference take a reference}. */
   static Holder fromTransaction(ProposalView proposal, Hash id, ValidityFlag flag, long position) {
-    return new Holder(ReferenceKey.of(proposal.decodeReference()), position, flag, proposal.computeRequestHash().word0(), id);
+    return new Holder(
+        ReferenceKey.of(proposal.decodeReference()),
+        position,
+        flag,
+        proposal.computeRequestHash().word0(),
+        id);
   }
 
   static ReferenceKey readKey(ByteBuffer records, int index) {

@@ -1,21 +1,15 @@
 package org.wuhollow.peer.reference;
 
-import java.util.ArrayList;
-import java.util.function.Predicate;
-import io.grpc.ManagedChannel;
-import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.ReadReferencePagesRequest;
 import org.wuhollow.protocol.ReferencePages;
-import org.wuhollow.protocol.ReferenceServiceGrpc;
 
 /** Copies the runs of other peers of the same organization. */
 final class OrganizationPeerSource implements GapSource {
@@ -28,7 +22,8 @@ final class OrganizationPeerSource implements GapSource {
   }
 
   @Override
-  public boolean fillGap(HeightSpan gap, RunDirectory runs) throws IOException, InterruptedException {
+  public boolean fillGap(HeightSpan gap, RunDirectory runs)
+      throws IOException, InterruptedException {
     try {
       return copyRun(gap.first(), span -> span.contains(gap.first()), runs);
     } finally {
@@ -40,7 +35,8 @@ final class OrganizationPeerSource implements GapSource {
   void copyLaterRuns(RunDirectory runs) throws IOException, InterruptedException {
     try {
       for (boolean hasCopied = true; hasCopied; ) {
-        long height = runs.listRuns().stream().mapToLong(run -> run.getSpan().last() + 1).max().orElse(0);
+        long height =
+            runs.listRuns().stream().mapToLong(run -> run.getSpan().last() + 1).max().orElse(0);
         hasCopied = copyRun(height, span -> span.last() >= height, runs);
       }
     } finally {
@@ -54,7 +50,8 @@ final class OrganizationPeerSource implements GapSource {
     for (NodeDefinition peer : peers.listPeers()) {
       List<ReferencePages> responses = new ArrayList<>();
       try {
-        if (peers.readPages(peer, 1, _ -> createRequest(height, 0), (_, response) -> responses.add(response))
+        if (peers.readPages(
+                peer, 1, _ -> createRequest(height, 0), (_, response) -> responses.add(response))
             && isAccepted.test(getSpan(responses.getFirst()))) {
           ReferencePages first = responses.getFirst();
           runs.addRun(getSpan(first), file -> copyPages(peer, height, first, file));
@@ -79,7 +76,8 @@ final class OrganizationPeerSource implements GapSource {
     }
   }
 
-  private static void writeResponse(ReferencePages first, int index, ReferencePages response, PageFile file) throws IOException {
+  private static void writeResponse(
+      ReferencePages first, int index, ReferencePages response, PageFile file) throws IOException {
     long firstPage = (long) index * ReferenceService.RESPONSE_PAGES;
     long pageCount = Math.min(ReferenceService.RESPONSE_PAGES, first.getPageCount() - firstPage);
     if (!getSpan(response).equals(file.getSpan())
@@ -93,7 +91,10 @@ final class OrganizationPeerSource implements GapSource {
   }
 
   private static ReadReferencePagesRequest createRequest(long height, int index) {
-    return ReadReferencePagesRequest.newBuilder().setHeight(height).setFirstPage((long) index * ReferenceService.RESPONSE_PAGES).build();
+    return ReadReferencePagesRequest.newBuilder()
+        .setHeight(height)
+        .setFirstPage((long) index * ReferenceService.RESPONSE_PAGES)
+        .build();
   }
 
   private static HeightSpan getSpan(ReferencePages response) {

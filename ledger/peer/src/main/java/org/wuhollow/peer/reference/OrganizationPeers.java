@@ -1,11 +1,11 @@
 package org.wuhollow.peer.reference;
 
-import org.wuhollow.protocol.ReferencePages;
-import org.wuhollow.protocol.ReadReferencePagesRequest;
-import java.util.List;
-import org.wuhollow.protocol.NodeDefinition;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.IntFunction;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.ReadReferencePagesRequest;
+import org.wuhollow.protocol.ReferencePages;
 
 /** Reaches the reference services of the other peers of this peer's organization. */
 public interface OrganizationPeers {
@@ -19,7 +19,11 @@ public interface OrganizationPeers {
   List<NodeDefinition> listPeers();
 
   /** Returns false if {@code peer} fails one of the requests. */
-  boolean readPages(NodeDefinition peer, int requestCount, IntFunction<ReadReferencePagesRequest> requests, ResponseConsumer consumer)
+  boolean readPages(
+      NodeDefinition peer,
+      int requestCount,
+      IntFunction<ReadReferencePagesRequest> requests,
+      ResponseConsumer consumer)
       throws IOException, InterruptedException;
 
   /** A later request connects again. */

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.node.NodeContext;
@@ -16,8 +15,6 @@ import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.CommittedTransaction;
 import org.wuhollow.protocol.Failure;
-import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.protocol.OrderedConfigurationUpdate;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.storage.DamagedLogException;
 
@@ -32,17 +29,16 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
   private final HolderDescriber describer = new HolderDescriber(this::findBlock);
 
   /** Call it on the commit thread, or while no block is being committed. */
-  public OrganizationReferences(NodeContext context, int organizationId, Ledger ledger, OrganizationPeers peers) {
+  public OrganizationReferences(
+      NodeContext context, int organizationId, Ledger ledger, OrganizationPeers peers) {
     this.ledger = ledger;
     this.organizationId = organizationId;
     var owner = new RunHeader.Owner(ledger.getConfiguration().getNetworkId(), organizationId);
     List<GapSource> gapSources =
         List.of(
-            new StateKeySource(
-                ledger, organizationId, ledger.getLastVersion1Height()),
+            new StateKeySource(ledger, organizationId, ledger.getLastVersion1Height()),
             selectByGapLength(
-                new StoredBlockSource(this::findBlock, owner),
-                new OrganizationPeerSource(peers)));
+                new StoredBlockSource(this::findBlock, owner), new OrganizationPeerSource(peers)));
     try {
       var runs =
           new RunDirectory(
@@ -58,13 +54,18 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
   }
 
   /**
-   * Copies the runs above the last local one from {@code peers}, as far as they have them. The index
-   * must not be open.
+   * Copies the runs above the last local one from {@code peers}, as far as they have them. The
+   * index must not be open.
    */
-  public static void copyMissingRuns(NodeContext context, int organizationId, OrganizationPeers peers)
+  public static void copyMissingRuns(
+      NodeContext context, int organizationId, OrganizationPeers peers)
       throws IOException, InterruptedException {
-    try (var runs = new RunDirectory(context.getFileSystem(), context.getDataDirectory().resolve(DIRECTORY_NAME),
-        new RunHeader.Owner(context.getGenesisConfiguration().getNetworkId(), organizationId))) {
+    try (var runs =
+        new RunDirectory(
+            context.getFileSystem(),
+            context.getDataDirectory().resolve(DIRECTORY_NAME),
+            new RunHeader.Owner(
+                context.getGenesisConfiguration().getNetworkId(), organizationId))) {
       new OrganizationPeerSource(peers).copyLaterRuns(runs);
     }
   }
@@ -126,7 +127,12 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
     List<Holder> holders = new ArrayList<>();
     for (CommittedTransaction transaction : block.transactions()) {
       if (transaction.organizationId() == organizationId && transaction.takesReference()) {
-        holders.add(Holder.fromTransaction(transaction.proposalView(), transaction.id(), transaction.flag(), Versions.of(block.height(), transaction.index())));
+        holders.add(
+            Holder.fromTransaction(
+                transaction.proposalView(),
+                transaction.id(),
+                transaction.flag(),
+                Versions.of(block.height(), transaction.index())));
       }
     }
     try {
@@ -145,6 +151,4 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
       return Optional.empty();
     }
   }
-
-  
 }

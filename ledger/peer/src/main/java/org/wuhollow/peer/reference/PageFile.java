@@ -1,12 +1,12 @@
 package org.wuhollow.peer.reference;
 
-import org.wuhollow.storage.FileSystem;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.wuhollow.core.codec.Checksums;
 import org.wuhollow.storage.FileHandle;
+import org.wuhollow.storage.FileSystem;
 
 /** A file of 4 KiB pages, each of which ends in a checksum. Reads are thread-safe. */
 final class PageFile implements Closeable {
@@ -29,7 +29,8 @@ final class PageFile implements Closeable {
   private final HeightSpan span;
   private long unsyncedPageCount;
 
-  PageFile(FileSystem fileSystem, Path path, FileHandle handle, HeightSpan span) { this.fileSystem = fileSystem;
+  PageFile(FileSystem fileSystem, Path path, FileHandle handle, HeightSpan span) {
+    this.fileSystem = fileSystem;
     this.path = path;
     this.handle = handle;
     this.span = span;
@@ -61,7 +62,7 @@ final class PageFile implements Closeable {
       throw new DamagedRunException(this, "page " + firstPage + " is unreadable: " + e);
     }
     verifyPages(firstPage, pages.flip());
- evictEarlierPages(firstPage, pageCount);
+    evictEarlierPages(firstPage, pageCount);
     return pages;
   }
 
@@ -84,8 +85,10 @@ final class PageFile implements Closeable {
     }
     handle.write(firstPage * PAGE_BYTES, pages);
     unsyncedPageCount += pageCount;
-    if (unsyncedPageCount >= SYNC_INTERVAL_PAGES) { sync(); }
- evictEarlierPages(firstPage, pageCount);
+    if (unsyncedPageCount >= SYNC_INTERVAL_PAGES) {
+      sync();
+    }
+    evictEarlierPages(firstPage, pageCount);
   }
 
   void sync() throws IOException {
@@ -99,7 +102,8 @@ final class PageFile implements Closeable {
   }
 
   private void evictEarlierPages(long firstPage, int pageCount) {
-    if (pageCount > 1 && firstPage % EVICTION_INTERVAL_PAGES + pageCount >= EVICTION_INTERVAL_PAGES) {
+    if (pageCount > 1
+        && firstPage % EVICTION_INTERVAL_PAGES + pageCount >= EVICTION_INTERVAL_PAGES) {
       fileSystem.evictFromCache(path, (firstPage + pageCount) * PAGE_BYTES);
     }
   }

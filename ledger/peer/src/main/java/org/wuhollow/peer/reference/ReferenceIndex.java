@@ -1,7 +1,5 @@
 package org.wuhollow.peer.reference;
 
-import java.util.function.ToLongFunction;
-import org.wuhollow.storage.MergePolicy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,8 +12,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.concurrent.Throttle;
+import org.wuhollow.storage.MergePolicy;
 
 /**
  * Finds the holder of a reference. New holders go to memory and then to runs. Whatever the runs do
@@ -29,7 +29,8 @@ final class ReferenceIndex implements Closeable {
   private static final long MERGE_BYTES_PER_SECOND = 16 << 20;
 
   /** Counts holders. The largest run has 17 GiB. */
-  private static final MergePolicy MERGE_POLICY = new MergePolicy(/* minInputCount= */ 4, /* growthFactor= */ 4, /* maxOutputSize= */ 1L << 28);
+  private static final MergePolicy MERGE_POLICY =
+      new MergePolicy(/* minInputCount= */ 4, /* growthFactor= */ 4, /* maxOutputSize= */ 1L << 28);
 
   /** Smaller runs count as this size, so that nearly empty ones are merged too. */
   private static final long MIN_COUNTED_HOLDERS = 4096;
@@ -127,7 +128,8 @@ final class ReferenceIndex implements Closeable {
   }
 
   static <T> List<T> selectMergeInputs(List<T> runs, ToLongFunction<T> holderCounter) {
-    return MERGE_POLICY.selectInputs(runs, run -> Math.max(MIN_COUNTED_HOLDERS, holderCounter.applyAsLong(run)), _ -> true);
+    return MERGE_POLICY.selectInputs(
+        runs, run -> Math.max(MIN_COUNTED_HOLDERS, holderCounter.applyAsLong(run)), _ -> true);
   }
 
   private static Optional<Holder> searchRuns(

@@ -1,12 +1,12 @@
 package org.wuhollow.peer.reference;
 
-import java.util.List;
-import com.google.protobuf.ByteString;
-import java.util.Comparator;
 import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.wuhollow.core.crypto.Hash;
@@ -14,12 +14,14 @@ import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.FileSystem;
 
-/** Gives a benchmark's peer the index of an old ledger: a run for height 0. It holds the references
- * {@code preloaded-0} to {@code preloaded-999}, and otherwise random keys. */
+/**
+ * Gives a benchmark's peer the index of an old ledger: a run for height 0. It holds the references
+ * {@code preloaded-0} to {@code preloaded-999}, and otherwise random keys.
+ */
 public final class ReferencePreloader {
   private static final int NAMED_COUNT = 1_000;
 
- private ReferencePreloader() {}
+  private ReferencePreloader() {}
 
   public static void writeReferences(
       FileSystem fileSystem, Path dataDirectory, Hash networkId, int organizationId, long count)
@@ -29,11 +31,27 @@ public final class ReferencePreloader {
     // One key in each of count equal intervals gives sorted keys without a sort.
     long interval = Long.divideUnsigned(-1, Math.max(2, count));
     long namedCount = Math.min(count, NAMED_COUNT);
-    Iterator<ReferenceKey> namedKeys = LongStream.range(0, namedCount).mapToObj(i -> ReferenceKey.of(ByteString.copyFromUtf8("preloaded-" + i))).sorted().iterator();
-    Iterator<ReferenceKey> randomKeys = LongStream.range(namedCount, count).mapToObj(i -> new ReferenceKey(i * interval + random.nextLong(interval), random.nextLong())).iterator();
-    Iterator<Holder> holders = Iterators.transform(
-        Iterators.mergeSorted(List.of(namedKeys, randomKeys), Comparator.<ReferenceKey>naturalOrder()),
-        key -> new Holder(key, Versions.INITIAL, ValidityFlag.VALID, random.nextLong(), new Hash(key.high(), key.low(), key.high(), key.low())));
+    Iterator<ReferenceKey> namedKeys =
+        LongStream.range(0, namedCount)
+            .mapToObj(i -> ReferenceKey.of(ByteString.copyFromUtf8("preloaded-" + i)))
+            .sorted()
+            .iterator();
+    Iterator<ReferenceKey> randomKeys =
+        LongStream.range(namedCount, count)
+            .mapToObj(
+                i -> new ReferenceKey(i * interval + random.nextLong(interval), random.nextLong()))
+            .iterator();
+    Iterator<Holder> holders =
+        Iterators.transform(
+            Iterators.mergeSorted(
+                List.of(namedKeys, randomKeys), Comparator.<ReferenceKey>naturalOrder()),
+            key ->
+                new Holder(
+                    key,
+                    Versions.INITIAL,
+                    ValidityFlag.VALID,
+                    random.nextLong(),
+                    new Hash(key.high(), key.low(), key.high(), key.low())));
     try (var runs =
         new RunDirectory(
             fileSystem, dataDirectory.resolve(OrganizationReferences.DIRECTORY_NAME), owner)) {

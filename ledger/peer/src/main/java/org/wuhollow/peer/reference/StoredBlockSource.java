@@ -1,13 +1,11 @@
 package org.wuhollow.peer.reference;
 
-import org.wuhollow.core.transaction.ProposalView;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import org.wuhollow.core.block.StoredTransaction;
-import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.transaction.BundleEntry;
-import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ProposalView;
 import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.protocol.StoredBlock;
@@ -53,8 +51,14 @@ final class StoredBlockSource implements GapSource {
         continue;
       }
       ProposalView proposal = ProposalView.parse(entry.proposal());
-      if (proposal.organizationId() == owner.organizationId() && proposal.takesReference(transaction.flag())) {
-        table.addHolder(Holder.fromTransaction(proposal, entry.computeId(owner.networkId()), transaction.flag(), Versions.of(height, transaction.index())));
+      if (proposal.organizationId() == owner.organizationId()
+          && proposal.takesReference(transaction.flag())) {
+        table.addHolder(
+            Holder.fromTransaction(
+                proposal,
+                entry.computeId(owner.networkId()),
+                transaction.flag(),
+                Versions.of(height, transaction.index())));
       }
     }
   }

@@ -93,8 +93,12 @@ class ReferenceIndexTest {
     }
     for (int height = 1; height < 60; height++) {
       // Block 1 is offline, so its holders survive only in runs, which these restarts also merge.
-      try (var index = new ReferenceIndex(new RunDirectory(fileSystem, DIRECTORY, OWNER), height,
-          List.of((gap, runs) -> gap.first() > 1 && fillGap(gap, runs)), fatalErrors::add)) {
+      try (var index =
+          new ReferenceIndex(
+              new RunDirectory(fileSystem, DIRECTORY, OWNER),
+              height,
+              List.of((gap, runs) -> gap.first() > 1 && fillGap(gap, runs)),
+              fatalErrors::add)) {
         areBlocksOnline.set(true);
         waitUntil(() -> index.findGap().isEmpty());
         assertHolder(index, 1, height);
@@ -109,7 +113,8 @@ class ReferenceIndexTest {
     }
   }
 
-  @Test void damageToAnyPageNeverHidesAHolder() throws Exception {
+  @Test
+  void damageToAnyPageNeverHidesAHolder() throws Exception {
     try (ReferenceIndex index = openIndex(0)) {
       addBlocks(index, 1, 1);
     }

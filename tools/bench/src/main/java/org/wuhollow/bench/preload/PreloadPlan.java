@@ -33,9 +33,7 @@ public record PreloadPlan(
           .build();
 
   void writeFile(Path directory) throws IOException {
-    MAPPER
-        .writerWithDefaultPrettyPrinter()
-        .writeValue(directory.resolve(FILE_NAME).toFile(), this);
+    MAPPER.writerWithDefaultPrettyPrinter().writeValue(directory.resolve(FILE_NAME).toFile(), this);
   }
 
   public static PreloadPlan readFile(Path directory) throws IOException {

@@ -1,14 +1,7 @@
 package org.wuhollow.bench.preload;
 
-import java.util.concurrent.Executor;
-import org.wuhollow.protocol.NodeDefinition;
-import java.util.concurrent.Executors;
-import org.wuhollow.storage.StateFileReader;
-import org.wuhollow.core.config.NetworkConfiguration;
-import java.util.concurrent.ExecutorService;
-import java.nio.file.Files;
-import org.wuhollow.node.NodeDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +11,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -26,18 +22,22 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.bench.BenchException;
 import org.wuhollow.bench.workload.Workload;
 import org.wuhollow.bench.workload.WorkloadParser;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.grain.Roles;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.generator.InitialStateWriter;
 import org.wuhollow.protocol.ClientRecord;
 import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.StateChunk;
+import org.wuhollow.storage.StateFileReader;
 import org.wuhollow.storage.StateFileWriter;
 import org.wuhollow.storage.StateRecord;
 
@@ -96,9 +96,11 @@ public final class Preloader implements InitialStateWriter {
     Path identityFile = cluster.path().resolve(IDENTITY_FILE_NAME);
     try (var writer = new StateFileWriter(LocalFileSystem.INSTANCE, identityFile)) {
       for (int organization : sortByKeySegment(IntStream.range(0, members.getCount()), members)) {
-        Path directory = cluster.getOrganizationPath(members.getOrganization(organization).getName());
+        Path directory =
+            cluster.getOrganizationPath(members.getOrganization(organization).getName());
         plan.writeFile(directory);
-        int count = BenchIdentities.countIdentities(plan.clientCount(), organization, members.getCount());
+        int count =
+            BenchIdentities.countIdentities(plan.clientCount(), organization, members.getCount());
         writeIdentities(writer, members.getOrganization(organization), directory, count);
       }
       writer.finish();
@@ -108,7 +110,11 @@ public final class Preloader implements InitialStateWriter {
       plan.writeFile(directory);
       Files.createLink(directory.resolve(IDENTITY_FILE_NAME), identityFile);
     }
-    Hash hash = writeStateFile(new GrainRecords(population, configuration), identityFile, cluster.getInitialStateFile());
+    Hash hash =
+        writeStateFile(
+            new GrainRecords(population, configuration),
+            identityFile,
+            cluster.getInitialStateFile());
     Files.delete(identityFile);
     return hash;
   }
@@ -116,11 +122,17 @@ public final class Preloader implements InitialStateWriter {
   /** Writes a peer's initial state again, from the small files that its directory holds. */
   public static void regenerateInitialState(NodeDirectory peer) throws IOException {
     NetworkConfiguration genesis = peer.loadGenesisConfiguration();
-    var population = new Population(PreloadPlan.readFile(peer.path()), new Members(genesis.getOrganizations()));
-    Hash hash = writeStateFile(new GrainRecords(population, genesis.getMessage()), peer.path().resolve(IDENTITY_FILE_NAME), peer.getInitialStateFile());
+    var population =
+        new Population(PreloadPlan.readFile(peer.path()), new Members(genesis.getOrganizations()));
+    Hash hash =
+        writeStateFile(
+            new GrainRecords(population, genesis.getMessage()),
+            peer.path().resolve(IDENTITY_FILE_NAME),
+            peer.getInitialStateFile());
     if (!hash.toByteString().equals(genesis.getGenesis().getInitialStateHash())) {
       Files.delete(peer.getInitialStateFile());
-      throw new BenchException("the regenerated state does not have the hash in the genesis; use the release that created the network");
+      throw new BenchException(
+          "the regenerated state does not have the hash in the genesis; use the release that created the network");
     }
   }
 
@@ -131,7 +143,8 @@ public final class Preloader implements InitialStateWriter {
     try (var identities = StateFileReader.open(LocalFileSystem.INSTANCE, identityFile);
         var writer = new StateFileWriter(LocalFileSystem.INSTANCE, file);
         // The common pool would leave one core idle.
-        ExecutorService executor = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+        ExecutorService executor =
+            Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
       // The sections are in the order of their keys: client, account, balance, receipt, site.
       identities.readRecords(writer::add);
       writeSorted(writer, IntStream.range(0, plan.accountCount()), records::createAccountRecord);
@@ -195,7 +208,8 @@ public final class Preloader implements InitialStateWriter {
   }
 
   /** Encodes and hashes ranges of slots in parallel, and writes them in order. */
-  private static void writeReceipts(StateFileWriter writer, GrainRecords records, int warehouse, Executor executor) {
+  private static void writeReceipts(
+      StateFileWriter writer, GrainRecords records, int warehouse, Executor executor) {
     Population population = records.getPopulation();
     int slotCount = population.getPlan().receiptCount();
     int rangeSize = RECEIPTS_PER_TASK * population.getMembers().warehouses.length;

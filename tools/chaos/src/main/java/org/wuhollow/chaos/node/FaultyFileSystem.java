@@ -163,7 +163,8 @@ final class FaultyFileSystem implements FileSystem {
   }
 
   @Override
-  public void evictFromCache(Path file, long sizeBytes) { LOCAL.evictFromCache(file, sizeBytes);
+  public void evictFromCache(Path file, long sizeBytes) {
+    LOCAL.evictFromCache(file, sizeBytes);
   }
 
   private final class Handle implements FileHandle {

@@ -1,7 +1,7 @@
 package org.wuhollow.peer.state.runs;
 
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +70,8 @@ final class Compactor {
   /** Spends spare page cache on rarer merges. The runs go on growing during a merge. */
   private boolean isBaseMergeDue(List<Run> upperRuns, Run base, long baseBytes) {
     long spareBytes = catalog.getOptions().pageCacheBytes() - baseBytes;
-    return catalog.getOptions().fileSystem().exists(getRequestFile()) || Run.sumOverTables(upperRuns, TableMetadata::getSizeBytes)
+    return catalog.getOptions().fileSystem().exists(getRequestFile())
+        || Run.sumOverTables(upperRuns, TableMetadata::getSizeBytes)
             >= Math.clamp(spareBytes / 2, baseBytes / 8, baseBytes)
         || Run.sumOverTables(upperRuns, TableMetadata::rowCount)
             >= Run.sumOverTables(List.of(base), TableMetadata::rowCount) / 2;
@@ -128,8 +129,8 @@ final class Compactor {
     if (endKey == null) {
       catalog.commitEdit(List.of(), null, (runs, _) -> runs.removeAll(baseSources));
       baseSources = List.of();
- catalog.getOptions().fileSystem().deleteIfExists(getRequestFile());
- LOG.info("Finished the merge into the base; {} runs remain", catalog.getRuns().size());
+      catalog.getOptions().fileSystem().deleteIfExists(getRequestFile());
+      LOG.info("Finished the merge into the base; {} runs remain", catalog.getRuns().size());
     } else {
       nextBaseTableIndex = nextIndex;
       nextBaseKey = endKey;

@@ -108,16 +108,22 @@ class SortedRunStateStoreTest {
     Path requestFile = DIRECTORY.resolve(Compactor.REQUEST_FILE_NAME);
     try (StateStore store = factory.create(model::writeRows, StateModel.encodeSavepoint(0))) {
       fileSystem.openForWriting(requestFile).close();
-      store.apply(ChangeBatch.copyOf(List.of(new StateChange(createKey(0), null))), StateModel.encodeSavepoint(1));
+      store.apply(
+          ChangeBatch.copyOf(List.of(new StateChange(createKey(0), null))),
+          StateModel.encodeSavepoint(1));
       store.startFlush();
       while (fileSystem.exists(requestFile)) {
         Thread.sleep(5);
       }
     }
-    assertThat(Manifest.readFile(fileSystem, DIRECTORY.resolve(Manifest.FILE_NAME), Manifest::decode).runs()).hasSize(1);
+    assertThat(
+            Manifest.readFile(fileSystem, DIRECTORY.resolve(Manifest.FILE_NAME), Manifest::decode)
+                .runs())
+        .hasSize(1);
   }
 
-  @Test void missingOrTruncatedFileMakesTheStoreAbsent() throws IOException {
+  @Test
+  void missingOrTruncatedFileMakesTheStoreAbsent() throws IOException {
     StateModel model = new StateModel(new Random(1));
     model.drawChanges(100);
     for (String name : List.of(Manifest.FILE_NAME, "1.keys", "1.values")) {
