@@ -7,18 +7,37 @@
  * they confirm every suspension and then deny it, which also stands for those with old disks.
  * Messages stay in flight across a crash of their sender.
  *
- * Parameters: PEERS, OTHERS, LIARS, RECORDERS, READERS, MAX_STATE.
+ * The marker holders are its own PEERS, then the correct WITNESSES. LIARS further witnesses
+ * acknowledge every marker and then deny it. With RESTORED_PEERS, its own peers return to any
+ * earlier marker. With ALWAYS_WITNESSED, as under raft, their markers alone release no vote.
+ *
+ * Parameters: PEERS, OTHERS, LIARS, RECORDERS, READERS, MAX_STATE; optionally WITNESSES,
+ * WITNESS_WRITES and WITNESS_READS.
  * Mutations: NO_GATE, EMPTY_PEER_ANSWERS, EARLY_WRITE, EARLY_CLEAR, NO_TOKEN.
  */
 #include "common.pml"
 #define CORRECT (OTHERS - LIARS)
 #define WRITE_QUORUM ((PEERS + 1) / 2)
 #define READ_QUORUM (PEERS - WRITE_QUORUM + 1)
+#ifndef WITNESSES
+#define WITNESSES 0
+#define WITNESS_WRITES (LIARS + 1)
+#define WITNESS_READS 0
+#endif
+#define HOLDERS (PEERS + WITNESSES)
+#define PEER_COUNT(set) SIZE((set) & (BIT(PEERS) - 1))
+#define WITNESS_COUNT(set) (SIZE((set) >> PEERS) + LIARS)
+#define IS_WITNESSED (WITNESS_COUNT(markedAt) >= WITNESS_WRITES)
+#ifdef ALWAYS_WITNESSED
+#define IS_MARKED (PEER_COUNT(markedAt) >= WRITE_QUORUM && IS_WITNESSED)
+#else
+#define IS_MARKED (PEER_COUNT(markedAt) >= WRITE_QUORUM)
+#endif
 
 bool isEstablished = true, isSuspending;
 byte disk = 1, sent;       /* its durable state, and the highest state that a vote depended on */
-byte marker[PEERS];        /* 0 if the peer has none */
-byte written[PEERS];       /* the states in flight to the peer, as a set */
+byte marker[HOLDERS];      /* 0 if the peer has none */
+byte written[HOLDERS];     /* the states in flight to the peer, as a set */
 byte markedAt;             /* peers that acknowledged the current state to this process */
 byte suspendedAt = (1 << CORRECT) - 1;
 byte confirmedAt;          /* orderers that confirmed the current suspension */
@@ -33,7 +52,7 @@ end:
   :: d_step { /* Send a vote. */
        isEstablished &&
 #ifndef NO_GATE
-       (SIZE(markedAt) >= WRITE_QUORUM || (isSuspending && SIZE(confirmedAt) + LIARS >= RECORDERS)) &&
+       (IS_MARKED || (isSuspending && (IS_WITNESSED || SIZE(confirmedAt) + LIARS >= RECORDERS))) &&
 #endif
        true -> sent = disk
      }
@@ -48,12 +67,13 @@ end:
        disk = MAX(disk, sent); markedAt = 0; isEstablished = true; coveringPeers = 0; clearOrderers = 0
      }
   :: d_step { /* Vouch. */
-       !isEstablished && SIZE(coveringPeers) >= READ_QUORUM && SIZE(clearOrderers) + LIARS >= READERS ->
+       !isEstablished && PEER_COUNT(coveringPeers) >= READ_QUORUM &&
+       WITNESS_COUNT(coveringPeers) >= WITNESS_READS && SIZE(clearOrderers) + LIARS >= READERS ->
        assert(disk >= sent);
        isEstablished = true; coveringPeers = 0; clearOrderers = 0
      }
   :: atomic {
-       select(i : 0 .. PEERS - 1);
+       select(i : 0 .. HOLDERS - 1);
        if
 #ifdef EARLY_WRITE
        :: true ->
@@ -69,6 +89,9 @@ end:
           :: else
           fi
        :: marker[i] = 0; written[i] = 0 /* Its connections end with its process. */
+#ifdef RESTORED_PEERS
+       :: i < PEERS && marker[i] > 1 -> marker[i]--; written[i] = 0
+#endif
 #ifdef EMPTY_PEER_ANSWERS
        :: !isEstablished && marker[i] <= disk ->
 #else
@@ -90,7 +113,7 @@ end:
 #ifdef EARLY_CLEAR
        :: isEstablished && !isSuspending ->
 #else
-       :: isEstablished && !isSuspending && SIZE(markedAt) >= WRITE_QUORUM ->
+       :: isEstablished && !isSuspending && IS_MARKED ->
 #endif
           clearInFlight = clearInFlight | BIT(i)
        :: HAS(clearInFlight, i) -> suspendedAt = suspendedAt & ~BIT(i)

@@ -16,7 +16,10 @@ public final class SimulatedPeers {
   private static final long RESPONSE_DELAY_MS = 1;
 
   private final EventQueue events;
-  private final Map<Integer, VoteMarker> markersByPeer = new HashMap<>();
+
+  /** By peer ID, and then by orderer ID. */
+  private final Map<Integer, Map<Integer, VoteMarker>> markersByPeer = new HashMap<>();
+
   private final Map<Integer, Long> restartTimesMsByPeer = new HashMap<>();
 
   public SimulatedPeers(EventQueue events) {
@@ -35,25 +38,26 @@ public final class SimulatedPeers {
     markersByPeer.remove(peerId);
   }
 
-  /** The organization of each peer must have one orderer. */
-  public MarkerClient createClient(Scheduler scheduler) {
+  public MarkerClient createClient(int ordererId, Scheduler scheduler) {
     return (peerId, request, callback) ->
         events.schedule(
             REQUEST_DELAY_MS,
             () -> {
-              OptionalMarker response = exchangeMarker(peerId, request);
+              OptionalMarker response = exchangeMarker(ordererId, peerId, request);
               scheduler.schedule(RESPONSE_DELAY_MS, () -> callback.accept(response));
             });
   }
 
-  private @Nullable OptionalMarker exchangeMarker(int peerId, OptionalMarker request) {
+  private @Nullable OptionalMarker exchangeMarker(
+      int ordererId, int peerId, OptionalMarker request) {
     if (events.getTimeMs() < restartTimesMsByPeer.getOrDefault(peerId, 0L)) {
       return null;
     }
+    Map<Integer, VoteMarker> markers = markersByPeer.computeIfAbsent(peerId, _ -> new HashMap<>());
     VoteMarker marker =
         request.hasMarker()
-            ? markersByPeer.merge(peerId, request.getMarker(), VoteMarkers::merge)
-            : markersByPeer.get(peerId);
+            ? markers.merge(ordererId, request.getMarker(), VoteMarkers::merge)
+            : markers.get(ordererId);
     return marker == null
         ? OptionalMarker.getDefaultInstance()
         : OptionalMarker.newBuilder().setMarker(marker).build();

@@ -219,7 +219,7 @@ public final class WideAreaCluster {
                 Path.of("/data"),
                 random.split(),
                 new OrdererMetrics(new CompositeMeterRegistry()))),
-        peers.createClient(scheduler),
+        peers.createClient(id, scheduler),
         new OrdererListener() {
           @Override
           public void onFinalBlock(long height, Block block) {

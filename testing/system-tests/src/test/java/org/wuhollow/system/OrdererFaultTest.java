@@ -13,11 +13,13 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.cli.cluster.NodeReport;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.marker.MarkerService;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.storage.LocalFileSystem;
@@ -109,6 +111,49 @@ final class OrdererFaultTest {
     assertEveryDepositAppliedOnce();
   }
 
+  @Test
+  void raftOrdererRestoredWithItsPeersYieldsNoOtherBlock() throws Exception {
+    startCluster("raft", 3, 2);
+    String restored = orderers.getFirst();
+    String uninformed = orderers.getLast();
+    NetworkConfiguration genesis = cluster.getDirectory().loadGenesisConfiguration();
+    List<String> restoredNodes =
+        Stream.concat(
+                Stream.of(restored),
+                genesis.getPeers(genesis.getOrderers().getFirst().getOrganizationId()).stream()
+                    .map(NodeDefinition::getName))
+            .toList();
+    waitUntilMarkersAreActive(orderers);
+    cluster.getProcesses().killNodes(restoredNodes);
+    for (String name : restoredNodes) {
+      copyTree(getDataDirectory(name), directory.resolve("old-" + name));
+    }
+    startAndWaitUntilReady(restoredNodes);
+    waitUntilMarkersAreActive(orderers);
+    cluster.getProcesses().killNodes(List.of(uninformed));
+    long decidedHeight = depositCash("exact-quorum").path("height").asLong();
+
+    List<String> peers = killAllNodes();
+    for (String name : restoredNodes) {
+      Files.move(getDataDirectory(name), directory.resolve("lost-" + name));
+      Files.move(directory.resolve("old-" + name), getDataDirectory(name));
+    }
+    cluster.getProcesses().startNodes(peers);
+    cluster.getProcesses().startNodes(List.of(restored, uninformed));
+    for (String peer : peers) {
+      waitForReport(peer, "a status", report -> report.details().has("waiting_for"));
+    }
+    waitUntilWaitingFor(restored, List.of(orderers.get(1)));
+    assertDepositStalls("after-restore");
+
+    NodeReport report = cluster.getProcesses().fetchStatus(List.of(restored)).getFirst();
+    assertThat(report.details().path("consensus_role").asText()).isEqualTo("rejoining");
+    assertThat(report.height()).isLessThan(decidedHeight);
+    startAndWaitUntilReady(Stream.concat(orderers.stream(), peers.stream()).toList());
+    depositCash("after-restore");
+    assertEveryDepositAppliedOnce();
+  }
+
   @ParameterizedTest
   @CsvSource({"raft, 3", "bft, 4"})
   void vouchEndsTheWaitForAnAbsentOrderer(String plugin, int ordererCount) throws Exception {
@@ -142,17 +187,21 @@ final class OrdererFaultTest {
       throws Exception {
     startCluster(plugin, ordererCount, 2);
     List<String> present = orderers.subList(0, ordererCount - 1);
-    for (String name : present) {
-      waitForReport(
-          name,
-          "active markers",
-          report -> report.details().path("markers").asText().equals("active"));
-    }
+    waitUntilMarkersAreActive(present);
     List<String> peers = killAllNodes();
     startAndWaitUntilReady(Stream.concat(present.stream(), peers.stream()).toList());
     depositCash("unattended");
     startAndWaitUntilReady(orderers);
     assertEveryDepositAppliedOnce();
+  }
+
+  private void waitUntilMarkersAreActive(List<String> names) throws Exception {
+    for (String name : names) {
+      waitForReport(
+          name,
+          "active markers",
+          report -> report.details().path("markers").asText().equals("active"));
+    }
   }
 
   /** Returns the names of the peers. */

@@ -1,2 +1,2 @@
-/** Keeps the vote markers by which the organization's orderers recognize an old disk. */
+/** Keeps the vote markers by which orderers recognize an old disk. */
 package org.wuhollow.peer.marker;

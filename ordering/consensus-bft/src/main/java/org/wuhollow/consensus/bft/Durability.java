@@ -17,12 +17,13 @@ record Durability(long epoch, ReplicaStore store, DiskAttestor attestor) {
   /** For a message that a replica with an older view or lock could contradict. */
   void runWhenLockRecorded(Runnable action) {
     VoteMarker state = getState();
-    store.runWhenDurable(() -> attestor.runWhenRecorded(state, action));
+    store.runWhenDurable(() -> attestor.runWhenRecorded(state, state, action));
   }
 
   /** For a message that a replica cannot contradict from a later view. */
   void runWhenViewRecorded(Runnable action) {
     VoteMarker state = getState();
-    store.runWhenDurable(() -> attestor.runWhenViewRecorded(state, action));
+    VoteMarker viewMarker = VoteMarkers.create(epoch, state.getView(), 0, 0);
+    store.runWhenDurable(() -> attestor.runWhenRecorded(state, viewMarker, action));
   }
 }

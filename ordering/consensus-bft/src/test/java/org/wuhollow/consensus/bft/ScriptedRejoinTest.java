@@ -120,12 +120,12 @@ class ScriptedRejoinTest extends ScriptedPeers {
     cluster.attestor =
         new DiskAttestor() {
           @Override
-          public void runWhenRecorded(VoteMarker state, Runnable action) {
-            markers.add(state);
+          public void runWhenRecorded(
+              VoteMarker state, VoteMarker requiredMarker, Runnable action) {
+            if (requiredMarker.equals(state)) {
+              markers.add(state);
+            }
           }
-
-          @Override
-          public void runWhenViewRecorded(VoteMarker state, Runnable action) {}
         };
     cluster.crash(7);
     cluster.sentMessages.clear();

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.orderer.consensus.DecisionPosition;
+import org.wuhollow.protocol.replication.VoteMarker;
 
 /** The term and index of a log entry, ordered as Raft compares the ends of two logs. */
 record LogPosition(long term, long index) implements Comparable<LogPosition> {
@@ -32,6 +34,11 @@ record LogPosition(long term, long index) implements Comparable<LogPosition> {
   DecisionPosition toDecision() {
     return new DecisionPosition(
         index, ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(term).flip()));
+  }
+
+  /** Returns the marker of a replica in {@code currentTerm} whose log ends here. */
+  VoteMarker toMarker(long epoch, long currentTerm) {
+    return VoteMarkers.create(epoch, currentTerm, term, index + 1);
   }
 
   TermIndex toTermIndex() {

@@ -3,6 +3,7 @@ package org.wuhollow.consensus.raft;
 import java.io.IOException;
 import java.util.Objects;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's durable Raft state and role, held by a Ratis server. */
@@ -63,6 +64,14 @@ final class RaftState implements AutoCloseable {
   LogPosition getDurableLogEnd() {
     LogPosition flushed = findPosition(getServer().getLog().getFlushIndex());
     return flushed == null ? base.getPosition() : flushed;
+  }
+
+  /** Returns the last entry that is both committed and on this disk. */
+  LogPosition getDurableCommit() {
+    RaftLog log = getServer().getLog();
+    LogPosition committed =
+        findPosition(Math.min(log.getLastCommittedIndex(), log.getFlushIndex()));
+    return committed == null ? base.getPosition() : committed;
   }
 
   /** Returns the position of the entry at {@code index}, or null if it is purged or absent. */

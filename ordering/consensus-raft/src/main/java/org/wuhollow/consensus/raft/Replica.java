@@ -25,7 +25,6 @@ import org.wuhollow.consensus.raft.RaftMessage.RejoinReply;
 import org.wuhollow.consensus.raft.RaftMessage.Resignation;
 import org.wuhollow.consensus.raft.RaftMessage.VoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
-import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
@@ -93,7 +92,8 @@ final class Replica {
     LogBase base =
         new LogBase(new AtomicFile(context.fileSystem(), context.directory().resolve("log_base")));
     membership = new Membership(context.selfId(), context.ordererIds());
-    messenger = new Messenger(context, thread, attestor, this::findVotingState);
+    messenger =
+        new Messenger(context, thread, attestor, this::findVotingState, this::getDurableCommit);
     voteCalls = new VoteCalls(messenger);
     directory = new RatisDirectory(context.fileSystem(), context.directory().resolve("ratis"));
     state = new RaftState(directory, base, voteCalls, this::startServer);
@@ -212,7 +212,7 @@ final class Replica {
 
   /** Runs {@code action} on the event loop, after the listener has got all decisions so far. */
   void runAfterDecisions(Runnable action) {
-    messenger.runWhenRecorded(action, /* mayDrop= */ false);
+    messenger.runWhenCommitRecorded(action);
   }
 
   private @Nullable VoteMarker findVotingState() {
@@ -220,8 +220,11 @@ final class Replica {
   }
 
   private VoteMarker createMarker() {
-    LogPosition logEnd = gate.getRequiredLogEnd();
-    return VoteMarkers.create(context.epoch(), state.getTerm(), logEnd.term(), logEnd.index() + 1);
+    return gate.getRequiredLogEnd().toMarker(context.epoch(), state.getTerm());
+  }
+
+  private LogPosition getDurableCommit() {
+    return state.getDurableCommit();
   }
 
   private void onTick() throws IOException {
@@ -254,8 +257,7 @@ final class Replica {
       }
       unappliedBatchCount.incrementAndGet();
       // A leader's own log is part of the quorum.
-      messenger.runWhenRecorded(
-          () -> listener.onDecisions(decisions, this::onBatchApplied), /* mayDrop= */ false);
+      messenger.runWhenCommitRecorded(() -> listener.onDecisions(decisions, this::onBatchApplied));
     }
   }
 

@@ -45,7 +45,8 @@ class ElectionTimeoutTest implements Scheduler, Replica.Listener {
     DiskAttestor attestor =
         new DiskAttestor() {
           @Override
-          public void runWhenRecorded(VoteMarker state, Runnable action) {
+          public void runWhenRecorded(
+              VoteMarker state, VoteMarker requiredMarker, Runnable action) {
             heldActions.add(action);
           }
         };

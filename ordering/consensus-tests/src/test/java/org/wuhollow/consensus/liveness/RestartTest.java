@@ -81,16 +81,38 @@ class RestartTest {
   }
 
   @Test
-  void quorumOutlivesASinglePeerAndNeedsTheOperatorAfterTwo() {
+  void quorumOutlivesTheOwnPeersAndNeedsTheOperatorWithoutForeignPeers() {
     silenceTwoOrderers();
     stopPeers(3);
     assertThat(isOrdering()).isTrue();
 
     stopPeers(1);
+    assertThat(isOrdering()).isTrue();
+    assertThat(getStatus(1).markerState()).isEqualTo(MarkerState.SUSPENDED);
+
+    stopPeers(6);
     assertThat(isOrdering()).isFalse();
     assertThat(getStatus(1).markerState()).isEqualTo(MarkerState.BLOCKED);
     cluster.orderers.get(1).vouchForDisk();
     assertThat(isOrdering()).isTrue();
+  }
+
+  /** Each orderer's markers stay in force at all others, as they would at f liars. */
+  @Test
+  void foreignPeersExposeADiskThatLacksTheVotesWithoutOwnMarkers() {
+    cluster.filter =
+        (senderId, _, message) -> senderId <= 5 && !message.getSuspensionRequest().getSuspends();
+    stopPeers(1);
+    assertThat(isOrdering()).isTrue();
+    InMemoryFileSystem backup = cluster.disks.get(1).copy();
+    cluster.events.runFor(200);
+
+    cluster.restartOrderer(1, backup);
+    cluster.events.runFor(10);
+    cluster.peers.startAllPeers();
+    cluster.events.runFor(20_000);
+
+    assertThat(getStatus(1).consensus().role()).isEqualTo(ConsensusStatus.Role.REJOINING);
   }
 
   private boolean isOrdering() {

@@ -144,7 +144,7 @@ final class ScriptedCluster {
             recordLatencies(id, block);
           }
         };
-    orderers.put(id, new Orderer(environment, peers.createClient(scheduler), listener));
+    orderers.put(id, new Orderer(environment, peers.createClient(id, scheduler), listener));
     orderers.get(id).start();
   }
 

@@ -131,7 +131,9 @@ final class Machine implements OrdererListener {
             world.events(), WALL_CLOCK_ORIGIN_MS + clockErrorMs, this::drawDiskDelayMs, this::fail);
     scheduler.runTask(
         () -> {
-          orderer = new Orderer(createEnvironment(), world.peers().createClient(scheduler), this);
+          orderer =
+              new Orderer(
+                  createEnvironment(), world.peers().createClient(getOrdererId(), scheduler), this);
           orderer.start();
           if (isByzantine() && world.random().nextBoolean()) {
             orderer.vouchForDisk();

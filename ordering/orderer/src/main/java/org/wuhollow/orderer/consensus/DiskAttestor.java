@@ -15,14 +15,10 @@ public interface DiskAttestor {
   default void reportRecoveredState(VoteMarker state) {}
 
   /**
-   * Runs {@code action}, which sends a vote or promise, once the marker holders have {@code state}.
+   * Starts to record {@code state}, and runs {@code action}, which sends a vote or promise, once
+   * the marker holders have {@code requiredMarker}: the part of {@code state} that it depends on.
    */
-  default void runWhenRecorded(VoteMarker state, Runnable action) {
-    action.run();
-  }
-
-  /** Like {@link #runWhenRecorded}, for a vote that binds this node only within its view. */
-  default void runWhenViewRecorded(VoteMarker state, Runnable action) {
+  default void runWhenRecorded(VoteMarker state, VoteMarker requiredMarker, Runnable action) {
     action.run();
   }
 

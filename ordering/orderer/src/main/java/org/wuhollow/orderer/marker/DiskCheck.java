@@ -20,7 +20,7 @@ final class DiskCheck {
   private final long nonce;
   private final Set<Integer> askedPeerIds = new HashSet<>();
   private final Set<Integer> denyingOrdererIds = new HashSet<>();
-  private int coveredPeerCount;
+  private final Set<Integer> coveredPeerIds = new HashSet<>();
   private boolean isOld;
 
   DiskCheck(
@@ -33,7 +33,7 @@ final class DiskCheck {
   }
 
   void sendQuestions() {
-    for (int peerId : quorums.peerIds()) {
+    for (int peerId : quorums.listHolderIds()) {
       if (askedPeerIds.add(peerId)) {
         client.exchangeMarker(
             peerId,
@@ -52,9 +52,10 @@ final class DiskCheck {
     if (response == null) {
       askedPeerIds.remove(peerId);
     } else if (response.hasMarker() && VoteMarkers.covers(recoveredState, response.getMarker())) {
-      coveredPeerCount++;
+      coveredPeerIds.add(peerId);
     } else {
-      isOld |= response.hasMarker();
+      // One peer of another organization must not be able to prevent a restart.
+      isOld |= response.hasMarker() && quorums.ownPeers().peerIds().contains(peerId);
     }
   }
 
@@ -65,7 +66,9 @@ final class DiskCheck {
   }
 
   boolean coversMarkers() {
-    return !isOld && coveredPeerCount >= quorums.getPeerReadCount();
+    return !isOld
+        && quorums.ownPeers().hasReadQuorum(coveredPeerIds::contains)
+        && quorums.foreignPeers().hasReadQuorum(coveredPeerIds::contains);
   }
 
   boolean isDiskCurrent() {

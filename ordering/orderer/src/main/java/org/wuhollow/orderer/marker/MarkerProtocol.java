@@ -3,7 +3,6 @@ package org.wuhollow.orderer.marker;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.orderer.runtime.EpochContext;
@@ -78,7 +77,7 @@ public final class MarkerProtocol implements DiskAttestor {
 
   @Override
   public void reportRecoveredState(VoteMarker state) {
-    if (!quorums.peerIds().isEmpty()) {
+    if (quorums.hasHolders()) {
       check = new DiskCheck(context, client, quorums, state);
       check.sendQuestions();
       context.getScheduler().schedule(TICK_MS, this::runTick);
@@ -112,14 +111,8 @@ public final class MarkerProtocol implements DiskAttestor {
   }
 
   @Override
-  public void runWhenRecorded(VoteMarker state, Runnable action) {
-    gate.runWhenRecorded(state, state, action);
-  }
-
-  @Override
-  public void runWhenViewRecorded(VoteMarker state, Runnable action) {
-    gate.runWhenRecorded(
-        state, VoteMarkers.create(state.getEpoch(), state.getView(), 0, 0), action);
+  public void runWhenRecorded(VoteMarker state, VoteMarker requiredMarker, Runnable action) {
+    gate.runWhenRecorded(state, requiredMarker, action);
   }
 
   @Override

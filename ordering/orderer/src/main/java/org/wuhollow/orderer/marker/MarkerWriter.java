@@ -1,6 +1,9 @@
 package org.wuhollow.orderer.marker;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.block.VoteMarkers;
@@ -10,22 +13,29 @@ import org.wuhollow.orderer.runtime.OrdererMetrics;
 import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.protocol.replication.VoteMarker;
 
-/** Keeps the peers' markers at the latest state, with one call in flight to each. */
+/** Keeps the peers' markers at the latest state. */
 final class MarkerWriter {
   /** Well above a peer's fsync, and well below the timeouts of the plugins. */
   static final long SLOW_WRITE_MS = 400;
 
+  /** The distance to {@link #SLOW_WRITE_MS} keeps markers from alternating with suspensions. */
+  private static final long HEALTHY_WRITE_MS = SLOW_WRITE_MS / 2;
+
   /** Restores the marker of a peer that has lost it. */
   private static final long REFRESH_INTERVAL_MS = 2_000;
+
+  /** A vote does not wait for the round trip of an earlier state. */
+  private static final int MAX_CALLS_PER_PEER = 4;
 
   private static final long MIN_HEALTHY_MS = 500;
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final class Peer {
+    final Deque<Long> pendingCallTimesMs = new ArrayDeque<>();
+    @Nullable VoteMarker sent;
     @Nullable VoteMarker acknowledged;
-    boolean isCalling;
     boolean hasFailed;
-    long callTimeMs;
+    long lastCallTimeMs;
     long healthySinceMs = NEVER;
   }
 
@@ -36,6 +46,7 @@ final class MarkerWriter {
   private final Runnable onAcknowledged;
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private @Nullable VoteMarker state;
+  private boolean needsForeignMarkers;
 
   MarkerWriter(
       EpochContext context, MarkerClient client, MarkerQuorums quorums, Runnable onAcknowledged) {
@@ -44,7 +55,7 @@ final class MarkerWriter {
     this.client = client;
     this.quorums = quorums;
     this.onAcknowledged = onAcknowledged;
-    quorums.peerIds().forEach(id -> peers.put(id, new Peer()));
+    quorums.listHolderIds().forEach(id -> peers.put(id, new Peer()));
   }
 
   /** Returns null until the plugin takes part in the epoch. */
@@ -55,68 +66,83 @@ final class MarkerWriter {
   void raiseState(VoteMarker newState) {
     if (state == null || !VoteMarkers.covers(state, newState)) {
       state = state == null ? newState : VoteMarkers.merge(state, newState);
-      peers.forEach(
-          (id, peer) -> {
-            if (!peer.hasFailed) {
-              writeState(id, peer);
-            }
-          });
+      peers.forEach(this::writeIfAwaited);
     }
   }
 
-  boolean isRecorded(VoteMarker marker) {
-    return peers.values().stream()
-            .filter(
-                peer -> peer.acknowledged != null && VoteMarkers.covers(peer.acknowledged, marker))
-            .count()
-        >= quorums.getPeerWriteCount();
+  /** Unless votes wait for the foreign peers, these get only the periodic refresh. */
+  void setNeedsForeignMarkers(boolean isNeeded) {
+    needsForeignMarkers = isNeeded;
+    peers.forEach(this::writeIfAwaited);
   }
 
-  /** Returns whether enough peers have answered in time for a while. */
-  boolean isHealthy() {
+  boolean hasAcknowledged(int peerId, VoteMarker marker) {
+    VoteMarker acknowledged = Objects.requireNonNull(peers.get(peerId)).acknowledged;
+    return acknowledged != null && VoteMarkers.covers(acknowledged, marker);
+  }
+
+  /** Returns whether the peer has answered in time for a while. */
+  boolean isHealthy(int peerId) {
+    Peer peer = Objects.requireNonNull(peers.get(peerId));
     long nowMs = scheduler.getMonotonicTimeMs();
-    return peers.values().stream()
-            .filter(peer -> peer.healthySinceMs <= nowMs - MIN_HEALTHY_MS)
-            .filter(peer -> !peer.isCalling || nowMs - peer.callTimeMs < SLOW_WRITE_MS / 2)
-            .count()
-        >= quorums.getPeerWriteCount();
+    return peer.healthySinceMs <= nowMs - MIN_HEALTHY_MS
+        && (peer.pendingCallTimesMs.isEmpty()
+            || nowMs - peer.pendingCallTimesMs.getFirst() < HEALTHY_WRITE_MS);
   }
 
   void repeatWrites() {
     peers.forEach(
         (id, peer) -> {
-          if (peer.healthySinceMs == NEVER
-              || scheduler.getMonotonicTimeMs() - peer.callTimeMs >= REFRESH_INTERVAL_MS) {
+          boolean isDue =
+              peer.healthySinceMs == NEVER
+                  || scheduler.getMonotonicTimeMs() - peer.lastCallTimeMs >= REFRESH_INTERVAL_MS;
+          if (isDue && peer.pendingCallTimesMs.isEmpty()) {
             writeState(id, peer);
           }
         });
   }
 
-  private void writeState(int peerId, Peer peer) {
-    VoteMarker written = state;
-    if (written != null && !peer.isCalling) {
-      peer.isCalling = true;
-      peer.callTimeMs = scheduler.getMonotonicTimeMs();
-      client.exchangeMarker(
-          peerId,
-          OptionalMarker.newBuilder().setMarker(written).build(),
-          response -> finishWrite(peerId, peer, response == null ? null : written));
+  private boolean isAwaited(int peerId) {
+    return needsForeignMarkers
+        || quorums.requiresForeignMarkers()
+        || quorums.ownPeers().peerIds().contains(peerId);
+  }
+
+  private void writeIfAwaited(int peerId, Peer peer) {
+    if (isAwaited(peerId) && !peer.hasFailed && !Objects.equals(peer.sent, state)) {
+      writeState(peerId, peer);
     }
   }
 
-  private void finishWrite(int peerId, Peer peer, @Nullable VoteMarker acknowledged) {
+  private void writeState(int peerId, Peer peer) {
+    VoteMarker written = state;
+    if (written != null && peer.pendingCallTimesMs.size() < MAX_CALLS_PER_PEER) {
+      long callTimeMs = scheduler.getMonotonicTimeMs();
+      peer.pendingCallTimesMs.add(callTimeMs);
+      peer.lastCallTimeMs = callTimeMs;
+      peer.sent = written;
+      client.exchangeMarker(
+          peerId,
+          OptionalMarker.newBuilder().setMarker(written).build(),
+          response -> finishWrite(peerId, callTimeMs, response == null ? null : written));
+    }
+  }
+
+  private void finishWrite(int peerId, long callTimeMs, @Nullable VoteMarker acknowledged) {
+    Peer peer = Objects.requireNonNull(peers.get(peerId));
     long nowMs = scheduler.getMonotonicTimeMs();
-    peer.isCalling = false;
+    peer.pendingCallTimesMs.remove(callTimeMs);
     peer.hasFailed = acknowledged == null;
-    // A vote can wait for two calls in a row.
-    boolean isSlow = nowMs - peer.callTimeMs >= SLOW_WRITE_MS / 2;
+    boolean isSlow = nowMs - callTimeMs >= HEALTHY_WRITE_MS;
     peer.healthySinceMs = (peer.hasFailed || isSlow) ? NEVER : Math.min(peer.healthySinceMs, nowMs);
     if (acknowledged != null) {
-      metrics.recordStage(OrdererMetrics.Stage.MARKER, nowMs - peer.callTimeMs);
-      peer.acknowledged = acknowledged;
-      if (!acknowledged.equals(state)) {
-        writeState(peerId, peer);
+      if (isAwaited(peerId)) {
+        metrics.recordStage(OrdererMetrics.Stage.MARKER, nowMs - callTimeMs);
       }
+      if (!hasAcknowledged(peerId, acknowledged)) {
+        peer.acknowledged = acknowledged;
+      }
+      writeIfAwaited(peerId, peer);
       onAcknowledged.run();
     }
   }

@@ -23,7 +23,8 @@ import org.wuhollow.protocol.replication.VoteMarker;
  *
  * <pre>
  * marking    -> suspending  a vote has waited too long
- * suspending -> suspended   enough orderers have recorded that
+ * suspending -> suspended   enough orderers have recorded that; until then, the foreign peers
+ *                           alone release votes
  * either     -> marking     the peers answer in time; the records end once they have all states
  * </pre>
  */
@@ -81,12 +82,14 @@ final class VoteGate {
   }
 
   MarkerState getMarkerState() {
-    if (isSuspending && !isSuspended()) {
+    if (isSuspending
+        && !isSuspended()
+        && !quorums.foreignPeers().hasWriteQuorum(writer::isHealthy)) {
       return MarkerState.BLOCKED;
     }
     boolean isActive =
         !isSuspending
-            && !quorums.peerIds().isEmpty()
+            && quorums.hasHolders()
             && Collections.frequency(tokensByOrderer.values(), 0L) >= quorums.readerCount();
     return isActive ? MarkerState.ACTIVE : MarkerState.SUSPENDED;
   }
@@ -114,7 +117,15 @@ final class VoteGate {
   }
 
   private boolean mayRelease(VoteMarker marker) {
-    return isSuspended() || writer.isRecorded(marker);
+    return !quorums.hasHolders()
+        || isSuspended()
+        || isRecorded(marker)
+        || (isSuspending
+            && quorums.foreignPeers().hasWriteQuorum(id -> writer.hasAcknowledged(id, marker)));
+  }
+
+  private boolean isRecorded(VoteMarker marker) {
+    return quorums.hasWriteQuorum(id -> writer.hasAcknowledged(id, marker));
   }
 
   private boolean isSuspended() {
@@ -128,13 +139,14 @@ final class VoteGate {
   }
 
   void onTick() {
-    if (!hasVoted() || quorums.peerIds().isEmpty()) {
+    if (!hasVoted() || !quorums.hasHolders()) {
       return;
     }
     writer.repeatWrites();
-    if (isSuspending ? writer.isHealthy() : isWaitOverdue()) {
+    if (isSuspending ? quorums.hasWriteQuorum(writer::isHealthy) : isWaitOverdue()) {
       switchMode();
     }
+    writer.setNeedsForeignMarkers(isSuspending && !isSuspended());
     boolean isDue = context.getTimeMs() >= nextRequestTimeMs;
     if (isDue) {
       nextRequestTimeMs = context.getTimeMs() + REQUEST_INTERVAL_MS;
@@ -161,15 +173,15 @@ final class VoteGate {
     recorderIds.clear();
     if (isSuspending) {
       context.getMetrics().countEvent("markers_suspended");
-      LOG.info("Suspending vote markers: too few of the peers {} answer", quorums.peerIds());
+      LOG.info("Suspending vote markers: too few of the peers {} answer", quorums.listHolderIds());
+      releaseWaiters();
     } else {
       LOG.info("Resuming vote markers");
     }
   }
 
   private void sendRequest(int ordererId, boolean isDue) {
-    boolean mayEndRecords =
-        !isSuspending && writer.isRecorded(Objects.requireNonNull(unmarkedState));
+    boolean mayEndRecords = !isSuspending && isRecorded(Objects.requireNonNull(unmarkedState));
     long endedToken = mayEndRecords ? tokensByOrderer.getOrDefault(ordererId, 0L) : 0;
     if (isDue
         || endedToken != 0

@@ -33,23 +33,48 @@ class MarkerQuorumsTest {
         TestNetworks.createGenesis(plugin, ordererCount, limits -> limits).getMessage().toBuilder();
     IntStream.range(1, peerCount)
         .forEach(index -> builder.addPeers(TestNetworks.createNode(150 + index, 1)));
-    MarkerQuorums quorums =
-        MarkerQuorums.of(
-            NetworkConfiguration.fromGenesis(
-                Genesis.newBuilder()
-                    .setFormatVersion(1)
-                    .setConfiguration(builder)
-                    .build()
-                    .toByteString()),
-            1);
+    MarkerQuorums quorums = createQuorums(builder);
 
     assertThat(quorums.otherOrdererIds()).hasSize(ordererCount - 1).doesNotContain(1);
     assertThat(
             List.of(
                 quorums.recorderCount(),
                 quorums.readerCount(),
-                quorums.getPeerWriteCount(),
-                quorums.getPeerReadCount()))
+                quorums.ownPeers().writeCount(),
+                quorums.ownPeers().readCount()))
         .containsExactly(recorderCount, readerCount, writeCount, readCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "bft, 7, 6, 5, 4",
+    "bft, 4, 5, 3, 4",
+    "bft, 10, 9, 7, 6",
+    "raft, 7, 6, 3, 4",
+    "raft, 5, 5, 3, 3",
+    "raft, 3, 4, 2, 3"
+  })
+  void foreignPeersBelongToOtherOrganizations(
+      String plugin, int ordererCount, int peerCount, int writeCount, int readCount) {
+    MarkerQuorums quorums =
+        createQuorums(
+            TestNetworks.createGenesis(plugin, ordererCount, limits -> limits)
+                .getMessage()
+                .toBuilder());
+
+    HolderGroup group = quorums.foreignPeers();
+    assertThat(group.peerIds())
+        .hasSize(peerCount)
+        .doesNotHaveDuplicates()
+        .doesNotContainAnyElementsOf(quorums.ownPeers().peerIds());
+    assertThat(List.of(group.writeCount(), group.readCount()))
+        .containsExactly(writeCount, readCount);
+    assertThat(quorums.hasWriteQuorum(quorums.ownPeers().peerIds()::contains))
+        .isEqualTo(plugin.equals("bft"));
+  }
+
+  private static MarkerQuorums createQuorums(Configuration.Builder builder) {
+    Genesis genesis = Genesis.newBuilder().setFormatVersion(1).setConfiguration(builder).build();
+    return MarkerQuorums.of(NetworkConfiguration.fromGenesis(genesis.toByteString()), 1);
   }
 }

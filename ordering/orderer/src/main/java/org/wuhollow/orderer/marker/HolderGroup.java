@@ -1,0 +1,29 @@
+package org.wuhollow.orderer.marker;
+
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Peers that hold one orderer's markers. Any {@code readCount} of them include a correct one of any
+ * {@code writeCount}.
+ */
+record HolderGroup(List<Integer> peerIds, int writeCount, int readCount) {
+  /** Records no marker, and needs no answer. */
+  static final HolderGroup EMPTY = new HolderGroup(List.of(), 1, 0);
+
+  /** A read tolerates {@code absentCount} peers without an answer, and {@code liarCount} liars. */
+  static HolderGroup create(List<Integer> peerIds, int absentCount, int liarCount) {
+    int writeCount = absentCount + liarCount + 1;
+    return writeCount > peerIds.size()
+        ? EMPTY
+        : new HolderGroup(peerIds, writeCount, peerIds.size() - absentCount);
+  }
+
+  boolean hasWriteQuorum(Predicate<Integer> containsPeerId) {
+    return peerIds.stream().filter(containsPeerId).count() >= writeCount;
+  }
+
+  boolean hasReadQuorum(Predicate<Integer> containsPeerId) {
+    return peerIds.stream().filter(containsPeerId).count() >= readCount;
+  }
+}
