@@ -6,12 +6,15 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.cli.command.BundledDefinitions;
 import org.wuhollow.cli.logging.LoggingConfigurator;
+import org.wuhollow.cli.warmup.WarmUp;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.FatalErrorHandler;
 import org.wuhollow.node.NodeContext;
@@ -36,8 +39,24 @@ public final class FaultyOrderer implements Callable<Integer> {
           "WHO is an orderer's name, 'leader' or 'next'. Give the same options to all that collude.")
   private List<String> assignments = new ArrayList<>();
 
-  @Option(names = "--start-at", paramLabel = "S", description = "Unix time of the faults' start.")
-  private long startTimeS;
+  @Option(
+      names = "--start-at",
+      paramLabel = "S",
+      defaultValue = "0",
+      description = "Unix time of the faults' start. Repeatable, in ascending order.")
+  private List<Long> startTimesS = new ArrayList<>();
+
+  @Option(
+      names = "--duration-s",
+      paramLabel = "S",
+      description = "Seconds after each start at which the orderer is correct again; 0 for never.")
+  private int durationS;
+
+  @Option(
+      names = "--warm-up-s",
+      paramLabel = "S",
+      description = "As for wuhollow orderer, but 0 by default.")
+  private int warmUpS;
 
   @Option(
       names = "--stdin",
@@ -59,11 +78,20 @@ public final class FaultyOrderer implements Callable<Integer> {
     // Refuses a mistyped option now, and not at the start time.
     new Faults(genesis, context.getNodeId()).assignBehaviors(assignments, context.getNodeId());
     Faults faults = new Faults(genesis, context.getNodeId());
+    if (warmUpS > 0) {
+      WarmUp.start(context, Duration.ofSeconds(warmUpS), BundledDefinitions::createDefinitions);
+    }
     OrdererNode node = OrdererNode.start(context, new FaultyWiring(faults).createWiring());
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
 
-    Thread.sleep(Math.max(0, startTimeS * 1000 - System.currentTimeMillis()));
-    applyAssignments(node, faults, assignments);
+    for (long startTimeS : startTimesS) {
+      Thread.sleep(Math.max(0, startTimeS * 1000 - System.currentTimeMillis()));
+      applyAssignments(node, faults, assignments);
+      if (durationS > 0) {
+        Thread.sleep(Duration.ofSeconds(durationS));
+        applyAssignments(node, faults, List.of());
+      }
+    }
     if (readsInput) {
       new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
           .lines()
