@@ -7,29 +7,29 @@
  * they confirm every suspension and then deny it, which also stands for those with old disks.
  * Messages stay in flight across a crash of their sender.
  *
- * The marker holders are its own PEERS, then the correct WITNESSES. LIARS further witnesses
+ * The marker holders are its own PEERS, then the correct FOREIGN_PEERS. LIARS further ones
  * acknowledge every marker and then deny it. With RESTORED_PEERS, its own peers return to any
- * earlier marker. With ALWAYS_WITNESSED, as under raft, their markers alone release no vote.
+ * earlier marker. With REQUIRE_FOREIGN, as under raft, their markers alone release no vote.
  *
- * Parameters: PEERS, OTHERS, LIARS, RECORDERS, READERS, MAX_STATE; optionally WITNESSES,
- * WITNESS_WRITES and WITNESS_READS.
+ * Parameters: PEERS, OTHERS, LIARS, RECORDERS, READERS, MAX_STATE; optionally FOREIGN_PEERS,
+ * FOREIGN_WRITES and FOREIGN_READS.
  * Mutations: NO_GATE, EMPTY_PEER_ANSWERS, EARLY_WRITE, EARLY_CLEAR, NO_TOKEN.
  */
 #include "common.pml"
 #define CORRECT (OTHERS - LIARS)
 #define WRITE_QUORUM ((PEERS + 1) / 2)
 #define READ_QUORUM (PEERS - WRITE_QUORUM + 1)
-#ifndef WITNESSES
-#define WITNESSES 0
-#define WITNESS_WRITES (LIARS + 1)
-#define WITNESS_READS 0
+#ifndef FOREIGN_PEERS
+#define FOREIGN_PEERS 0
+#define FOREIGN_WRITES (LIARS + 1)
+#define FOREIGN_READS 0
 #endif
-#define HOLDERS (PEERS + WITNESSES)
+#define HOLDERS (PEERS + FOREIGN_PEERS)
 #define PEER_COUNT(set) SIZE((set) & (BIT(PEERS) - 1))
-#define WITNESS_COUNT(set) (SIZE((set) >> PEERS) + LIARS)
-#define IS_WITNESSED (WITNESS_COUNT(markedAt) >= WITNESS_WRITES)
-#ifdef ALWAYS_WITNESSED
-#define IS_MARKED (PEER_COUNT(markedAt) >= WRITE_QUORUM && IS_WITNESSED)
+#define FOREIGN_COUNT(set) (SIZE((set) >> PEERS) + LIARS)
+#define HAS_FOREIGN_MARKERS (FOREIGN_COUNT(markedAt) >= FOREIGN_WRITES)
+#ifdef REQUIRE_FOREIGN
+#define IS_MARKED (PEER_COUNT(markedAt) >= WRITE_QUORUM && HAS_FOREIGN_MARKERS)
 #else
 #define IS_MARKED (PEER_COUNT(markedAt) >= WRITE_QUORUM)
 #endif
@@ -52,7 +52,7 @@ end:
   :: d_step { /* Send a vote. */
        isEstablished &&
 #ifndef NO_GATE
-       (IS_MARKED || (isSuspending && (IS_WITNESSED || SIZE(confirmedAt) + LIARS >= RECORDERS))) &&
+       (IS_MARKED || (isSuspending && (HAS_FOREIGN_MARKERS || SIZE(confirmedAt) + LIARS >= RECORDERS))) &&
 #endif
        true -> sent = disk
      }
@@ -68,7 +68,7 @@ end:
      }
   :: d_step { /* Vouch. */
        !isEstablished && PEER_COUNT(coveringPeers) >= READ_QUORUM &&
-       WITNESS_COUNT(coveringPeers) >= WITNESS_READS && SIZE(clearOrderers) + LIARS >= READERS ->
+       FOREIGN_COUNT(coveringPeers) >= FOREIGN_READS && SIZE(clearOrderers) + LIARS >= READERS ->
        assert(disk >= sent);
        isEstablished = true; coveringPeers = 0; clearOrderers = 0
      }

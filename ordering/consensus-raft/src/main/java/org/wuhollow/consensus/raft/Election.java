@@ -1,14 +1,19 @@
 package org.wuhollow.consensus.raft;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.wuhollow.consensus.raft.RaftMessage.PreVoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.PreVoteRequest;
 import org.wuhollow.consensus.raft.RaftMessage.Resignation;
+import org.wuhollow.consensus.raft.RaftMessage.SlownessReport;
 import org.wuhollow.consensus.raft.RaftMessage.VoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
 
@@ -21,6 +26,7 @@ import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
  * leader, so that votes rarely split.
  */
 final class Election {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Election.class);
   private static final long LEADER_TIMEOUT_MS = 1000;
   // Shorter than LEADER_TIMEOUT_MS by more than a heartbeat interval, so that the first candidate
   // finds the others ready to vote.
@@ -29,6 +35,7 @@ final class Election {
   private static final long RANK_STEP_MS = 150;
   private static final long RETRY_INTERVAL_MS = 300;
   private static final int MAX_RETRY_MULTIPLIER = 8;
+  private static final long SLOWNESS_REPORT_VALIDITY_MS = 1000;
 
   private final Membership membership;
   private final LongSupplier clockMs;
@@ -36,6 +43,8 @@ final class Election {
   private final RejoinGate gate;
   private final Messenger messenger;
   private final RandomGenerator random;
+  private final long processNonce;
+  private final Map<Integer, Long> slownessReportTimesMs = new HashMap<>();
   private final Set<Integer> preVoterIds = new HashSet<>();
 
   private long observedTerm = -1;
@@ -53,7 +62,9 @@ final class Election {
       RaftState state,
       RejoinGate gate,
       Messenger messenger,
-      RandomGenerator random) {
+      RandomGenerator random,
+      long processNonce) {
+    this.processNonce = processNonce;
     this.membership = membership;
     this.clockMs = clockMs;
     this.state = state;
@@ -92,6 +103,33 @@ final class Election {
   /** From the next {@link #checkDeadline} on, this replica only follows and votes. */
   void resign() {
     hasResigned = true;
+  }
+
+  void reportSlowLeader(long term) {
+    int leaderId = getLeaderId(term);
+    if (leaderId != 0 && !state.isLeader()) {
+      messenger.sendMessage(leaderId, new SlownessReport(term));
+    }
+  }
+
+  /** Steps down once half of the followers agree. A single one may have a slow link itself. */
+  void onSlownessReport(int followerId, long term) throws IOException {
+    if (!state.isLeader() || term != state.getTerm()) {
+      return;
+    }
+    long nowMs = clockMs.getAsLong();
+    slownessReportTimesMs.put(followerId, nowMs);
+    slownessReportTimesMs.values().removeIf(timeMs -> nowMs - timeMs > SLOWNESS_REPORT_VALIDITY_MS);
+    if (slownessReportTimesMs.size() >= Math.max(2, membership.getQuorumSize() - 1)) {
+      LOGGER.info(
+          "Ceasing to lead in term {}: orderers {} report slow decisions",
+          term,
+          slownessReportTimesMs.keySet());
+      slownessReportTimesMs.clear();
+      stepDownIfLeader(term);
+      // It stands again only after all others have had their turn.
+      deadlineMs = nowMs + LEADER_TIMEOUT_MS + membership.ordererIds().size() * RANK_STEP_MS;
+    }
   }
 
   /** The successor of {@code leaderId} stands at once, and the others in their usual order. */
@@ -141,13 +179,15 @@ final class Election {
           Math.max(deadlineMs, clockMs.getAsLong() + RANK_STEP_MS + random.nextLong(RANK_STEP_MS));
     }
     messenger.sendMessage(
-        candidateId, new PreVoteReply(request.term(), state.getTerm(), isGranted));
+        candidateId,
+        new PreVoteReply(request.processNonce(), request.term(), state.getTerm(), isGranted));
   }
 
   void onPreVoteReply(int voterId, PreVoteReply reply) throws IOException {
     state.raiseTerm(reply.term());
     long term = state.getTerm();
     if (reply.isGranted()
+        && reply.processNonce() == processNonce
         && reply.requestTerm() == term
         && term == observedTerm
         && !preVoterIds.isEmpty()) {
@@ -167,7 +207,9 @@ final class Election {
     if (isGranted) {
       awaitElection(request.term());
     }
-    messenger.sendMessage(candidateId, new VoteReply(request.term(), state.getTerm(), isGranted));
+    messenger.sendMessage(
+        candidateId,
+        new VoteReply(request.processNonce(), request.term(), state.getTerm(), isGranted));
   }
 
   private void stepDownIfLeader(long term) throws IOException {
@@ -184,7 +226,8 @@ final class Election {
     deadlineMs = clockMs.getAsLong() + RETRY_INTERVAL_MS + random.nextLong(RETRY_INTERVAL_MS);
     // Grants to an earlier request of this term stay valid, so a slow network still elects.
     preVoterIds.add(membership.selfId());
-    messenger.sendMessage(membership.getOtherIds(), new PreVoteRequest(term, state.getLogEnd()));
+    messenger.sendMessage(
+        membership.getOtherIds(), new PreVoteRequest(processNonce, term, state.getLogEnd()));
     startElectionIfGranted(term);
   }
 

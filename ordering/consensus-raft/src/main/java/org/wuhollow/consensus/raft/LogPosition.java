@@ -14,6 +14,13 @@ record LogPosition(long term, long index) implements Comparable<LogPosition> {
   /** The end of an empty log. Entries have terms from 1 and indexes from 0. */
   static final LogPosition EMPTY = new LogPosition(0, -1);
 
+  static final LogPosition MAX = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
+
+  /** Returns a position between the entries of {@code term} and those of all earlier terms. */
+  static LogPosition atStartOfTerm(long term) {
+    return new LogPosition(term, -1);
+  }
+
   static LogPosition fromTermIndex(@Nullable TermIndex termIndex) {
     return termIndex == null ? EMPTY : new LogPosition(termIndex.getTerm(), termIndex.getIndex());
   }

@@ -25,7 +25,8 @@ final class RaftConsensus implements Consensus {
   private static final int MAX_UNDECIDED_VALUE_COUNT = 32;
   private static final long MAX_QUEUED_MESSAGE_BYTES = 32 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 1024;
-  private static final long PROGRESS_CHECK_INTERVAL_MS = 1000;
+  private static final long PROGRESS_CHECK_INTERVAL_MS = 100;
+  private static final long SLOW_PENDING_AGE_MS = 500;
   private static final long MAX_PENDING_AGE_MS = 4000;
 
   private final ConsensusContext context;
@@ -42,7 +43,7 @@ final class RaftConsensus implements Consensus {
       new ReplicaStatus(
           new ConsensusStatus(ConsensusStatus.Role.REJOINING, 0, 0, false, List.of(), List.of()),
           false,
-          Long.MAX_VALUE);
+          LogPosition.MAX);
   private boolean isLeaderSuspected;
   private long lastPurgeRequestIndex;
   private boolean isClosed;
@@ -128,7 +129,7 @@ final class RaftConsensus implements Consensus {
 
   @Override
   public boolean isFreshDecision(DecisionPosition position) {
-    return LogPosition.fromDecision(position).term() >= status.firstFreshTerm();
+    return !LogPosition.fromDecision(position).isBefore(status.firstFreshPosition());
   }
 
   @Override
@@ -164,14 +165,20 @@ final class RaftConsensus implements Consensus {
     return Objects.requireNonNull(replica, "start was not called");
   }
 
-  /** Suspects a leader that sends heartbeats but does not order what this orderer forwarded. */
+  /**
+   * Reports a slow leader to itself. One that sends heartbeats, but neither orders what this
+   * orderer forwarded nor steps down, is treated as dead.
+   */
   private void checkLeaderProgress() {
-    boolean isOverdue =
-        getStatus().role() == ConsensusStatus.Role.FOLLOWER
-            && application.getOldestPendingAgeMs() > MAX_PENDING_AGE_MS;
+    boolean isFollower = getStatus().role() == ConsensusStatus.Role.FOLLOWER;
+    long pendingAgeMs = isFollower ? application.getOldestPendingAgeMs() : 0;
+    long term = getStatus().view();
+    if (pendingAgeMs > SLOW_PENDING_AGE_MS || (isFollower && application.isLeaderUnfit())) {
+      thread.executeTask(() -> getReplica().reportSlowLeader(term));
+    }
+    boolean isOverdue = pendingAgeMs > MAX_PENDING_AGE_MS;
     if (isOverdue || isLeaderSuspected) {
       isLeaderSuspected = isOverdue;
-      long term = getStatus().view();
       thread.executeTask(() -> getReplica().setLeaderSuspected(term, isOverdue));
     }
     context.scheduler().schedule(PROGRESS_CHECK_INTERVAL_MS, this::checkLeaderProgress);

@@ -4,7 +4,10 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.wuhollow.orderer.rejoin.RejoinStatus;
 
-/** What replicas send to each other. A {@code requestTerm} ties a reply to its request. */
+/**
+ * What replicas send to each other. A {@code requestTerm} ties a reply to its request, and a {@code
+ * processNonce} to the process that sent it: a later one can be in the same term again.
+ */
 sealed interface RaftMessage {
   /** The rounds of a rejoin, in order. */
   enum RejoinPhase {
@@ -18,20 +21,26 @@ sealed interface RaftMessage {
 
   record RejoinQuestion(long nonce, RejoinPhase phase, long term) implements RaftMessage {}
 
-  record RejoinReply(long nonce, RejoinStatus rejoinStatus, long term, LogPosition logEnd)
+  record RejoinReply(
+      long nonce, RejoinStatus rejoinStatus, long term, LogPosition logEnd, boolean isLeader)
       implements RaftMessage {}
 
   /** Asks whether the sender, which holds {@code term}, may stand for the next term. */
-  record PreVoteRequest(long term, LogPosition logEnd) implements RaftMessage {}
+  record PreVoteRequest(long processNonce, long term, LogPosition logEnd) implements RaftMessage {}
 
-  record PreVoteReply(long requestTerm, long term, boolean isGranted) implements RaftMessage {}
+  record PreVoteReply(long processNonce, long requestTerm, long term, boolean isGranted)
+      implements RaftMessage {}
 
-  record VoteRequest(long term, LogPosition logEnd) implements RaftMessage {}
+  record VoteRequest(long processNonce, long term, LogPosition logEnd) implements RaftMessage {}
 
-  record VoteReply(long requestTerm, long term, boolean isGranted) implements RaftMessage {}
+  record VoteReply(long processNonce, long requestTerm, long term, boolean isGranted)
+      implements RaftMessage {}
 
-  /** The sender has ceased to lead in {@code term}, and does not stand again. */
+  /** The sender has ceased to lead in {@code term}, so that another may. */
   record Resignation(long term) implements RaftMessage {}
+
+  /** The sender finds that the leader of {@code term} orders more slowly than another would. */
+  record SlownessReport(long term) implements RaftMessage {}
 
   record AppendRequest(AppendEntriesRequestProto request) implements RaftMessage {}
 

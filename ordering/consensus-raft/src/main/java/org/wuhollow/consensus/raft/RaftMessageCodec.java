@@ -16,6 +16,7 @@ import org.wuhollow.consensus.raft.RaftMessage.RejoinPhase;
 import org.wuhollow.consensus.raft.RaftMessage.RejoinQuestion;
 import org.wuhollow.consensus.raft.RaftMessage.RejoinReply;
 import org.wuhollow.consensus.raft.RaftMessage.Resignation;
+import org.wuhollow.consensus.raft.RaftMessage.SlownessReport;
 import org.wuhollow.consensus.raft.RaftMessage.VoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -33,6 +34,7 @@ final class RaftMessageCodec {
   private static final byte APPEND_REPLY = 8;
   private static final byte CATCH_UP_REQUIRED = 9;
   private static final byte RESIGNATION = 10;
+  private static final byte SLOWNESS_REPORT = 11;
 
   private static final int MAX_FIXED_BYTES = 40;
   // Leaves room to add to any term without overflow.
@@ -54,24 +56,28 @@ final class RaftMessageCodec {
                   .putLong(nonce)
                   .put(getCode(PHASES, phase))
                   .putLong(term);
-          case RejoinReply(long nonce, RejoinStatus rejoinStatus, long term, LogPosition logEnd) ->
+          case RejoinReply reply ->
               putPosition(
-                  startMessage(REJOIN_REPLY)
-                      .putLong(nonce)
-                      .put(getCode(REJOIN_STATUSES, rejoinStatus))
-                      .putLong(term),
-                  logEnd);
-          case PreVoteRequest(long term, LogPosition logEnd) ->
-              putPosition(startMessage(PRE_VOTE_REQUEST).putLong(term), logEnd);
-          case PreVoteReply(long requestTerm, long term, boolean isGranted) ->
+                      startMessage(REJOIN_REPLY)
+                          .putLong(reply.nonce())
+                          .put(getCode(REJOIN_STATUSES, reply.rejoinStatus()))
+                          .putLong(reply.term()),
+                      reply.logEnd())
+                  .put(getCode(BOOLEANS, reply.isLeader()));
+          case PreVoteRequest(long processNonce, long term, LogPosition logEnd) ->
+              putPosition(
+                  startMessage(PRE_VOTE_REQUEST).putLong(processNonce).putLong(term), logEnd);
+          case PreVoteReply(long processNonce, long requestTerm, long term, boolean isGranted) ->
               startMessage(PRE_VOTE_REPLY)
+                  .putLong(processNonce)
                   .putLong(requestTerm)
                   .putLong(term)
                   .put(getCode(BOOLEANS, isGranted));
-          case VoteRequest(long term, LogPosition logEnd) ->
-              putPosition(startMessage(VOTE_REQUEST).putLong(term), logEnd);
-          case VoteReply(long requestTerm, long term, boolean isGranted) ->
+          case VoteRequest(long processNonce, long term, LogPosition logEnd) ->
+              putPosition(startMessage(VOTE_REQUEST).putLong(processNonce).putLong(term), logEnd);
+          case VoteReply(long processNonce, long requestTerm, long term, boolean isGranted) ->
               startMessage(VOTE_REPLY)
+                  .putLong(processNonce)
                   .putLong(requestTerm)
                   .putLong(term)
                   .put(getCode(BOOLEANS, isGranted));
@@ -82,6 +88,7 @@ final class RaftMessageCodec {
                   .putLong(requestTerm)
                   .put(reply.toByteArray());
           case Resignation(long term) -> startMessage(RESIGNATION).putLong(term);
+          case SlownessReport(long term) -> startMessage(SLOWNESS_REPORT).putLong(term);
           case CatchUpRequired(long purgedIndex) ->
               startMessage(CATCH_UP_REQUIRED).putLong(purgedIndex);
         };
@@ -112,19 +119,24 @@ final class RaftMessageCodec {
               input.getLong(),
               readConstant(input, REJOIN_STATUSES),
               readTerm(input),
-              readPosition(input));
-      case PRE_VOTE_REQUEST -> new PreVoteRequest(readTerm(input), readPosition(input));
+              readPosition(input),
+              readConstant(input, BOOLEANS));
+      case PRE_VOTE_REQUEST ->
+          new PreVoteRequest(input.getLong(), readTerm(input), readPosition(input));
       case PRE_VOTE_REPLY ->
-          new PreVoteReply(readTerm(input), readTerm(input), readConstant(input, BOOLEANS));
-      case VOTE_REQUEST -> new VoteRequest(readTerm(input), readPosition(input));
+          new PreVoteReply(
+              input.getLong(), readTerm(input), readTerm(input), readConstant(input, BOOLEANS));
+      case VOTE_REQUEST -> new VoteRequest(input.getLong(), readTerm(input), readPosition(input));
       case VOTE_REPLY ->
-          new VoteReply(readTerm(input), readTerm(input), readConstant(input, BOOLEANS));
+          new VoteReply(
+              input.getLong(), readTerm(input), readTerm(input), readConstant(input, BOOLEANS));
       case APPEND_REQUEST ->
           new AppendRequest(AppendEntriesRequestProto.parseFrom(readRemainder(input)));
       case APPEND_REPLY ->
           new AppendReply(readTerm(input), AppendEntriesReplyProto.parseFrom(readRemainder(input)));
       case CATCH_UP_REQUIRED -> new CatchUpRequired(input.getLong());
       case RESIGNATION -> new Resignation(readTerm(input));
+      case SLOWNESS_REPORT -> new SlownessReport(readTerm(input));
       default -> throw new MalformedDataException("unknown message type " + type);
     };
   }

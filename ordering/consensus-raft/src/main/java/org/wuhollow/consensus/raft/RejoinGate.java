@@ -24,6 +24,10 @@ import org.wuhollow.orderer.rejoin.RejoinStatus;
  * <p>The rule rests on one invariant: a replica holds term T only after a quorum has durably held
  * T-1. If v is the highest term among enough answers, this replica therefore did nothing above v+1
  * before it started. The RAISE round keeps the invariant when the fence creates term v+1.
+ *
+ * <p>No fence is needed if all others answer, and one of them leads the highest term: no process
+ * then relies on a forgotten promise, and the leader's log covers every forgotten acknowledgement.
+ * ordering/models/resume-term.pml is the model of that case.
  */
 final class RejoinGate {
   private static final Logger LOGGER = LoggerFactory.getLogger(RejoinGate.class);
@@ -31,6 +35,11 @@ final class RejoinGate {
   // The only holder of the learned log end can fail before it is elected. A new attempt then learns
   // a log end that some replica still has.
   private static final long CATCH_UP_TIMEOUT_MS = 5000;
+
+  /** The wait for the last answers to a query. It covers the delay between reconnections. */
+  private static final long RESUME_WAIT_MS = 1500;
+
+  private static final long NEVER = Long.MAX_VALUE;
 
   private record Attempt(RejoinQuestion question, RejoinRound<RejoinReply> round) {}
 
@@ -43,6 +52,7 @@ final class RejoinGate {
 
   private @Nullable Attempt attempt;
   private long nextResendMs;
+  private long resumeDeadlineMs = NEVER;
   private long catchUpDeadlineMs;
   private boolean isParticipating;
   private boolean isEstablished;
@@ -50,14 +60,20 @@ final class RejoinGate {
   /** No vote or acknowledgement is given in this term or a lower one. */
   private long fencedTerm;
 
+  /** The highest fence that this process has confirmed. */
+  private long promisedTerm;
+
+  /** No vote is given in the term in which this replica has resumed. */
+  private long resumedTerm;
+
   /** No vote is given to a candidate whose log ends before this position. */
   private LogPosition learnedLogEnd = LogPosition.EMPTY;
 
-  /** No entry of this term or a higher one existed when this process started. */
-  private long firstFreshTerm = Long.MAX_VALUE;
+  /** No entry at or after this position existed when this process started. */
+  private LogPosition firstFreshPosition = LogPosition.MAX;
 
-  /** The commit of an entry of this term or a higher one proves that delivery has caught up. */
-  private long firstActiveTerm = Long.MAX_VALUE;
+  /** The commit of an entry at or after this position proves that delivery has caught up. */
+  private LogPosition catchUpPosition = LogPosition.MAX;
 
   RejoinGate(
       LongSupplier clockMs,
@@ -78,7 +94,7 @@ final class RejoinGate {
     // A fence never exceeds the durable term, so this restores every promise that the disk knows.
     fencedTerm = state.getTerm();
     if (isContinuation) {
-      firstActiveTerm = 0;
+      catchUpPosition = LogPosition.EMPTY;
     }
     if (isContinuation || membership.getOtherIds().isEmpty()) {
       trustDisk();
@@ -89,10 +105,12 @@ final class RejoinGate {
 
   /** Ends the rejoin on the ground that this disk holds everything this replica ever promised. */
   void trustDisk() throws IOException {
-    if (!isEstablished) {
+    // During that wait the rejoin has enough answers, and can still keep the leader.
+    if (!isEstablished && resumeDeadlineMs == NEVER) {
       isParticipating = true;
-      firstFreshTerm = 0;
-      firstActiveTerm = Math.min(firstActiveTerm, fencedTerm + 1);
+      firstFreshPosition = LogPosition.EMPTY;
+      catchUpPosition =
+          Collections.min(List.of(catchUpPosition, LogPosition.atStartOfTerm(fencedTerm + 1)));
       becomeEstablished();
     }
   }
@@ -103,7 +121,7 @@ final class RejoinGate {
 
   /** Returns whether the replica votes, and {@code lastDelivered} covers all earlier decisions. */
   boolean isRejoinComplete(LogPosition lastDelivered) {
-    return isEstablished && lastDelivered.term() >= firstActiveTerm;
+    return isEstablished && !lastDelivered.isBefore(catchUpPosition);
   }
 
   /** Returns whether the fence is in place, so that appends may reach Ratis. */
@@ -118,6 +136,7 @@ final class RejoinGate {
   boolean mayVoteFor(long term, LogPosition candidateLogEnd) {
     return isParticipating
         && !isFenced(term)
+        && term > resumedTerm
         && !candidateLogEnd.isBefore(learnedLogEnd)
         && !candidateLogEnd.isBefore(state.getLogEnd());
   }
@@ -127,8 +146,8 @@ final class RejoinGate {
     return Collections.max(List.of(state.getDurableLogEnd(), learnedLogEnd));
   }
 
-  long getFirstFreshTerm() {
-    return firstFreshTerm;
+  LogPosition getFirstFreshPosition() {
+    return firstFreshPosition;
   }
 
   List<Integer> getAwaitedOrdererIds() {
@@ -141,6 +160,9 @@ final class RejoinGate {
 
   void onTick() throws IOException {
     long nowMs = clockMs.getAsLong();
+    if (attempt != null && nowMs >= resumeDeadlineMs) {
+      advanceAttempt(attempt);
+    }
     if (attempt != null && nowMs >= nextResendMs) {
       sendQuestion(attempt);
     } else if (attempt == null && !isEstablished && nowMs >= catchUpDeadlineMs) {
@@ -161,29 +183,65 @@ final class RejoinGate {
 
   void onReply(int senderId, RejoinReply reply) throws IOException {
     Attempt current = attempt;
-    if (current == null || !current.round().addAnswer(senderId, reply.nonce(), toAnswer(reply))) {
-      return;
+    if (current != null && current.round().addAnswer(senderId, reply.nonce(), toAnswer(reply))) {
+      advanceAttempt(current);
     }
+  }
+
+  private void advanceAttempt(Attempt current) throws IOException {
     RejoinReply localReply = answerQuestion(current.question());
     if (!current.round().isComplete(toAnswer(localReply))) {
+      resumeDeadlineMs = NEVER;
       return;
     }
     List<RejoinReply> replies = new ArrayList<>(current.round().getContents());
     replies.add(localReply);
     long term = current.question().term();
     switch (current.question().phase()) {
-      case QUERY ->
-          startRound(
-              RejoinPhase.RAISE, replies.stream().mapToLong(RejoinReply::term).max().orElseThrow());
-      case RAISE -> startRound(RejoinPhase.FENCE, term + 1);
-      case FENCE ->
-          startParticipating(
-              term, Collections.max(replies.stream().map(RejoinReply::logEnd).toList()));
+      case QUERY -> finishQuery(replies);
+      case RAISE -> {
+        // Its own answers must show this term before it can rely on another replica's fence.
+        state.raiseTerm(term + 1);
+        startRound(RejoinPhase.FENCE, term + 1);
+      }
+      case FENCE -> {
+        LogPosition nextTermStart = LogPosition.atStartOfTerm(term + 1);
+        startParticipating(
+            Collections.max(replies.stream().map(RejoinReply::logEnd).toList()),
+            nextTermStart,
+            nextTermStart);
+      }
+    }
+  }
+
+  private void finishQuery(List<RejoinReply> replies) throws IOException {
+    long term = replies.stream().mapToLong(RejoinReply::term).max().orElseThrow();
+    LogPosition leaderLogEnd =
+        replies.stream()
+            .filter(RejoinReply::isLeader)
+            .map(RejoinReply::logEnd)
+            .filter(logEnd -> logEnd.term() == term)
+            .findAny()
+            .orElse(null);
+    long nowMs = clockMs.getAsLong();
+    if (leaderLogEnd == null || term <= promisedTerm || nowMs >= resumeDeadlineMs) {
+      startRound(RejoinPhase.RAISE, term);
+    } else if (replies.size() < membership.ordererIds().size()) {
+      resumeDeadlineMs = Math.min(resumeDeadlineMs, nowMs + RESUME_WAIT_MS);
+    } else {
+      state.raiseTerm(term);
+      fencedTerm = term - 1;
+      resumedTerm = term;
+      startParticipating(
+          leaderLogEnd, leaderLogEnd, new LogPosition(term, leaderLogEnd.index() + 1));
     }
   }
 
   private RejoinReply answerQuestion(RejoinQuestion question) throws IOException {
     state.raiseTerm(question.term());
+    if (question.phase() == RejoinPhase.FENCE) {
+      promisedTerm = Math.max(promisedTerm, question.term());
+    }
     if (question.phase() == RejoinPhase.FENCE && question.term() > fencedTerm) {
       fencedTerm = question.term();
       if (state.getTerm() == fencedTerm) {
@@ -193,10 +251,12 @@ final class RejoinGate {
     }
     RejoinStatus rejoinStatus =
         isEstablished ? RejoinStatus.ESTABLISHED : marker.getInitialRejoinStatus();
-    return new RejoinReply(question.nonce(), rejoinStatus, state.getTerm(), state.getLogEnd());
+    return new RejoinReply(
+        question.nonce(), rejoinStatus, state.getTerm(), state.getLogEnd(), state.isLeader());
   }
 
   private void startRound(RejoinPhase phase, long term) {
+    resumeDeadlineMs = NEVER;
     long nonce = random.nextLong();
     attempt =
         new Attempt(
@@ -215,17 +275,19 @@ final class RejoinGate {
     messenger.sendMessage(current.round().getMissingOrdererIds(), current.question());
   }
 
-  private void startParticipating(long fenceTerm, LogPosition highestLogEnd) {
+  private void startParticipating(
+      LogPosition highestLogEnd, LogPosition newCatchUpPosition, LogPosition freshPosition) {
     LOGGER.info(
         "Orderer {} takes part from term {}, with the log end {}",
         membership.selfId(),
-        fenceTerm + 1,
+        freshPosition.term(),
         highestLogEnd);
+    resumeDeadlineMs = NEVER;
     attempt = null;
     isParticipating = true;
     learnedLogEnd = highestLogEnd;
-    firstFreshTerm = Math.min(firstFreshTerm, fenceTerm + 1);
-    firstActiveTerm = Math.min(firstActiveTerm, fenceTerm + 1);
+    firstFreshPosition = Collections.min(List.of(firstFreshPosition, freshPosition));
+    catchUpPosition = Collections.min(List.of(catchUpPosition, newCatchUpPosition));
     catchUpDeadlineMs = clockMs.getAsLong() + CATCH_UP_TIMEOUT_MS;
   }
 

@@ -23,6 +23,7 @@ import org.wuhollow.consensus.raft.RaftMessage.PreVoteRequest;
 import org.wuhollow.consensus.raft.RaftMessage.RejoinQuestion;
 import org.wuhollow.consensus.raft.RaftMessage.RejoinReply;
 import org.wuhollow.consensus.raft.RaftMessage.Resignation;
+import org.wuhollow.consensus.raft.RaftMessage.SlownessReport;
 import org.wuhollow.consensus.raft.RaftMessage.VoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -94,7 +95,8 @@ final class Replica {
     membership = new Membership(context.selfId(), context.ordererIds());
     messenger =
         new Messenger(context, thread, attestor, this::findVotingState, this::getDurableCommit);
-    voteCalls = new VoteCalls(messenger);
+    long processNonce = context.random().nextLong();
+    voteCalls = new VoteCalls(messenger, processNonce);
     directory = new RatisDirectory(context.fileSystem(), context.directory().resolve("ratis"));
     state = new RaftState(directory, base, voteCalls, this::startServer);
     gate =
@@ -102,7 +104,13 @@ final class Replica {
             context.scheduler()::getMonotonicTimeMs, membership, state, messenger, marker, random);
     election =
         new Election(
-            context.scheduler()::getMonotonicTimeMs, membership, state, gate, messenger, random);
+            context.scheduler()::getMonotonicTimeMs,
+            membership,
+            state,
+            gate,
+            messenger,
+            random,
+            processNonce);
     appendReceiver = new AppendReceiver(state, gate, election, messenger);
     replication = new Replication(context.scheduler()::getMonotonicTimeMs, membership, state);
     decisionReader = new DecisionReader(state, LogPosition.fromDecision(context.lastApplied()));
@@ -145,6 +153,7 @@ final class Replica {
       case VoteRequest request -> election.onVoteRequest(senderId, request);
       case VoteReply reply -> voteCalls.onReply(senderId, reply);
       case Resignation(long term) -> election.onResignation(senderId, term);
+      case SlownessReport(long term) -> election.onSlownessReport(senderId, term);
       case RejoinQuestion question -> gate.onQuestion(senderId, question);
       case RejoinReply reply -> gate.onReply(senderId, reply);
       case CatchUpRequired(long purgedIndex) -> onCatchUpRequired(purgedIndex);
@@ -173,6 +182,10 @@ final class Replica {
 
   void setLeaderSuspected(long term, boolean isSuspected) {
     election.setLeaderSuspected(term, isSuspected);
+  }
+
+  void reportSlowLeader(long term) {
+    election.reportSlowLeader(term);
   }
 
   void resign() {
@@ -280,7 +293,8 @@ final class Replica {
             List.of());
     boolean canPropose =
         state.getServer().getInfo().isLeaderReady() && decisionReader.getLastRead().term() == term;
-    ReplicaStatus status = new ReplicaStatus(consensusStatus, canPropose, gate.getFirstFreshTerm());
+    ReplicaStatus status =
+        new ReplicaStatus(consensusStatus, canPropose, gate.getFirstFreshPosition());
     if (!status.equals(lastStatus)) {
       lastStatus = status;
       runAfterDecisions(() -> listener.onStatusChanged(status));

@@ -6,6 +6,7 @@ import org.wuhollow.orderer.consensus.ConsensusStatus;
  * What the event loop knows about the replica.
  *
  * @param canPropose whether the replica leads and has delivered the decisions of all earlier terms
- * @param firstFreshTerm no entry of this term or a higher one existed when this process started
+ * @param firstFreshPosition no entry at or after this position existed when this process started
  */
-record ReplicaStatus(ConsensusStatus consensusStatus, boolean canPropose, long firstFreshTerm) {}
+record ReplicaStatus(
+    ConsensusStatus consensusStatus, boolean canPropose, LogPosition firstFreshPosition) {}

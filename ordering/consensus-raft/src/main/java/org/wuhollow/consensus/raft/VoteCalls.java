@@ -23,10 +23,12 @@ final class VoteCalls {
   private static final long NO_TERM = -1;
 
   private final Messenger messenger;
+  private final long processNonce;
   private final Map<Integer, CompletableFuture<VoteReply>> repliesByVoterId = new HashMap<>();
   private long approvedTerm = NO_TERM;
 
-  VoteCalls(Messenger messenger) {
+  VoteCalls(Messenger messenger, long processNonce) {
+    this.processNonce = processNonce;
     this.messenger = messenger;
   }
 
@@ -45,7 +47,9 @@ final class VoteCalls {
 
   synchronized void onReply(int voterId, VoteReply reply) {
     CompletableFuture<VoteReply> call = repliesByVoterId.get(voterId);
-    if (call != null && reply.requestTerm() == approvedTerm) {
+    if (call != null
+        && reply.processNonce() == processNonce
+        && reply.requestTerm() == approvedTerm) {
       call.complete(reply);
     }
   }
@@ -86,7 +90,7 @@ final class VoteCalls {
             : LogPosition.fromTermIndex(TermIndex.valueOf(request.getCandidateLastEntry()));
     CompletableFuture<VoteReply> reply = new CompletableFuture<>();
     repliesByVoterId.put(voterId, reply);
-    messenger.sendMessage(voterId, new VoteRequest(approvedTerm, logEnd));
+    messenger.sendMessage(voterId, new VoteRequest(processNonce, approvedTerm, logEnd));
     return reply;
   }
 }

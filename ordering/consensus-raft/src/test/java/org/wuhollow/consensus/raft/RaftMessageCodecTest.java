@@ -21,6 +21,7 @@ import org.wuhollow.consensus.raft.RaftMessage.RejoinPhase;
 import org.wuhollow.consensus.raft.RaftMessage.RejoinQuestion;
 import org.wuhollow.consensus.raft.RaftMessage.RejoinReply;
 import org.wuhollow.consensus.raft.RaftMessage.Resignation;
+import org.wuhollow.consensus.raft.RaftMessage.SlownessReport;
 import org.wuhollow.consensus.raft.RaftMessage.VoteReply;
 import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -32,12 +33,13 @@ final class RaftMessageCodecTest {
   private static final List<RaftMessage> FIXED_SIZE_MESSAGES =
       List.of(
           new RejoinQuestion(-1, RejoinPhase.FENCE, 9),
-          new RejoinReply(Long.MIN_VALUE, RejoinStatus.DISK_LOST, 0, LogPosition.EMPTY),
-          new PreVoteRequest(8, POSITION),
-          new PreVoteReply(8, 9, false),
-          new VoteRequest(9, POSITION),
-          new VoteReply(9, 10, true),
+          new RejoinReply(Long.MIN_VALUE, RejoinStatus.DISK_LOST, 0, LogPosition.EMPTY, true),
+          new PreVoteRequest(-5, 8, POSITION),
+          new PreVoteReply(-5, 8, 9, false),
+          new VoteRequest(-5, 9, POSITION),
+          new VoteReply(-5, 9, 10, true),
           new Resignation(3),
+          new SlownessReport(4),
           new CatchUpRequired(12));
 
   @Test

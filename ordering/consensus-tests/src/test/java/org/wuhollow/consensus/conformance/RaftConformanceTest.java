@@ -57,6 +57,66 @@ final class RaftConformanceTest extends ConformanceSuite {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followersReturnInTurnWithoutAnElection(boolean isDiskEmpty) {
+    List<Integer> allIds = startCluster(5);
+    List<String> values = cluster.decideValues(allIds, 3);
+    cluster.waitUntilRejoined(allIds);
+    int leaderId = cluster.waitForLeader();
+    long term = cluster.getOrderer(leaderId).getStatus().view();
+    List<Integer> followerIds = cluster.getIdsExcept(List.of(leaderId));
+
+    for (int id : followerIds) {
+      cluster.stopOrderers(List.of(id));
+      if (isDiskEmpty) {
+        cluster.replaceDisk(id, cluster.createEmptyDisk());
+      }
+      cluster.decideValues(cluster.getRunningIds(), 2);
+      cluster.startOrderers(List.of(id));
+      cluster.waitUntilRejoined(allIds);
+      assertThat(cluster.getOrderer(id).getAppliedValues()).containsAll(values);
+      assertThat(cluster.getOrderer(id).isLastDecisionFresh()).isFalse();
+    }
+
+    cluster.stopOrderers(followerIds.subList(0, 2));
+    cluster.decideValues(cluster.getRunningIds(), 1);
+    assertThat(cluster.getOrderer(followerIds.getLast()).isLastDecisionFresh()).isTrue();
+    assertThat(cluster.getOrderer(leaderId).getStatus().view()).isEqualTo(term);
+  }
+
+  @Test
+  void returnBesideASilentOrdererFencesTheTerm() {
+    List<Integer> allIds = startCluster(5);
+    cluster.decideValues(allIds, 1);
+    cluster.waitUntilRejoined(allIds);
+    List<Integer> ids = getIdsFromLeader(3);
+    long term = cluster.getOrderer(ids.getFirst()).getStatus().view();
+    cluster.stopOrderers(ids.subList(1, 3));
+
+    cluster.startOrderers(List.of(ids.get(1)));
+    cluster.waitUntilRejoined(cluster.getRunningIds());
+
+    assertThat(cluster.getOrderer(ids.get(1)).getStatus().view()).isGreaterThan(term + 1);
+  }
+
+  @Test
+  void leaderStepsDownWhenHalfOfItsFollowersFindItSlow() {
+    List<Integer> allIds = startCluster(5);
+    cluster.decideValues(allIds, 1);
+    cluster.waitUntilRejoined(allIds);
+    List<Integer> ids = getIdsFromLeader(3);
+    int slowId = ids.getFirst();
+
+    cluster.getOrderer(ids.get(1)).markLeaderSlow(slowId);
+    TestCluster.sleepFor(Duration.ofMillis(500));
+    assertThat(cluster.waitForLeader()).isEqualTo(slowId);
+
+    cluster.getOrderer(ids.get(2)).markLeaderSlow(slowId);
+    cluster.waitUntil("another orderer leads", () -> cluster.waitForLeader() != slowId);
+    cluster.decideValues(allIds, 3);
+  }
+
   @Test
   void restartsAfterATornWrite() throws IOException {
     List<Integer> allIds = startCluster(3);

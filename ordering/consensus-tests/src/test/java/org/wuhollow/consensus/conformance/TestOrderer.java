@@ -39,6 +39,7 @@ final class TestOrderer implements ConsensusApplication {
   private volatile int durableCount;
   private volatile boolean hasFetchedBlocks;
   private volatile boolean isCensoring;
+  private volatile int slowLeaderId;
   private int lastLeaderId;
   private long leaderChangeMs = Long.MIN_VALUE;
   private int countAtLastCheck;
@@ -115,6 +116,10 @@ final class TestOrderer implements ConsensusApplication {
   /** Makes this orderer propose nothing while it leads. */
   void startCensoring() {
     isCensoring = true;
+  }
+
+  void markLeaderSlow(int leaderId) {
+    slowLeaderId = leaderId;
   }
 
   void vouchForDisk() {
@@ -211,6 +216,11 @@ final class TestOrderer implements ConsensusApplication {
         .map(
             submitTimeMs -> scheduler.getMonotonicTimeMs() - Math.max(submitTimeMs, leaderChangeMs))
         .orElse(0L);
+  }
+
+  @Override
+  public boolean isLeaderUnfit() {
+    return slowLeaderId != 0 && slowLeaderId == lastLeaderId;
   }
 
   @Override
