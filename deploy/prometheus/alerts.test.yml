@@ -15,6 +15,8 @@ tests:
       - {series: 'wuhollow_node_height{job="wuhollow",instance="faulty"}', values: 5x60}
       - {series: 'wuhollow_orderer_backlog{job="wuhollow",instance="healthy",queue="certificates"}', values: 3x60}
       - {series: 'wuhollow_orderer_backlog{job="wuhollow",instance="faulty",queue="certificates"}', values: 3x60}
+      - {series: 'wuhollow_chain_forked{job="wuhollow",instance="healthy"}', values: 0x60}
+      - {series: 'wuhollow_chain_forked{job="wuhollow",instance="faulty"}', values: 1x60}
       - {series: 'wuhollow_commit_hash_mismatches{job="wuhollow",instance="healthy"}', values: 0x60}
       - {series: 'wuhollow_commit_hash_mismatches{job="wuhollow",instance="faulty"}', values: 1x60}
       - {series: 'wuhollow_transactions_total{job="wuhollow",instance="healthy",flag="VALID"}', values: 0+6000x60}
@@ -46,6 +48,7 @@ tests:
           - {labels: '{alertname="WuhollowOrderingStalled",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowMemberOverQuota",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowOrdererClockWrong",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowChainForked",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowCommitHashMismatch",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowManyInvalidTransactions",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowDiskFilling",instance="faulty"}', value: 1}

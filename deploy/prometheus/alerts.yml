@@ -62,6 +62,14 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} is over 10 s from the network's time"
           description: "Check its time synchronization."
+      - alert: WuhollowChainForked
+        expr: >-
+          wuhollow_chain_forked{job="wuhollow"} > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} has seen a final header that contradicts its blocks"
+          description: "Its /status names the signers. Stop the orderers, and run wuhollow audit on them and the peers."
       - alert: WuhollowCommitHashMismatch
         expr: >-
           wuhollow_commit_hash_mismatches{job="wuhollow"} > 0

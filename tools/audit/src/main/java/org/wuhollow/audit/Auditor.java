@@ -40,6 +40,7 @@ public final class Auditor {
   private final ByteString networkId;
   private final SignatureVerifier verifier;
   private final List<PeerLedger> peers;
+  private final List<OrdererChain> orderers;
 
   private Auditor(AuditOptions options) throws IOException {
     this.options = options;
@@ -52,6 +53,7 @@ public final class Auditor {
     networkId = Digest.compute(Digest.NETWORK_ID, genesisBytes);
     verifier = new SignatureVerifier(networkId);
     peers = PeerLedger.findAll(options.directory());
+    orderers = OrdererChain.readAll(options.directory());
   }
 
   /**
@@ -61,6 +63,7 @@ public final class Auditor {
    */
   public static AuditReport audit(AuditOptions options) throws IOException {
     Auditor auditor = new Auditor(options);
+    auditor.requirePeer();
     try (ExecutorService executor = createExecutor()) {
       return auditor.runChecks(executor);
     } catch (BadDataException e) {
@@ -80,8 +83,19 @@ public final class Auditor {
    */
   public static void writeSummary(Path directory, Path summaryFile) throws IOException {
     Auditor auditor = new Auditor(AuditOptions.of(directory));
+    if (auditor.orderers.isEmpty()) {
+      auditor.requirePeer();
+    }
     try (ExecutorService executor = createExecutor()) {
-      LedgerSummary.create(auditor.networkId, auditor.peers, executor).write(summaryFile);
+      LedgerSummary.create(auditor.networkId, auditor.peers, auditor.orderers, executor)
+          .write(summaryFile);
+    }
+  }
+
+  private void requirePeer() throws IOException {
+    if (peers.isEmpty()) {
+      throw new IOException(
+          options.directory() + " holds no peer; give a cluster's directory or a peer's");
     }
   }
 
@@ -91,8 +105,11 @@ public final class Auditor {
 
   private AuditReport runChecks(Executor executor) throws IOException {
     List<LedgerSummary.Peer> remotePeers = new ArrayList<>();
+    List<OrdererChain> allOrderers = new ArrayList<>(orderers);
     for (Path file : options.summaryFiles()) {
-      remotePeers.addAll(LedgerSummary.read(file, networkId).peers());
+      LedgerSummary summary = LedgerSummary.read(file, networkId);
+      remotePeers.addAll(summary.peers());
+      allOrderers.addAll(summary.orderers());
     }
     Genesis genesis = parseGenesis();
     compareGenesisCopies();
@@ -103,8 +120,10 @@ public final class Auditor {
     long startHeight = replay.getPosition().height();
     var comparison =
         new PeerComparison(peers, remotePeers, startHeight, verifier, findings, executor);
-    validateChain(replay, comparison, executor);
+    var ordererComparison = new OrdererComparison(allOrderers, findings);
+    validateChain(replay, comparison, ordererComparison, executor);
     ChainPosition end = replay.getPosition();
+    ordererComparison.finishComparison(end.height());
     SortedMap<String, Long> peerHeights = comparison.finishComparison(end.height());
     if (checkpoint != null && findings.getFailures().isEmpty() && end.height() > startHeight) {
       options.progress().accept("writing the checkpoint");
@@ -138,7 +157,11 @@ public final class Auditor {
     return checkpoint.loadReplay(() -> loadInitialState(genesis), replayFactory);
   }
 
-  private void validateChain(Replay replay, PeerComparison comparison, Executor executor)
+  private void validateChain(
+      Replay replay,
+      PeerComparison comparison,
+      OrdererComparison ordererComparison,
+      Executor executor)
       throws IOException {
     ChainPosition start = replay.getPosition();
     Path scratchDirectory =
@@ -158,6 +181,7 @@ public final class Auditor {
             .progress()
             .accept("comparing the peers up to block " + positions.getLast().height());
         comparison.compareBlocks(positions);
+        ordererComparison.compareBlocks(positions);
         if (replay.hasChainEnded()) {
           return;
         }

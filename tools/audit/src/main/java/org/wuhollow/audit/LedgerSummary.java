@@ -4,8 +4,10 @@ import static org.wuhollow.audit.format.BadDataException.require;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -23,10 +25,11 @@ import org.wuhollow.audit.validate.BlockVerdict;
 import org.wuhollow.protocol.FlagSubject;
 import org.wuhollow.protocol.StoredBlock;
 
-/** One host's peers, reduced to a short digest per block, so that another host can compare them. */
-record LedgerSummary(int formatVersion, String networkId, List<Peer> peers) {
+/** One host's nodes, reduced to a short digest per block, so that another host can compare them. */
+record LedgerSummary(
+    int formatVersion, String networkId, List<Peer> peers, List<OrdererChain> orderers) {
   private static final int FORMAT_VERSION = 1;
-  private static final int DIGEST_BYTES = 16;
+  static final int DIGEST_BYTES = 16;
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -56,17 +59,26 @@ record LedgerSummary(int formatVersion, String networkId, List<Peer> peers) {
     }
   }
 
-  static LedgerSummary create(ByteString networkId, List<PeerLedger> peers, Executor executor) {
+  static LedgerSummary create(
+      ByteString networkId,
+      List<PeerLedger> peers,
+      List<OrdererChain> orderers,
+      Executor executor) {
     return new LedgerSummary(
         FORMAT_VERSION,
         formatHash(networkId),
-        peers.parallelStream().map(peer -> summarizePeer(peer, executor)).toList());
+        peers.parallelStream().map(peer -> summarizePeer(peer, executor)).toList(),
+        orderers);
   }
 
   static LedgerSummary read(Path file, ByteString expectedNetworkId) throws IOException {
     LedgerSummary summary;
     try {
-      summary = MAPPER.readValue(file.toFile(), LedgerSummary.class);
+      JsonNode json = MAPPER.readValue(file.toFile(), JsonNode.class);
+      if (json instanceof ObjectNode fields && !fields.has("orderers")) {
+        fields.putArray("orderers"); // Release 0.1.0 omits it.
+      }
+      summary = MAPPER.treeToValue(json, LedgerSummary.class);
     } catch (JacksonException e) {
       throw new IOException(file + " is not an audit summary: " + e.getOriginalMessage(), e);
     }

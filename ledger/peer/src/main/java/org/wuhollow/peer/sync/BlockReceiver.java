@@ -63,6 +63,7 @@ final class BlockReceiver implements LocalPeer {
   private final long maxBacklogBytes;
   private final AtomicLong knownHeight = new AtomicLong();
   private final WaitClock waitClock;
+  private final ForkDetector forkDetector = new ForkDetector();
 
   /** Has no stream, and only receives the first replacement. */
   private final Subscription initialSubscription =
@@ -86,6 +87,8 @@ final class BlockReceiver implements LocalPeer {
     this.onVerified = onVerified;
     this.maxBacklogBytes = maxBacklogBytes;
     verifier = ledger.createChainVerifier();
+    var head = ledger.getHead();
+    forkDetector.recordBlock(head.height(), head.blockHash(), head.configuration());
     waitClock = new WaitClock(clockMs);
     lastBlockTimeMs = clockMs.getAsLong();
     nextHistoryTimeMs = clockMs.getAsLong();
@@ -94,6 +97,10 @@ final class BlockReceiver implements LocalPeer {
   /** Must be called before {@link #receiveBlocks}. */
   void setHistorySource(HistorySource newHistory) {
     history = newHistory;
+  }
+
+  ForkDetector.@Nullable Fork findFork() {
+    return forkDetector.findFork();
   }
 
   /** Returns 0 before the first stream. */
@@ -133,6 +140,7 @@ final class BlockReceiver implements LocalPeer {
 
   @Override
   public ChainVerifier.HeadVerdict verifyHead(SignedHeader head) {
+    forkDetector.checkHeader(head);
     ChainVerifier.HeadVerdict verdict = verifier.verifyHead(head);
     if (verdict instanceof ChainVerifier.FinalHead(long height)) {
       knownHeight.accumulateAndGet(height, Math::max);
@@ -227,9 +235,11 @@ final class BlockReceiver implements LocalPeer {
     try {
       verified = verifier.verifyNextBlock(block);
     } catch (InvalidBlockException e) {
+      forkDetector.checkHeader(block.getSignedHeader());
       return new Failed(Reason.INVALID_BLOCK, String.valueOf(e.getMessage()));
     }
     lastBlockTimeMs = clockMs.getAsLong();
+    forkDetector.recordBlock(verified.height(), verified.blockHash(), verified.nextConfiguration());
     onVerified.accept(verified);
     ledger.submitBlock(verified, backlogBytes);
     return null;

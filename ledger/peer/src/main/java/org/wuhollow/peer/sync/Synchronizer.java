@@ -7,6 +7,7 @@ import java.time.Clock;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -29,7 +30,8 @@ public final class Synchronizer implements AutoCloseable {
       int sourceId,
       int subscriberCount,
       List<String> awaitedOrderers,
-      List<CommitHashComparator.Mismatch> commitHashMismatches) {}
+      List<CommitHashComparator.Mismatch> commitHashMismatches,
+      ForkDetector.@Nullable Fork fork) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Synchronizer.class);
 
@@ -108,7 +110,8 @@ public final class Synchronizer implements AutoCloseable {
         receiver.getSourceId(),
         service.getSubscriberCount(),
         monitor.listAwaitedOrderers().stream().map(NodeDefinition::getName).toList(),
-        comparator.listMismatches());
+        comparator.listMismatches(),
+        receiver.findFork());
   }
 
   @Override
@@ -144,6 +147,8 @@ public final class Synchronizer implements AutoCloseable {
     Gauge.builder("wuhollow.delivery.known.height", receiver::getKnownHeight).register(meters);
     Gauge.builder("wuhollow.delivery.tree.depth", sourceMonitor::getTreeDepth).register(meters);
     Gauge.builder("wuhollow.delivery.subscribers", service::getSubscriberCount).register(meters);
+    Gauge.builder("wuhollow.chain.forked", () -> receiver.findFork() == null ? 0 : 1)
+        .register(meters);
     Gauge.builder("wuhollow.commit.hash.mismatches", () -> comparator.listMismatches().size())
         .register(meters);
   }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
@@ -286,6 +287,31 @@ class SynchronizerTest {
 
     waitUntilCurrent();
     assertThat(synchronizer.getStatus().knownHeight()).isEqualTo(2);
+  }
+
+  /** The other chain ends below, at, just above or far above this peer's height. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 50})
+  void finalHeaderOfAnotherChainRaisesAnAlarm(int otherHeight) throws Exception {
+    appendBlocks(3);
+    synchronizer.start();
+    waitUntilCurrent();
+    assertThat(synchronizer.getStatus().fork()).isNull();
+    var other = new TestChain();
+    other.appendEmptyBlocks(otherHeight);
+
+    for (int nodeId = 1; nodeId <= 14; nodeId++) {
+      network.getNode(nodeId).blockFilter = _ -> other.getBlock(4);
+      network.getNode(nodeId).headFilter =
+          head -> head.setHead(other.getBlock(otherHeight).getSignedHeader());
+    }
+    // The scripted sources deliver only heights that this peer's chain has.
+    appendBlocks(otherHeight > 4 ? 1 : 0);
+    waitUntil("the alarm is raised", () -> synchronizer.getStatus().fork() != null);
+
+    assertThat(synchronizer.getStatus().fork().height()).isEqualTo(Math.min(3, otherHeight - 1));
+    assertThat(meters.get("wuhollow.chain.forked").gauge().value()).isOne();
+    assertThat(synchronizer.getStatus().receivedHeight()).isEqualTo(3);
   }
 
   @Test

@@ -54,6 +54,12 @@ public record BlockLog(
     return Optional.of(new BlockLog(directory, heights, last + recordCount - 1, archiveDirectory));
   }
 
+  /** Finds an orderer's log of {@code HeaderRecord}. */
+  public static Optional<BlockLog> findHeaders(StoredNode orderer) throws IOException {
+    Path headerDirectory = orderer.directory().resolve("data/headers");
+    return find(headerDirectory, headerDirectory, 0);
+  }
+
   public long getFirstHeight() {
     return Math.max(1, segmentHeights.getFirst());
   }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,11 @@ public final class BlockReader implements AutoCloseable {
    * @throws BadDataException if a synced record is damaged or missing
    */
   public @Nullable StoredBlock readBlock() throws IOException {
+    return readNext(BlockReader::parseBlock);
+  }
+
+  /** Like {@link #readBlock}, for a log whose records {@code parser} decodes. */
+  public <T> @Nullable T readNext(Function<byte[], T> parser) throws IOException {
     while (nextHeight <= log.lastHeight()) {
       if (nextSegmentIndex < log.segmentHeights().size()
           && log.segmentHeights().get(nextSegmentIndex) == nextHeight) {
@@ -65,7 +71,7 @@ public final class BlockReader implements AutoCloseable {
             "its record in " + log.directory() + " is missing or fails its checksum");
         return null;
       }
-      StoredBlock block = nextHeight >= startHeight ? parseBlock(record) : null;
+      T block = nextHeight >= startHeight ? parser.apply(record) : null;
       nextHeight++;
       if (block != null) {
         return block;

@@ -1,7 +1,5 @@
 package org.wuhollow.audit.log;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +12,7 @@ import java.util.stream.Stream;
 
 /** A peer's directory and its block logs: the archived ones, then the current one. */
 public record PeerLedger(String name, Path directory, List<BlockLog> logs) {
-  private static final String SETTINGS_FILE = "node.yaml";
+
   private static final int ATOMIC_FILE_HEADER_BYTES = 12;
 
   /**
@@ -22,28 +20,15 @@ public record PeerLedger(String name, Path directory, List<BlockLog> logs) {
    */
   public static List<PeerLedger> findAll(Path directory) throws IOException {
     Path dataDirectory = directory.resolve("data");
-    if (!Files.exists(directory.resolve(SETTINGS_FILE))
+    if (!Files.exists(directory.resolve(StoredNode.SETTINGS_FILE))
         && Files.isDirectory(dataDirectory.resolve("blocks"))) {
       return List.of(new PeerLedger("backup", directory, findLogs(dataDirectory)));
     }
-    List<Path> nodeDirectories =
-        Files.exists(directory.resolve(SETTINGS_FILE))
-            ? List.of(directory)
-            : listDirectories(directory.resolve("nodes"));
-    YAMLMapper mapper = new YAMLMapper();
     List<PeerLedger> peers = new ArrayList<>();
-    for (Path nodeDirectory : nodeDirectories) {
-      JsonNode settings = mapper.readTree(nodeDirectory.resolve(SETTINGS_FILE).toFile());
-      if (settings.path("role").asText().equalsIgnoreCase("peer")) {
-        peers.add(
-            new PeerLedger(
-                settings.path("name").asText(),
-                nodeDirectory,
-                findLogs(nodeDirectory.resolve("data"))));
-      }
-    }
-    if (peers.isEmpty()) {
-      throw new IOException(directory + " holds no peer; give a cluster's directory or a peer's");
+    for (StoredNode node : StoredNode.findAll(directory, "peer")) {
+      peers.add(
+          new PeerLedger(
+              node.name(), node.directory(), findLogs(node.directory().resolve("data"))));
     }
     return peers;
   }
@@ -71,15 +56,6 @@ public record PeerLedger(String name, Path directory, List<BlockLog> logs) {
           .readUInt64();
     } catch (NoSuchFileException e) {
       return 0;
-    }
-  }
-
-  private static List<Path> listDirectories(Path parent) throws IOException {
-    if (!Files.isDirectory(parent)) {
-      return List.of();
-    }
-    try (Stream<Path> entries = Files.list(parent)) {
-      return entries.filter(Files::isDirectory).sorted().toList();
     }
   }
 }
