@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-governance</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-contract-api</artifactId>
     </dependency>
     <dependency>

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { after, afterEach } from "node:test";
 import { chromium, type Page } from "playwright-core";
 import { gateways, synchronizeGateways, type UserName } from "./gateways.js";
@@ -127,4 +128,11 @@ export function signalNodes(namePattern: RegExp, signal: NodeJS.Signals) {
       process.kill(pid, signal);
     }
   }
+}
+
+/** Returns the file in the form that a file input takes. */
+export async function downloadFile(page: Page, button: string) {
+  const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, button)]);
+  const buffer = await readFile(await download.path());
+  return { name: download.suggestedFilename(), mimeType: "application/octet-stream", buffer };
 }

@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
 import { test } from "node:test";
+import type { Page } from "playwright-core";
 import {
   applyFilters,
   clickButton,
   confirmForm,
+  downloadFile,
   findRow,
   openPage,
   reviewForm,
@@ -21,6 +22,7 @@ import {
 import {
   createGatewayClient,
   expectSuccess,
+  gateways,
   submitBatch,
   synchronizeGateways,
 } from "./gateways.js";
@@ -355,6 +357,8 @@ test("an auditor traces a delivered receipt to its lots", async () => {
     destination_site: "gulf",
   });
   await runAction(shipper, ["Shipments", "Accept", "B1"]);
+  await openPage(trader, "Holdings");
+  await waitForText(trader, "B1-barge-with-a-long-name");
   await runAction(trader, ["Shipments", "Accept outturn", "B1"], { quantity: "100,000" });
   await runAction(clerk, ["Shipments", "Deliver", "B1"], {
     ticket: "G1",
@@ -398,6 +402,39 @@ test("a shortfall shows in the daily position, the holdings and the collateral",
   }
 });
 
+test("accounts at two banks and the daily position are shown and exported at an earlier height", async () => {
+  const height = await synchronizeGateways();
+  await submitBatch("bank1", "deposit_cash", [
+    { owner: "trader1", account: "export", amount: "77" },
+  ]);
+  await submitBatch("warehouse1", "adjust_stock", [
+    { site: "ames", commodity: "corn", measured: "240000", reason: "Flood" },
+  ]);
+  for (const [page, label, currentText, report, expectedLines] of [
+    [
+      trader,
+      "Accounts",
+      "77.00 USD",
+      "accounts",
+      [/bank1,trader1,.*export.*,0\.00/, /bank2,trader1,/],
+    ],
+    [clerk, "Stock", "13,590.080", "daily_position", [/ames,.*,-3590\.080,.*,250000\.000,/]],
+    [trader, "Holdings", "13,590.080", "holdings", [/,3590\.080\r/]],
+  ] as const) {
+    await openPage(page, label);
+    await waitForText(page, currentText);
+    await applyFilters(page, { height });
+    await page.getByText(`as it was after block ${height}`).waitFor();
+    const file = await downloadFile(page, "Export CSV");
+    assert.equal(file.name, `${report}-at-block-${height}.csv`);
+    for (const expectedLine of expectedLines) {
+      assert.match(file.buffer.toString(), expectedLine);
+    }
+    assert.equal(await page.getByText(currentText).count(), 0);
+    await saveScreenshot(page, `earlier-${report}`);
+  }
+});
+
 test("5,000 receipts are totalled, sorted and exported", async () => {
   const goods = { site: "gulf", owner: "trader2", commodity: "wheat", grade: "1" };
   for (let start = 0; start < 5_000; start += 250) {
@@ -421,11 +458,7 @@ test("5,000 receipts are totalled, sorted and exported", async () => {
   await clickButton(buyer, "Bushels");
   assert.match(await buyer.locator("main tbody tr").first().innerText(), /warehouse1\/15000/);
   await saveScreenshot(buyer, "large-holdings");
-  const [download] = await Promise.all([
-    buyer.waitForEvent("download"),
-    clickButton(buyer, "Export CSV"),
-  ]);
-  const lines = (await readFile(await download.path(), "utf8")).split("\r\n");
+  const lines = (await downloadFile(buyer, "Export CSV")).buffer.toString().split("\r\n");
   assert.equal(lines.filter((line) => line.includes(",wheat,")).length, 5_000);
 });
 
@@ -472,6 +505,63 @@ test("an auditor sees the network's health and why a transaction is invalid", as
   await saveScreenshot(auditor, "transaction");
 });
 
+/** Drafts a change of `member` on `page`, collects the approvals as files, and submits it there. */
+async function applyChange(page: Page, button: string, member: string, approvers: Page[]) {
+  await openPage(page, "Governance");
+  await findMemberRow(page, member).getByRole("button", { name: button }).click();
+  await waitForText(page, "This token cannot approve.");
+  const proposal = await downloadFile(page, "Download proposal");
+  for (const approver of approvers) {
+    assert.equal(await page.getByRole("button", { name: "Submit" }).count(), 0);
+    await openPage(approver, "Governance");
+    await approver.getByLabel("Open a proposal").setInputFiles(proposal);
+    await approver.getByRole("button", { name: "Approve as" }).click();
+    const approval = await downloadFile(approver, "Download approval");
+    await page.getByLabel("Open a proposal").setInputFiles(approval);
+    await page
+      .locator("dt:text-is('Approved by') + dd", { hasText: approval.name.split(".").at(-2) })
+      .waitFor();
+  }
+  const consequence = await page.locator("main .messages").innerText();
+  await saveScreenshot(page, `governance-${button.toLowerCase().replaceAll(" ", "-")}`);
+  await clickButton(page, "Submit");
+  await page.locator(".badge", { hasText: "applied" }).waitFor();
+  return consequence;
+}
+
+function findMemberRow(page: Page, member: string) {
+  return page.locator(`main tr:has(td:first-child:text-is("${member}"))`);
+}
+
+test("a member names its successor, and the others suspend, reinstate and expel it", async () => {
+  const signInAdmin = (name: keyof typeof gateways) => signIn(name, gateways[name].governanceToken);
+  const others = await Promise.all((["warehouse1", "trader1", "bank1"] as const).map(signInAdmin));
+  const [failed, successor] = [await signInAdmin("shipper2"), await signInAdmin("bank2")];
+  const failedClerk = await signIn("shipper2");
+  assert.match(
+    await applyChange(failedClerk, "Name as successor", "bank2", [...others, successor, failed]),
+    /Once shipper2 is suspended, bank2 and a majority can replace its keys/,
+  );
+  await Promise.all([failed.close(), failedClerk.close()]);
+  signalNodes(/^shipper2-peer/, "SIGKILL");
+
+  assert.match(
+    await applyChange(banker, "Suspend", "shipper2", [...others, successor]),
+    /may not transact/,
+  );
+  assert.match(await findMemberRow(banker, "shipper2").innerText(), /suspended\s+bank2/);
+  await applyChange(banker, "Reinstate", "shipper2", [...others, successor]);
+  assert.match(await findMemberRow(banker, "shipper2").innerText(), /active/);
+  await applyChange(banker, "Suspend", "shipper2", [...others, successor]);
+  assert.match(
+    await applyChange(banker, "Expel", "shipper2", [...others, successor]),
+    /can never change again/,
+  );
+  assert.equal(await findMemberRow(banker, "shipper2").count(), 0);
+  await Promise.all([...others, successor].map((page) => page.close()));
+  await runOperation(banker, "Open an account", { owner: "trader2", account: "later" });
+});
+
 test("an outage neither prevents signing in nor signs anyone out", async () => {
   await openPage(buyer, "Network");
   signalNodes(/^trader2-peer/, "SIGKILL");
@@ -485,7 +575,7 @@ test("an outage neither prevents signing in nor signs anyone out", async () => {
   await buyer.getByText("The gateway did not answer.").waitFor();
   await buyer.unrouteAll({ behavior: "wait" });
   await clickButton(buyer, "Try again");
-  signalNodes(/^(?!trader2).*-peer/, "SIGKILL");
+  signalNodes(/^(?!trader2|shipper2).*-peer/, "SIGKILL");
   await waitForText(buyer, "No peer is ready.");
   assert.match(await buyer.locator(".tiles").innerText(), /Halted.*Height\s+[1-9]/s);
   await saveScreenshot(buyer, "outage");

@@ -3,12 +3,21 @@ import createClient from "openapi-fetch";
 import type { paths } from "../../../target/api.js";
 
 export type UserName =
-  "warehouse1" | "trader1" | "trader2" | "bank1" | "bank2" | "shipper1" | "auditor" | "unused";
+  | "warehouse1"
+  | "trader1"
+  | "trader2"
+  | "bank1"
+  | "bank2"
+  | "shipper1"
+  | "shipper2"
+  | "auditor"
+  | "unused";
 
-/** The gateways that the system test has started. Nothing calls "unused" before its peers stop. */
-export const gateways: Record<UserName, { url: string; token: string }> = JSON.parse(
-  process.env.WUHOLLOW_GATEWAYS ?? assert.fail("run this through WebClientsTest or ConsoleTest"),
-);
+/** The gateways that the system test has started. Nothing calls "unused" before its peers stop, and "shipper2" is expelled. */
+export const gateways: Record<UserName, { url: string; token: string; governanceToken?: string }> =
+  JSON.parse(
+    process.env.WUHOLLOW_GATEWAYS ?? assert.fail("run this through WebClientsTest or ConsoleTest"),
+  );
 
 export function createGatewayClient(name: UserName) {
   const { url, token } = gateways[name];
@@ -48,11 +57,14 @@ export function submitBatch(name: UserName, transaction: string, calls: Record<s
   );
 }
 
-/** Returns once every gateway has seen the commits through the others. */
+/** Returns the height, once every gateway has seen the commits through the others. */
 export async function synchronizeGateways() {
-  const names = (Object.keys(gateways) as UserName[]).filter((name) => name !== "unused");
+  const names = (Object.keys(gateways) as UserName[]).filter(
+    (name) => !["unused", "shipper2"].includes(name),
+  );
   const heights = await Promise.all(names.map((name) => fetchHeight(name, 0)));
   await Promise.all(names.map((name) => fetchHeight(name, Math.max(...heights))));
+  return String(Math.max(...heights));
 }
 
 async function fetchHeight(name: UserName, minHeight: number) {

@@ -46,7 +46,7 @@ export function fetchJson(path, query = {}, signal) {
 /**
  * @template Result
  * @param {string} path
- * @param {TextValues} values
+ * @param {object} values
  * @param {Record<string, string>} headers
  * @returns {Promise<Result>}
  */

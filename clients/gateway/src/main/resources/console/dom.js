@@ -65,3 +65,10 @@ export function buildPageUrl(page, parameters = {}) {
 export function createLink(label, page, parameters = {}) {
   return createElement("a", { href: buildPageUrl(page, parameters) }, label);
 }
+
+/** @param {string} name @param {Blob} content */
+export function downloadFile(name, content) {
+  const url = URL.createObjectURL(content);
+  createElement("a", { href: url, download: name }).click();
+  URL.revokeObjectURL(url);
+}

@@ -51,7 +51,7 @@ export async function renderAccounts(context) {
     ],
   ];
   const loadCorrespondents = createLoader(
-    { path: "reports/correspondents", filters: {} },
+    { path: "reports/correspondents", filters: { height: context.parameters.height } },
     context.signal,
   );
   return [

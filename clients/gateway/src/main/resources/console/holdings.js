@@ -1,7 +1,8 @@
 import { fetchJson } from "./api.js";
+import { downloadCsv } from "./csv.js";
 import { createButton, createElement } from "./dom.js";
 import { formatNumber } from "./format.js";
-import { createFilterForm, createLoader, getFilters } from "./lists.js";
+import { createFilterForm, createLoader, getFilters, MAX_LOADED_ROW_COUNT } from "./lists.js";
 import { createActionColumn, GOODS_COLUMNS, getTitleStatus, STATUS_COLUMN } from "./titles.js";
 import {
   createActions,
@@ -13,7 +14,6 @@ import {
   createTile,
 } from "./widgets.js";
 
-const MAX_LOADED_ROW_COUNT = 20_000;
 const FIRST_ROW_COUNT = 100;
 const KILOGRAMS_PER_POUND = 0.45359237;
 const EXPORTED_NAMES = [
@@ -166,7 +166,8 @@ function createHoldingsTable(context, rows, isComplete, height) {
     { class: "messages" },
     createActions(
       selection.actions,
-      isComplete && createButton("Export CSV", () => downloadCsv(rows, height)),
+      isComplete &&
+        createButton("Export CSV", () => downloadCsv("holdings", height, rows, EXPORTED_NAMES)),
     ),
     !isComplete &&
       createNotice(
@@ -222,26 +223,4 @@ function createSelection({ session, operations }) {
       createCheckbox(title),
   ];
   return { column, actions };
-}
-
-/** @param {Record<string, unknown>[]} rows @param {string} height */
-function downloadCsv(rows, height) {
-  const lines = [
-    EXPORTED_NAMES,
-    ...rows.map((row) => EXPORTED_NAMES.map((name) => formatCell(String(row[name] ?? "")))),
-  ];
-  const url = URL.createObjectURL(
-    new Blob(
-      lines.map((cells) => `${cells.join(",")}\r\n`),
-      { type: "text/csv" },
-    ),
-  );
-  createElement("a", { href: url, download: `holdings-at-block-${height}.csv` }).click();
-  URL.revokeObjectURL(url);
-}
-
-/** Another member chooses some of the text, which a spreadsheet must not run as a formula. @param {string} text */
-function formatCell(text) {
-  const literal = /^[=+\-@\t\r]/.test(text) ? `'${text}` : text;
-  return /[",\r\n]/.test(literal) ? `"${literal.replaceAll('"', '""')}"` : literal;
 }

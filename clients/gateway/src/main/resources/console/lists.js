@@ -1,8 +1,10 @@
 import { fetchJson } from "./api.js";
-import { buildPageUrl, createElement } from "./dom.js";
+import { downloadCsv } from "./csv.js";
+import { buildPageUrl, createButton, createElement } from "./dom.js";
 import { createField, listMembers, readFields } from "./fields.js";
-import { createCard, createPagedTable } from "./widgets.js";
+import { createAlert, createCard, createPagedTable } from "./widgets.js";
 
+export const MAX_LOADED_ROW_COUNT = 20_000;
 const GRAIN_PATH = "/v1/contracts/grain";
 
 /**
@@ -42,15 +44,34 @@ export function createLoader({ path, filters, rowsName = "rows", cursorNames }, 
  * @param {string} emptyText
  */
 export async function createFilteredList(context, source, columns, emptyText) {
-  const loadPage = createLoader(
-    { ...source, filters: getFilters(context, source.filters) },
-    context.signal,
+  const filtered = { ...source, filters: getFilters(context, source.filters) };
+  const form = createFilterForm(context, source);
+  const table = await createPagedTable(columns, createLoader(filtered, context.signal), emptyText);
+  form.append(
+    createButton("Export CSV", () =>
+      exportReport(filtered).catch((error) => table.prepend(createAlert(error))),
+    ),
   );
-  return createCard(
-    "",
-    createFilterForm(context, source),
-    await createPagedTable(columns, loadPage, emptyText),
-  );
+  return createCard("", form, table);
+}
+
+/** Downloads all pages of a report, which have the height of the first. @param {Source} source */
+async function exportReport({ path, filters }) {
+  /** @type {{height: string, rows: Record<string, unknown>[], next_cursor?: string}} */
+  let page = await fetchJson(`${GRAIN_PATH}/${path}`, { ...filters, limit: "1000" });
+  const rows = [...page.rows];
+  while (page.next_cursor) {
+    if (rows.length >= MAX_LOADED_ROW_COUNT) {
+      throw new Error("The list is too long. Narrow the filters, or use 'wuhollow export'.");
+    }
+    page = await fetchJson(`${GRAIN_PATH}/${path}`, {
+      ...filters,
+      limit: "1000",
+      cursor: page.next_cursor,
+    });
+    rows.push(...page.rows);
+  }
+  downloadCsv(path.replace("reports/", ""), page.height, rows);
 }
 
 /** @param {PageContext} context @param {Source} source */
@@ -58,7 +79,7 @@ export function createFilterForm(context, source) {
   const filters = getFilters(context, source.filters);
   const parameters =
     context.operations.openApi.paths[`${GRAIN_PATH}/${source.path}`]?.get?.parameters;
-  const fields = Object.keys(source.filters).map((name) => {
+  const fields = Object.keys(filters).map((name) => {
     const parameter = parameters?.find((candidate) => candidate.name === name);
     const field = {
       name,
@@ -89,14 +110,16 @@ export function createFilterForm(context, source) {
 }
 
 /**
+ * Every report also has the filter `height`.
  * @param {PageContext} context
  * @param {TextValues} defaults
  * @returns {TextValues}
  */
 export function getFilters({ parameters }, defaults) {
-  return parameters.filtered
+  const filters = parameters.filtered
     ? Object.fromEntries(Object.keys(defaults).map((name) => [name, parameters[name]]))
     : defaults;
+  return { ...filters, height: parameters.height?.replace(/,(?=\d{3}(,|$))/g, "") };
 }
 
 /**

@@ -3,6 +3,7 @@ import { renderBlock, renderBlocks, renderTransaction } from "./blocks.js";
 import { renderCorrections } from "./corrections.js";
 import { buildPageUrl, createButton, createElement, createLink } from "./dom.js";
 import { renderAccounts, renderCredits, renderLoans } from "./finance.js";
+import { renderGovernance } from "./governance.js";
 import { renderHoldings } from "./holdings.js";
 import { renderNetwork } from "./network.js";
 import { Operations, renderOperations } from "./operations.js";
@@ -13,7 +14,7 @@ import { createSubmissionList } from "./submission-list.js";
 import { Submissions } from "./submissions.js";
 import { renderCollateral, renderOffers, renderShipments } from "./titles.js";
 import { renderStock } from "./warehouse.js";
-import { createAlert, createCode } from "./widgets.js";
+import { createAlert, createCode, createNotice } from "./widgets.js";
 
 const SESSION_INTERVAL_MS = 2_000;
 
@@ -21,6 +22,7 @@ const SESSION_INTERVAL_MS = 2_000;
 const PAGES = [
   { name: "network", render: renderNetwork, label: "Network", section: "Ledger", isStatic: true },
   { name: "blocks", render: renderBlocks, label: "Blocks" },
+  { name: "governance", render: renderGovernance, label: "Governance", isStatic: true },
   { name: "operations", render: renderOperations, label: "Operations", isStatic: true },
   { name: "holdings", render: renderHoldings, label: "Holdings", section: "Grain" },
   { name: "offers", render: renderOffers, label: "Offers" },
@@ -38,7 +40,7 @@ const PAGES = [
 ];
 
 /**
- * The navigation returns to each page with its last filters.
+ * The navigation returns to each page with its last filters, at the current height.
  * @type {Map<string, TextValues>}
  */
 const filtersByPage = new Map();
@@ -146,9 +148,20 @@ function showConsole(session, openApi) {
     const name = url.pathname.slice(1);
     const page = PAGES.find((candidate) => candidate.name === name);
     const parameters = Object.fromEntries(url.searchParams);
-    filtersByPage.set(name, parameters);
+    filtersByPage.set(name, { ...parameters, height: undefined });
     navigation.replaceChildren(createBrand(), ...listNavigationItems(name));
     status.replaceChildren();
+    if (page?.label && parameters.height) {
+      status.append(
+        createElement(
+          "div",
+          { class: "page-notice" },
+          createNotice(
+            `The filtered list shows the ledger as it was after block ${parameters.height}.`,
+          ),
+        ),
+      );
+    }
     view.showPage(
       async (signal) =>
         page?.render({ session, operations, signal, parameters }) ?? [

@@ -13,9 +13,11 @@ const STATUSES_BY_TONE = {
     "delivered",
     "committed",
     "approved",
+    "applied",
+    "active",
   ],
-  notice: ["recovering", "pledged", "presented", "requested", "offered", "unsettled"],
-  bad: ["down", "enforced", "overdue", "expired", "unguarded"],
+  notice: ["recovering", "pledged", "presented", "requested", "offered", "unsettled", "pending"],
+  bad: ["down", "enforced", "overdue", "expired", "unguarded", "suspended", "stale"],
 };
 
 /** @param {string} status @param {string} defaultTone */

@@ -86,9 +86,10 @@ final class InputFuzzTest {
             .loadGenesisConfiguration();
     Configuration.Builder next = genesis.getMessage().toBuilder();
     next.getLimitsBuilder().setBlockTimeoutMs(7);
-    Path file = ProposalFile.create(directory.resolve("proposal"), genesis, next.build()).path();
+    Path file = directory.resolve("proposal");
+    new ProposalFile(file).writeProposal(genesis, next.build());
 
-    fuzzFile(file, ProposalFile::read);
+    fuzzFile(file, path -> new ProposalFile(path).readProposal());
   }
 
   private void fuzzText(String valid, FileReader reader) throws IOException {

@@ -9,11 +9,11 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.config.PolicyText;
 import org.wuhollow.governance.ConfigurationText;
 import org.wuhollow.governance.Member;
 import org.wuhollow.governance.NetworkInstaller;
 import org.wuhollow.governance.ProposalFile;
+import org.wuhollow.governance.UpdateProposal;
 import org.wuhollow.governance.UpdateSubmitter;
 import org.wuhollow.transport.SigningKeyFiles;
 import picocli.CommandLine.Command;
@@ -38,7 +38,7 @@ final class ConfigCommand {
   void showProposal(
       @Parameters(paramLabel = "F", description = "The proposal.") Path file, @Mixin Output output)
       throws IOException {
-    printProposal(output, ProposalFile.read(file));
+    printProposal(output, new ProposalFile(file).readProposal());
   }
 
   @Command(
@@ -54,16 +54,18 @@ final class ConfigCommand {
           @Nullable Path keyFile,
       @Mixin Output output)
       throws IOException {
-    ProposalFile proposal = ProposalFile.read(file);
+    var proposalFile = new ProposalFile(file);
+    UpdateProposal proposal = proposalFile.readWithoutApprovals();
     Member member = clientOptions.loadMember();
     member.checkNetwork(proposal.base());
     Path approvalFile =
-        proposal.writeApproval(
+        proposalFile.writeApproval(
+            proposal,
             member.getName(),
             keyFile == null
                 ? member.organization().loadAdminKey()
                 : SigningKeyFiles.readKey(keyFile));
-    printProposal(output, proposal);
+    printProposal(output, proposalFile.readProposal());
     output.printProgress("Wrote " + approvalFile + "; send it to the submitter");
   }
 
@@ -76,7 +78,7 @@ final class ConfigCommand {
       @Mixin ClientOptions clientOptions,
       @Mixin Output output)
       throws IOException, InterruptedException {
-    ProposalFile proposal = ProposalFile.read(file);
+    UpdateProposal proposal = new ProposalFile(file).readProposal();
     Member member = clientOptions.loadMember();
     UpdateSubmitter.Result result = new UpdateSubmitter(member).submitProposal(proposal);
     List<String> effects =
@@ -107,12 +109,10 @@ final class ConfigCommand {
         String.join("\n", lines));
   }
 
-  static void printProposal(Output output, ProposalFile proposal) throws IOException {
+  static void printProposal(Output output, UpdateProposal proposal) throws IOException {
     NetworkConfiguration base = proposal.base();
-    List<String> difference =
-        ConfigurationText.formatDifference(base.getMessage(), proposal.getNext());
-    String policy =
-        PolicyText.format(base.getMessage().getGovernancePolicy(), base.getOrganizations());
+    List<String> difference = proposal.formatDifference();
+    String policy = proposal.formatGovernancePolicy();
     List<String> signerNames = proposal.listSignerNames();
     Optional<String> refusal = proposal.findRefusal();
     output.printResult(

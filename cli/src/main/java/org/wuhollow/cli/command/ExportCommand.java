@@ -37,7 +37,7 @@ final class ExportCommand implements Callable<Integer> {
       index = "0",
       paramLabel = "REPORT",
       description =
-          "holdings, offers, collateral, receipt_history, daily_position, accounts, loans, credits or shipments.")
+          "Any report of the grain contract, such as holdings, accounts or daily_position.")
   private String report;
 
   @Parameters(index = "1..*", paramLabel = "name=value", description = "Its arguments.")

@@ -7,6 +7,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.governance.ConfigurationDraft;
 import org.wuhollow.governance.Member;
 import org.wuhollow.governance.ProposalFile;
+import org.wuhollow.governance.UpdateProposal;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -38,11 +39,12 @@ final class ProposalOptions {
     if (!isAmendment && Files.exists(file)) {
       throw new IOException(file + " already exists; choose a new file, or pass --amend");
     }
-    ProposalFile earlier = isAmendment ? ProposalFile.read(file) : null;
+    var proposalFile = new ProposalFile(file);
+    UpdateProposal earlier = isAmendment ? proposalFile.readWithoutApprovals() : null;
     NetworkConfiguration base = earlier == null ? member.fetchConfiguration(0) : earlier.base();
     member.checkNetwork(base);
     var draft = new ConfigurationDraft(earlier == null ? base.getMessage() : earlier.getNext());
     change.applyTo(draft, member);
-    ConfigCommand.printProposal(output, ProposalFile.create(file, base, draft.build()));
+    ConfigCommand.printProposal(output, proposalFile.writeProposal(base, draft.build()));
   }
 }

@@ -8,7 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.gateway.access.TokenRecord;
 import org.wuhollow.gateway.access.TokenStore;
 import picocli.CommandLine.Command;
@@ -46,14 +49,23 @@ final class TokenCommand {
     private boolean isReadOnly;
 
     @Option(
+        names = "--governance",
+        description = "Also allow it to approve proposals with the admin key. Only for admin.")
+    private boolean mayApprove;
+
+    @Option(
         names = "--days",
         paramLabel = "N",
-        defaultValue = "365",
-        description = "Days until the token expires. Default: ${DEFAULT-VALUE}.")
-    private int validityDays;
+        description = "Days until the token expires. Default: 365, or 1 with --governance.")
+    private @Nullable Integer dayCount;
 
     @Override
     public Integer call() throws IOException {
+      if (mayApprove && (isReadOnly || !identity.equals(ClientIdentity.ADMIN_NAME))) {
+        throw new IllegalArgumentException(
+            "--governance requires the identity admin, and excludes --read-only");
+      }
+      int validityDays = Objects.requireNonNullElse(dayCount, mayApprove ? 1 : 365);
       if (validityDays < 1 || validityDays > MAX_VALIDITY_DAYS) {
         throw new IllegalArgumentException(
             String.format(
@@ -62,12 +74,13 @@ final class TokenCommand {
                 validityDays,
                 MAX_VALIDITY_DAYS));
       }
+      String name = clientOptions.loadIdentity(identity).name();
+      Duration validity = Duration.ofDays(validityDays);
+      TokenStore store = openStore(clientOptions);
       TokenStore.CreatedToken token =
-          openStore(clientOptions)
-              .createToken(
-                  clientOptions.loadIdentity(identity).name(),
-                  isReadOnly,
-                  Duration.ofDays(validityDays));
+          mayApprove
+              ? store.createGovernanceToken(validity)
+              : store.createToken(name, isReadOnly, validity);
       output.printResult(describeToken(token.stored()).put("token", token.text()), token.text());
       output.printProgress(
           "Token %s acts as %s until %s"
@@ -107,7 +120,7 @@ final class TokenCommand {
             List.of(
                 token.id(),
                 token.identity(),
-                token.readOnly() ? "read-only" : "full",
+                token.readOnly() ? "read-only" : token.governance() ? "governance" : "full",
                 token.created(),
                 token.expires()));
       }
@@ -128,6 +141,7 @@ final class TokenCommand {
         .put("id", token.id())
         .put("identity", token.identity())
         .put("read_only", token.readOnly())
+        .put("governance", token.governance())
         .put("created", token.created())
         .put("expires", token.expires());
   }

@@ -20,30 +20,48 @@ public final class ReportWriter {
 
   /** Columns are paths into a row's JSON. */
   private static final Map<String, String> COLUMNS_BY_REPORT =
-      Map.of(
-          "holdings",
-          RECEIPT_COLUMNS
-              + " bank loan credit parents shipper shipment destination destination_site note site_shortfall",
-          "offers",
-          RECEIPT_COLUMNS
-              + " offer.buyer offer.price offer.currency offer.bank offer.account offer.expires note",
-          "collateral",
-          RECEIPT_COLUMNS
-              + " bank loan credit shipper shipment destination destination_site note site_shortfall",
-          "receipt_history",
-          "height index transaction_id time function organization identity arguments"
-              + " receipt.warehouse receipt.serial receipt.quantity receipt.unit receipt.holder"
-              + " receipt.status receipt.bank receipt.memo receipt.note",
-          "daily_position",
-          "start end warehouse site commodity unit opening issued delivered redeemed shipped adjusted closing corrected receipted shortfall",
-          "accounts",
-          "bank owner account currency balance",
-          "loans",
-          "bank loan borrower status overdue principal repayment repaid outstanding currency maturity account receipts",
-          "credits",
-          "bank credit applicant beneficiary status expired amount currency commodity quantity unit tolerance expires account",
-          "shipments",
-          "shipper shipment warehouse serial site commodity grade quantity unit bushels holder status destination destination_site ticket outturn loss");
+      Map.ofEntries(
+          Map.entry(
+              "holdings",
+              RECEIPT_COLUMNS
+                  + " bank loan credit parents shipper shipment destination destination_site note site_shortfall"),
+          Map.entry(
+              "offers",
+              RECEIPT_COLUMNS
+                  + " offer.buyer offer.price offer.currency offer.bank offer.account offer.expires note"),
+          Map.entry(
+              "collateral",
+              RECEIPT_COLUMNS
+                  + " bank loan credit shipper shipment destination destination_site note site_shortfall"),
+          Map.entry(
+              "receipt_history",
+              "height index transaction_id time function organization identity arguments"
+                  + " receipt.warehouse receipt.serial receipt.quantity receipt.unit receipt.holder"
+                  + " receipt.status receipt.bank receipt.memo receipt.note"),
+          Map.entry(
+              "daily_position",
+              "start end warehouse site commodity unit opening issued delivered redeemed shipped adjusted closing corrected receipted shortfall"),
+          Map.entry("accounts", "bank owner account currency balance"),
+          Map.entry(
+              "loans",
+              "bank loan borrower status overdue principal repayment repaid outstanding currency maturity account receipts"),
+          Map.entry(
+              "credits",
+              "bank credit applicant beneficiary status expired amount currency commodity quantity unit tolerance expires account"),
+          Map.entry(
+              "shipments",
+              "shipper shipment warehouse serial site commodity grade quantity unit bushels holder status destination destination_site ticket outturn loss"),
+          Map.entry("holding_totals", "commodity count bushels shortfall_count"),
+          Map.entry("corrections", "warehouse correction serial holder status reason replacement"),
+          Map.entry(
+              "reversals", "bank reversal owner account amount currency status reason deposit"),
+          Map.entry("correspondents", "bank correspondent account bank_account limit currency"),
+          Map.entry("receipt", RECEIPT_COLUMNS + " bank loan credit parents note"),
+          Map.entry("search", RECEIPT_COLUMNS),
+          Map.entry("successors", RECEIPT_COLUMNS + " shipper shipment"),
+          Map.entry(
+              "provenance",
+              "id kind sources " + RECEIPT_COLUMNS + " shipper shipment gross tare net"));
 
   private static final Set<String> NUMBER_FIELDS =
       Set.of(
@@ -72,7 +90,11 @@ public final class ReportWriter {
           "amount",
           "tolerance",
           "outturn",
-          "loss");
+          "loss",
+          "limit",
+          "gross",
+          "tare",
+          "net");
   private static final Set<String> TIME_FIELDS =
       Set.of("time", "expires", "start", "end", "maturity");
 

@@ -41,6 +41,11 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration REFRESH_INTERVAL = Duration.ofMillis(100);
 
+  /** Returns the member whose nodes, if it has any here, are in its own directory. */
+  public static Member of(OrganizationDirectory organization) {
+    return new Member(organization, new ClusterDirectory(organization.getPath()));
+  }
+
   /**
    * Generates all keys in the new directory {@code path}, and returns the published bundle's path.
    */

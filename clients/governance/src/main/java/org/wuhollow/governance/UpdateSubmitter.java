@@ -33,8 +33,8 @@ public final class UpdateSubmitter {
   }
 
   /** Can be repeated: an update that is already in force is reported with its height. */
-  public Result submitProposal(ProposalFile proposal) throws IOException, InterruptedException {
-    return submitUpdate(proposal.base(), proposal.collectApprovals());
+  public Result submitProposal(UpdateProposal proposal) throws IOException, InterruptedException {
+    return submitUpdate(proposal.base(), proposal.toSignedUpdate());
   }
 
   Result submitUpdate(NetworkConfiguration base, SignedConfigurationUpdate update)
@@ -42,7 +42,7 @@ public final class UpdateSubmitter {
     member.checkNetwork(base);
     NetworkConfiguration next = base.applyUpdate(update);
     if (!canConnect(next)) {
-      throw new IOException(
+      throw new IllegalArgumentException(
           "the certificate of %s is not valid under this update, so no answer could reach it; another member must submit it"
               .formatted(member.getName()));
     }

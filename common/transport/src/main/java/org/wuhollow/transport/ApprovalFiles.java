@@ -17,25 +17,32 @@ public final class ApprovalFiles {
   private ApprovalFiles() {}
 
   public static Approval readApproval(Path file) throws IOException {
+    return decodeApproval(Files.readAllBytes(file), file.toString());
+  }
+
+  /** {@code sourceName} names {@code bytes} in error messages. */
+  public static Approval decodeApproval(byte[] bytes, String sourceName) throws IOException {
     ApprovalFile contents;
     try {
-      contents = ApprovalFile.parseFrom(Files.readAllBytes(file));
+      contents = ApprovalFile.parseFrom(bytes);
     } catch (InvalidProtocolBufferException e) {
-      throw new IOException(file + " is not an approval: " + e.getMessage(), e);
+      throw new IOException(sourceName + " is not an approval: " + e.getMessage(), e);
     }
     if (contents.getFormatVersion() != FORMAT_VERSION) {
-      throw new IOException(file + " is not an approval of format_version " + FORMAT_VERSION);
+      throw new IOException(sourceName + " is not an approval of format_version " + FORMAT_VERSION);
     }
     return contents.getApproval();
   }
 
   public static void writeApproval(Path file, Approval approval) throws IOException {
-    PublicFiles.writeFile(
-        file,
-        ApprovalFile.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
-            .setApproval(approval)
-            .build()
-            .toByteArray());
+    PublicFiles.writeFile(file, encodeApproval(approval));
+  }
+
+  public static byte[] encodeApproval(Approval approval) {
+    return ApprovalFile.newBuilder()
+        .setFormatVersion(FORMAT_VERSION)
+        .setApproval(approval)
+        .build()
+        .toByteArray();
   }
 }

@@ -221,8 +221,8 @@ class FormationTest {
         consortium.getMember("alder").getDirectory().loadGenesisConfiguration();
     var draft = new ConfigurationDraft(genesis.getMessage());
     change.accept(draft);
-    return ProposalFile.create(
-            consortium.getPublicPath("alder").resolve("change"), genesis, draft.build())
-        .path();
+    Path file = consortium.getPublicPath("alder").resolve("change");
+    new ProposalFile(file).writeProposal(genesis, draft.build());
+    return file;
   }
 }

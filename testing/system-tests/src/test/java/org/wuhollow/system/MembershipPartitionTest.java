@@ -35,7 +35,7 @@ import org.wuhollow.governance.Endpoint;
 import org.wuhollow.governance.Member;
 import org.wuhollow.governance.NetworkInstaller;
 import org.wuhollow.governance.NodeRequest;
-import org.wuhollow.governance.ProposalFile;
+import org.wuhollow.governance.UpdateProposal;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;
@@ -169,12 +169,11 @@ class MembershipPartitionTest {
                 new Endpoint("127.0.0.1", FreePorts.findRange(2)),
                 "",
                 Map.of())));
-    ProposalFile proposal =
-        ProposalFile.create(cluster.path().resolve("change"), genesis, draft.build());
+    UpdateProposal proposal = UpdateProposal.create(genesis, draft.build());
     for (String name : cluster.listOrganizationNames()) {
-      var _ = proposal.writeApproval(name, cluster.loadOrganization(name).loadAdminKey());
+      proposal = proposal.approve(name, cluster.loadOrganization(name).loadAdminKey());
     }
-    NetworkConfiguration next = genesis.applyUpdate(proposal.collectApprovals());
+    NetworkConfiguration next = genesis.applyUpdate(proposal.toSignedUpdate());
     var _ = new NetworkInstaller(member).installConfiguration(next);
     return next;
   }

@@ -88,6 +88,7 @@ public final class Authenticator {
           stored.id(),
           Instant.parse(stored.expires()),
           stored.readOnly(),
+          stored.governance(),
           identityLoader.loadIdentity(stored.identity()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

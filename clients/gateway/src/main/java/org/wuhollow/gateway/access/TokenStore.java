@@ -3,6 +3,8 @@ package org.wuhollow.gateway.access;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -26,6 +28,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.gateway.http.Json;
 import org.wuhollow.transport.PublicFiles;
 
@@ -55,6 +58,17 @@ public final class TokenStore {
 
   public CreatedToken createToken(String identity, boolean isReadOnly, Duration validity)
       throws IOException {
+    return storeToken(identity, isReadOnly, false, validity);
+  }
+
+  /** Creates a token of the admin that can also approve proposals, which no other token can. */
+  public CreatedToken createGovernanceToken(Duration validity) throws IOException {
+    return storeToken(ClientIdentity.ADMIN_NAME, false, true, validity);
+  }
+
+  private CreatedToken storeToken(
+      String identity, boolean isReadOnly, boolean mayApprove, Duration validity)
+      throws IOException {
     String id = generateHex(ID_BYTES);
     String text = PREFIX + id + "_" + generateHex(SECRET_BYTES);
     Instant now = clock.instant().truncatedTo(ChronoUnit.SECONDS);
@@ -64,6 +78,7 @@ public final class TokenStore {
             id,
             identity,
             isReadOnly,
+            mayApprove,
             now.toString(),
             now.plus(validity).toString(),
             computeHash(text));
@@ -175,6 +190,7 @@ public final class TokenStore {
                 file,
                 TokenRecord.FORMAT_VERSION));
       }
+      ((ObjectNode) json).putIfAbsent("governance", BooleanNode.FALSE);
       TokenRecord stored =
           Json.MAPPER
               .readerFor(TokenRecord.class)

@@ -1,6 +1,7 @@
 package org.wuhollow.gateway.api;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +17,11 @@ import org.wuhollow.gateway.access.EnrollmentChecker;
 import org.wuhollow.gateway.access.TokenStore;
 import org.wuhollow.gateway.http.Endpoint;
 import org.wuhollow.gateway.http.MemoryBudget;
+import org.wuhollow.gateway.http.Parameters;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.ProblemCode;
 import org.wuhollow.gateway.http.Request;
+import org.wuhollow.gateway.http.RequestBodies;
 import org.wuhollow.gateway.http.Responder;
 import org.wuhollow.gateway.http.Response;
 import org.wuhollow.gateway.http.Router;
@@ -28,6 +31,10 @@ import org.wuhollow.transport.OrganizationDirectory;
 
 /** The route table. Every path under {@code /v1} needs a token. */
 public final class ApiRoutes {
+  /** A proposal holds the genesis and all earlier updates. */
+  private static final int MAX_PROPOSAL_BODY_BYTES = 8 << 20;
+
+  private final OrganizationDirectory organization;
   private final LedgerClient client;
   private final LedgerReader reader;
   private final HealthMonitor health;
@@ -44,6 +51,7 @@ public final class ApiRoutes {
       HealthMonitor health,
       GatewayMetrics metrics) {
     InstantSource clock = InstantSource.system();
+    this.organization = organization;
     this.client = client;
     this.reader = reader;
     this.health = health;
@@ -60,6 +68,7 @@ public final class ApiRoutes {
   public Router createRouter(MemoryBudget requestMemory) throws IOException {
     new ContractCalls(client, metrics).addRoutes(tokenRouter, requestMemory);
     addReadRoutes();
+    addGovernanceRoutes();
     addPublicRoutes();
     return router;
   }
@@ -83,7 +92,42 @@ public final class ApiRoutes {
         "GET",
         "/v1/events",
         (request, caller) ->
-            admitBlocking(responder -> events.streamEvents(request, caller, responder)));
+            admitRead(
+                request,
+                responder -> {
+                  waitForMinHeight(CallOptions.parse(request), caller);
+                  events.streamEvents(request, caller, responder);
+                }));
+  }
+
+  private void addGovernanceRoutes() {
+    var governance = new GovernanceRoutes(organization, client);
+    addLedgerRead("/v1/governance", governance::getGovernance);
+    addGovernanceStep("/v1/governance/draft", governance::draftProposal);
+    addGovernanceStep("/v1/governance/review", governance::reviewProposal);
+    addGovernanceStep("/v1/governance/approve", governance::approveProposal);
+    addGovernanceStep("/v1/governance/submit", governance::submitProposal);
+  }
+
+  private void addGovernanceStep(String path, BiFunction<byte[], Caller, Object> step) {
+    tokenRouter.addRoute("POST", path, (request, caller) -> admitStep(request, caller, step));
+  }
+
+  private Endpoint.Admission admitStep(
+      Request request, Caller caller, BiFunction<byte[], Caller, Object> step) {
+    Parameters.parse(request);
+    RequestBodies.checkMediaType(request);
+    CallOptions options = CallOptions.parse(request);
+    return new Endpoint.Admission(
+        MAX_PROPOSAL_BODY_BYTES,
+        (body, exchange) ->
+            BlockingCalls.startTimedCall(
+                responder -> {
+                  waitForMinHeight(options, caller);
+                  responder.sendResponse(Response.ofJson(step.apply(body, caller)));
+                },
+                exchange,
+                options.getTimeout(LedgerReader.DEFAULT_TIMEOUT)));
   }
 
   private void addPublicRoutes() throws IOException {
@@ -108,8 +152,13 @@ public final class ApiRoutes {
   }
 
   private void addPublicRead(String path, Supplier<Response> route) {
+    Consumer<Responder> action = responder -> responder.sendResponse(route.get());
     router.addRoute(
-        "GET", path, _ -> admitBlocking(responder -> responder.sendResponse(route.get())));
+        "GET",
+        path,
+        _ ->
+            Endpoint.Admission.withoutBody(
+                responder -> BlockingCalls.startCall(action, responder)));
   }
 
   /** The route runs once the client has reached the request's Min-Height. */
@@ -117,11 +166,7 @@ public final class ApiRoutes {
     addBlockingRead(
         pattern,
         (request, caller) -> {
-          CallOptions options = CallOptions.parse(request);
-          enrollments.checkEnrollment(
-              caller.identity(),
-              options.minHeight(),
-              options.getTimeout(LedgerReader.DEFAULT_TIMEOUT));
+          waitForMinHeight(CallOptions.parse(request), caller);
           return enrollments.trackRefusal(caller.identity(), () -> route.apply(request, caller));
         });
   }
@@ -132,7 +177,8 @@ public final class ApiRoutes {
         "GET",
         pattern,
         (request, caller) ->
-            admitBlocking(
+            admitRead(
+                request,
                 responder -> {
                   Object result = route.apply(request, caller);
                   responder.sendResponse(
@@ -140,17 +186,16 @@ public final class ApiRoutes {
                 }));
   }
 
-  private static Endpoint.Admission admitBlocking(Consumer<Responder> action) {
+  private static Endpoint.Admission admitRead(Request request, Consumer<Responder> action) {
+    Duration timeout = CallOptions.parse(request).getTimeout(LedgerReader.DEFAULT_TIMEOUT);
     return Endpoint.Admission.withoutBody(
-        responder ->
-            Thread.startVirtualThread(
-                () -> {
-                  try {
-                    action.accept(responder);
-                  } catch (RuntimeException e) {
-                    responder.sendResponse(Problem.fromFailure(e).toResponse());
-                  }
-                }));
+        responder -> BlockingCalls.startTimedCall(action, responder, timeout));
+  }
+
+  /** Also refuses an identity that is not enrolled. */
+  private void waitForMinHeight(CallOptions options, Caller caller) {
+    enrollments.checkEnrollment(
+        caller.identity(), options.minHeight(), options.getTimeout(LedgerReader.DEFAULT_TIMEOUT));
   }
 
   private void checkAccess(Caller caller) {

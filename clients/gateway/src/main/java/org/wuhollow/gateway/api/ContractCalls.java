@@ -168,7 +168,7 @@ final class ContractCalls {
                         failure == null ? response : Problem.fromFailure(failure).toResponse()));
   }
 
-  private static void checkWritable(Caller caller) {
+  static void checkWritable(Caller caller) {
     if (caller.isReadOnly()) {
       throw new Problem(ProblemCode.FORBIDDEN, "the token is read-only");
     }

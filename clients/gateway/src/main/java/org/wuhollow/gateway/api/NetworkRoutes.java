@@ -59,6 +59,7 @@ final class NetworkRoutes {
             .put("connected", health.hasCurrentPeer())
             .put("identity", caller.identity().name())
             .put("read_only", caller.isReadOnly())
+            .put("may_approve", caller.mayApprove())
             .put("expires", caller.expiry().toString());
     json.put("roles_known", roles.isPresent());
     roles.orElse(List.of()).forEach(json.putArray("roles")::add);

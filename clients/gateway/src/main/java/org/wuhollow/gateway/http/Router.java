@@ -46,7 +46,7 @@ public final class Router implements Endpoint {
         request.setPathParameters(extractParameters(route.segments(), segments));
         Admission admission = route.endpoint().admitRequest(request);
         checkIfMatch(request, route);
-        return admission;
+        return applyIfNoneMatch(request, route, admission);
       }
     }
     throw createProblem(ProblemCode.NOT_FOUND, request);
@@ -61,6 +61,15 @@ public final class Router implements Endpoint {
           ProblemCode.INVALID_REQUEST,
           "If-Match is '" + condition + "', but the resource has no entity tag");
     }
+  }
+
+  private static Admission applyIfNoneMatch(Request request, Route route, Admission admission) {
+    return route.method().equals("GET") && "*".equals(request.findHeader("if-none-match"))
+        ? new Admission(
+            admission.maxBodyBytes(),
+            (body, responder) ->
+                admission.action().handleBody(body, new NotModifiedResponder(responder)))
+        : admission;
   }
 
   private static Admission answerOtherMethod(Request request, String allowedMethods) {

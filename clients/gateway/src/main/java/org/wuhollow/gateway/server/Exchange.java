@@ -28,7 +28,7 @@ import org.wuhollow.gateway.http.Response;
 final class Exchange implements Responder {
   /** Frames a response in one version of HTTP. */
   interface Framing {
-    /** {@code contentBytes} is -1 for a stream. */
+    /** {@code contentBytes} is -1 for a stream, and for the status 304. */
     void writeHead(int status, Map<String, String> headers, int contentBytes);
 
     ChannelFuture writeContent(ByteBuf content, boolean isLast);
@@ -138,7 +138,10 @@ final class Exchange implements Responder {
         () -> {
           // After the start of a stream, a failure can only end it early.
           ByteString content = hasHead ? ByteString.EMPTY : response.body();
-          writeHead(response.status(), response.headers(), content.size());
+          writeHead(
+              response.status(),
+              response.headers(),
+              response.status() == 304 ? -1 : content.size());
           writeContent(List.of(content), true);
         });
   }

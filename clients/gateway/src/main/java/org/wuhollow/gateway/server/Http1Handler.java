@@ -66,7 +66,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
       head.headers().add(HttpHeaderNames.DATE, connection.getLoop().getDate());
       if (contentBytes >= 0) {
         head.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, contentBytes);
-      } else if (!isVersion10) {
+      } else if (!isVersion10 && status != 304) {
         HttpUtil.setTransferEncodingChunked(head, true);
       }
       HttpUtil.setKeepAlive(head, isKeepAlive);

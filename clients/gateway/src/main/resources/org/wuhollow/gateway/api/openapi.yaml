@@ -181,6 +181,73 @@ paths:
         "200":
           description: An endless stream.
           content: {text/event-stream: {schema: {type: string}}}
+  /v1/governance:
+    get:
+      operationId: get_governance
+      summary: The governance policy, and each member's suspension and successor
+      parameters:
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/TimeoutSeconds"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Governance"}}}
+  /v1/governance/draft:
+    post:
+      operationId: draft_proposal
+      summary: Draft a change of membership. Nothing is stored or signed.
+      parameters:
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/TimeoutSeconds"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Proposal"}}}
+  /v1/governance/review:
+    post:
+      operationId: review_proposal
+      summary: What a proposal changes, and which approvals it lacks
+      parameters:
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/TimeoutSeconds"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ProposalFiles"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Proposal"}}}
+  /v1/governance/approve:
+    post:
+      operationId: approve_proposal
+      summary: Add this organization's approval. It needs a token created with --governance.
+      parameters:
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/TimeoutSeconds"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ProposalFiles"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Proposal"}}}
+  /v1/governance/submit:
+    post:
+      operationId: submit_proposal
+      summary: Order an approved proposal. It is safe to repeat.
+      parameters:
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/TimeoutSeconds"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ProposalFiles"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AppliedProposal"}}}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: From 'wuhollow token create'.}
@@ -305,7 +372,7 @@ components:
     Session:
       type: object
       required: [organization, identity, read_only, expires, roles, roles_known, members, genesis_hash,
-        height, connected]
+        height, connected, may_approve]
       properties:
         height: {$ref: "#/components/schemas/Height"}
         connected: {type: boolean, description: A peer of the organization is reachable and current.}
@@ -314,6 +381,7 @@ components:
         organization: {type: string}
         identity: {type: string}
         read_only: {type: boolean}
+        may_approve: {type: boolean, description: The token can approve governance proposals.}
         expires: {type: string, format: date-time}
         roles: {type: array, items: {type: string}}
         members:
@@ -322,6 +390,59 @@ components:
             type: object
             required: [id, name, roles]
             properties: {id: {type: integer}, name: {type: string}, roles: {type: array, items: {type: string}}}
+    Governance:
+      type: object
+      required: [configuration_number, governance_policy, members]
+      properties:
+        configuration_number: {type: string}
+        governance_policy: {type: string}
+        members:
+          type: array
+          items:
+            type: object
+            required: [name, roles, suspended, may_transact]
+            properties:
+              name: {type: string}
+              roles: {type: array, items: {type: string}}
+              suspended: {type: boolean}
+              may_transact: {type: boolean}
+              successor: {type: string}
+    MembershipChange:
+      type: object
+      required: [change]
+      additionalProperties: false
+      properties:
+        change: {type: string, enum: [suspend, reinstate, remove-organization, successor]}
+        organization: {type: string, description: "The member. For successor, that of the caller's organization; omit it for none."}
+        allow_transactions: {type: string, enum: ["true", "false"], description: Only for suspend.}
+    ProposalFiles:
+      type: object
+      required: [proposal]
+      description: The files of 'wuhollow config propose' and 'wuhollow config sign'.
+      properties:
+        proposal: {type: string, contentEncoding: base64}
+        approvals: {type: array, items: {type: string, contentEncoding: base64}}
+    Proposal:
+      type: object
+      required: [proposal, approvals, proposal_hash, configuration_number, governance_policy, difference,
+        required, signed, state]
+      properties:
+        proposal: {type: string, contentEncoding: base64}
+        approvals: {type: array, items: {type: string, contentEncoding: base64}, description: In the order of signed.}
+        proposal_hash: {$ref: "#/components/schemas/Hash"}
+        configuration_number: {type: string, description: The configuration that it installs.}
+        governance_policy: {type: string}
+        difference: {type: array, items: {type: string}, description: Every old value after - and new value after +.}
+        required: {type: array, items: {type: string}, description: Who must approve besides the policy.}
+        signed: {type: array, items: {type: string}}
+        state: {type: string, enum: [pending, approved, applied, stale]}
+        detail: {type: string, description: Why the approvals of a pending proposal do not suffice.}
+    AppliedProposal:
+      type: object
+      required: [configuration_number, height]
+      properties:
+        configuration_number: {type: string}
+        height: {$ref: "#/components/schemas/Height"}
     Network:
       type: object
       required: [genesis_hash, configuration_number, ordering, orderer_quorum, nodes]

@@ -93,6 +93,10 @@ class HttpServerTest {
       BREW /echo HTTP/1.1          |                                               | 501 | not_implemented
       HEAD /missing HTTP/1.1       |                                               | 404 | problem+json
       GET /text/a HTTP/1.1         | If-Match: *                                   | 200 | content-length: 1
+      GET /text/a HTTP/1.1         | If-None-Match: *                              | 304 | cache-control
+      HEAD /text/a HTTP/1.1        | If-None-Match: *                              | 304 | cache-control
+      GET /text/a HTTP/1.1         | If-None-Match: "x"                            | 200 | content-length: 1
+      GET /missing HTTP/1.1        | If-None-Match: *                              | 404 | not_found
       GET /text/a HTTP/1.1         | If-Match: "x"                                 | 412 | no entity tag
       POST /echo HTTP/1.1          | Content-Type: application/json,If-Match: *    | 412 | no entity tag
       POST /echo HTTP/1.1          | Content-Type: application/json;;charset=utf-8 | 400 | JSON object

@@ -21,12 +21,13 @@ import org.wuhollow.gateway.http.Json;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.node.generator.OrganizationSpecification;
+import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.system.TestCluster;
 
 /** The console in Chromium, on a network whose organizations have one role and two peers each. */
 class ConsoleTest {
   private static final List<String> ORGANIZATIONS =
-      List.of("trader1", "trader2", "warehouse1", "shipper1", "bank1", "bank2");
+      List.of("trader1", "trader2", "warehouse1", "shipper1", "bank1", "bank2", "shipper2");
 
   @Test
   void consoleWorksInChromium(@TempDir Path directory) throws IOException, InterruptedException {
@@ -65,7 +66,10 @@ class ConsoleTest {
           gateways,
           Map.of(
               "WUHOLLOW_CHROMIUM", chromium.orElseThrow(), "WUHOLLOW_NODE_PIDS", pids.toString()));
-      // The last test kills every peer.
+      // The tests expel shipper2, and the last one kills every peer.
+      for (String name : List.of("shipper2-peer1", "shipper2-peer2")) {
+        LocalFileSystem.INSTANCE.deleteRecursively(directory.resolve("nodes").resolve(name));
+      }
       cluster.startCluster().assertSuccess();
       cluster.assertConsistent();
     } finally {

@@ -252,6 +252,68 @@ class GatewayScenarioTest {
   }
 
   @Test
+  void everyReadEndsAtItsTimeoutWhileThePeersArePaused() throws IOException, InterruptedException {
+    String transaction = "transactions/" + "0".repeat(64);
+    shipper.readPath("/v1/blocks");
+    signalShipperPeers("STOP");
+    try {
+      for (String path :
+          List.of(
+              "blocks",
+              "blocks/1",
+              transaction,
+              transaction + "/status",
+              "references?key=a",
+              "events",
+              "governance",
+              "contracts/grain/reports/loans",
+              "contracts/identity/queries/list_identities")) {
+        long startNanos = System.nanoTime();
+        TestGateway.Answer answer =
+            Curl.sendRequest(
+                "--oauth2-bearer",
+                shipper.getToken(),
+                "--header",
+                "Timeout-Seconds: 1",
+                shipper.getUrl() + "/v1/" + path);
+        assertThat(answer.status()).as("%s: %s", path, answer).isIn(503, 504);
+        // The shortest default timeout is 10 s.
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+            .as(path)
+            .isLessThan(Duration.ofSeconds(8));
+      }
+    } finally {
+      signalShipperPeers("CONT");
+    }
+    shipper.readPath("/v1/blocks");
+  }
+
+  private void signalShipperPeers(String signal) throws IOException, InterruptedException {
+    cluster.signalNode("shipper1-peer1", signal);
+    cluster.signalNode("shipper1-peer2", signal);
+  }
+
+  @Test
+  void ifNoneMatchGives304OnlyForAResourceThatExists() throws IOException {
+    String url = bank.getUrl() + "/v1/";
+    Process curl =
+        Curl.startCurl(
+            "--oauth2-bearer",
+            bank.getToken(),
+            "--header",
+            "If-None-Match: *",
+            "--write-out",
+            "<%{http_code} %{num_connects}>",
+            url + "blocks/1",
+            url + "events",
+            url + "blocks/999999");
+    // The later requests reuse the connection, so no 304 has left a body on it.
+    assertThat(new String(curl.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+        .startsWith("<304 1><304 0>{")
+        .endsWith("<404 0>");
+  }
+
+  @Test
   void acknowledgedBlockCanBeReadAtOnce() {
     openAccount(bank, "warehouse1", "blocks", "");
     for (int index = 0; index < 100; index++) {

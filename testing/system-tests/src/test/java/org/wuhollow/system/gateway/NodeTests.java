@@ -40,13 +40,15 @@ final class NodeTests {
     ObjectNode settings = Json.createObject();
     gateways.forEach(
         (name, gateway) ->
-            settings.putObject(name).put("url", gateway.getUrl()).put("token", gateway.getToken()));
-    String readOnlyToken =
-        cluster
-            .runCommand("token create admin --read-only --as bank1")
-            .assertSuccess()
-            .output()
-            .strip();
+            settings
+                .putObject(name)
+                .put("url", gateway.getUrl())
+                .put("token", gateway.getToken())
+                .put(
+                    "governanceToken",
+                    TestGateway.createToken(
+                        cluster, "--governance --as " + gateway.getOrganization())));
+    String readOnlyToken = TestGateway.createToken(cluster, "--read-only --as bank1");
     settings.putObject("auditor").put("url", bankUrl).put("token", readOnlyToken);
     Files.writeString(
         PACKAGE_DIRECTORY.resolve("target/openapi.json"),

@@ -11,9 +11,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.contract.report.Report;
+import org.wuhollow.grain.GrainContract;
 import org.wuhollow.system.CommandResult;
 import org.wuhollow.system.TestCluster;
 
@@ -22,6 +25,17 @@ import org.wuhollow.system.TestCluster;
  * and through gateways. The second bank is shipper1.
  */
 class SettlementScenarioTest {
+  private static final Map<String, String> REPORT_ARGUMENTS =
+      Map.of(
+          "warehouse",
+          " warehouse=warehouse1",
+          "serial",
+          " serial=2",
+          "text",
+          " text=12",
+          "status",
+          " party=trader1");
+
   private final AtomicLong maxHeight = new AtomicLong();
   private final Map<String, TestGateway> gateways = new HashMap<>();
   @TempDir Path directory;
@@ -45,12 +59,14 @@ class SettlementScenarioTest {
       reverseDeposit();
       changeLoan();
       reportShortfall();
+      exportEveryReportAtAnEarlierHeight();
       cluster.assertConsistent();
     }
   }
 
   private void createRecords() throws IOException {
     commitCall("warehouse1", "register_site site=ames location=Iowa license=IA-1");
+    commitCall("warehouse1", "register_site site=port location=Gulf license=LA-1");
     for (int serial = 1; serial <= 4; serial++) {
       commitCall(
           "warehouse1",
@@ -90,9 +106,15 @@ class SettlementScenarioTest {
     assertBalance("bank1", "trader1", "4000.00");
 
     // The first report builds the peer's index, which therefore starts above this height.
-    assertThat(countExportedHoldings(unsoldHeight)).isEqualTo(4);
+    assertThat(exportReport("holdings holder=trader1", unsoldHeight)).hasSize(4);
     assertThat(listSerialsInPagesOfOne(unsoldHeight)).containsExactly("1", "2", "3", "4");
-    assertThat(countExportedHoldings(maxHeight.get())).isEqualTo(3);
+    assertThat(exportReport("holdings holder=trader1", maxHeight.get())).hasSize(3);
+    assertThat(exportReport("accounts party=warehouse1", unsoldHeight))
+        .containsExactly("shipper1,warehouse1,main,USD,5000.00");
+    assertThat(
+            readEarlierReport("accounts party=shipper1 owner=shipper1", unsoldHeight)
+                .findValuesAsText("balance"))
+        .containsExactlyInAnyOrder("4500.00", "0.00");
     JsonNode changes =
         cluster
             .runCommand("events --as bank1 --json --after start --function settle_trade --count 1")
@@ -174,15 +196,55 @@ class SettlementScenarioTest {
         .containsExactly("6000.000");
   }
 
-  private int countExportedHoldings(long height) throws IOException {
-    Path file = directory.resolve("holdings.csv");
+  private void exportEveryReportAtAnEarlierHeight() throws IOException {
+    commitCall(
+        "trader1",
+        "ship_lot warehouse=warehouse1 serial=3 shipper=shipper1 shipment=B1 destination=warehouse1 destination_site=port");
+    commitCall("shipper1", "accept_shipment shipment=B1");
+    commitCall(
+        "trader1",
+        "offer_trade warehouse=warehouse1 serial=12 buyer=bank1 bank=bank1 account=main price=1");
+    commitCall(
+        "trader1",
+        "request_credit bank=bank1 credit=K1 beneficiary=warehouse1 amount=200 commodity=corn quantity=1000 account=main expires=2099-01-01T00:00:00Z");
+    assertThat(readReport("holdings holder=trader1", "shipment")).containsExactly("B1");
+    assertThat(readReport("search text=T4", "serial")).containsExactly("4");
+    long height = maxHeight.get();
+    Map<String, List<String>> expectedRowsByCall = new HashMap<>();
+    for (Report report : new GrainContract().getReports()) {
+      String call =
+          report.name()
+              + report.parameterNames().stream()
+                  .map(name -> REPORT_ARGUMENTS.getOrDefault(name, ""))
+                  .collect(Collectors.joining());
+      expectedRowsByCall.put(call, exportReport(call, height));
+    }
+    commitCall("trader1", "cancel_offer warehouse=warehouse1 serial=12");
+    commitCall("warehouse1", "adjust_stock site=ames commodity=corn measured=100000 reason=count");
+    commitCall("trader1", "redeem_receipt warehouse=warehouse1 serial=12");
+    commitCall("bank1", "deposit_cash owner=trader1 account=main amount=1");
+
+    for (var expected : expectedRowsByCall.entrySet()) {
+      assertThat(exportReport(expected.getKey(), height))
+          .as(expected.getKey())
+          .isNotEmpty()
+          .containsExactlyInAnyOrderElementsOf(expected.getValue());
+      assertThat(readEarlierReport(expected.getKey(), height).findValue("rows"))
+          .hasSameSizeAs(expected.getValue());
+    }
+  }
+
+  private JsonNode readEarlierReport(String call, long height) throws IOException {
+    return readValue("report", call + (gateways.isEmpty() ? " --height=" : " height=") + height);
+  }
+
+  private List<String> exportReport(String call, long height) throws IOException {
+    Path file = directory.resolve("report.csv");
     cluster
         .runCommand(
-            "export holdings holder=trader1 --as bank1 --height " + height,
-            "--output",
-            file.toString())
+            "export " + call + " --as bank1 --height " + height, "--output", file.toString())
         .assertSuccess();
-    return Files.readAllLines(file).size() - 1;
+    return Files.readAllLines(file).stream().skip(1).toList();
   }
 
   private List<String> listSerialsInPagesOfOne(long height) throws IOException {

@@ -38,22 +38,27 @@ final class TestGateway implements AutoCloseable {
   }
 
   private final Gateway gateway;
+  private final String organization;
   private final String token;
   private final AtomicLong maxHeight;
 
   /** Gateways that share {@code maxHeight} see each other's commits. */
   TestGateway(TestCluster cluster, String organization, AtomicLong maxHeight) throws IOException {
+    this.organization = organization;
     this.maxHeight = maxHeight;
-    token =
-        cluster
-            .runCommand("token create admin --as " + organization)
-            .assertSuccess()
-            .output()
-            .strip();
+    token = createToken(cluster, "--as " + organization);
     gateway =
         Gateway.start(
             cluster.getDirectory().loadOrganization(organization),
             new GatewaySettings(InetAddress.getLoopbackAddress(), 0, null));
+  }
+
+  static String createToken(TestCluster cluster, String options) {
+    return cluster.runCommand("token create admin " + options).assertSuccess().output().strip();
+  }
+
+  String getOrganization() {
+    return organization;
   }
 
   String getUrl() {
@@ -80,6 +85,15 @@ final class TestGateway implements AutoCloseable {
       request.setHeader(headerNamesAndValues[i], headerNamesAndValues[i + 1]);
     }
     return sendRequest(request);
+  }
+
+  Answer postJson(String path, JsonNode body, String bearerToken) {
+    return sendRequest(
+            createRequest(path)
+                .setHeader("Authorization", "Bearer " + bearerToken)
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString(body.toString())))
+        .join();
   }
 
   JsonNode commitCall(String call) {

@@ -1,0 +1,52 @@
+package org.wuhollow.gateway.api;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.wuhollow.gateway.http.Problem;
+import org.wuhollow.gateway.http.ProblemCode;
+import org.wuhollow.gateway.http.ReplacingResponder;
+import org.wuhollow.gateway.http.Responder;
+
+/** Runs the routes that wait for the network, each request on a virtual thread. */
+final class BlockingCalls {
+  /** Lets a route report its own timeout, whose message names the cause. */
+  private static final Duration TIMEOUT_MARGIN = Duration.ofMillis(250);
+
+  private BlockingCalls() {}
+
+  static Thread startCall(Consumer<Responder> action, Responder responder) {
+    return Thread.startVirtualThread(
+        () -> {
+          try {
+            action.accept(responder);
+          } catch (RuntimeException e) {
+            responder.sendResponse(Problem.fromFailure(e).toResponse());
+          }
+        });
+  }
+
+  /** {@code timeout} bounds all steps of the action together, up to the start of its response. */
+  static void startTimedCall(Consumer<Responder> action, Responder responder, Duration timeout) {
+    var replaceable = new ReplacingResponder(responder);
+    Thread call = startCall(action, replaceable);
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            if (!call.join(timeout.plus(TIMEOUT_MARGIN))
+                && replaceable.trySendResponse(createTimeoutProblem(timeout).toResponse())) {
+              call.interrupt();
+            }
+          } catch (InterruptedException _) {
+            call.interrupt();
+          }
+        });
+  }
+
+  private static Problem createTimeoutProblem(Duration timeout) {
+    return new Problem(
+        ProblemCode.UNAVAILABLE,
+        "the network did not answer within the timeout of "
+            + timeout.toSeconds()
+            + " s; repeat the request");
+  }
+}

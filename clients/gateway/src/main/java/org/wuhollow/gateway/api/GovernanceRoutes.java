@@ -1,0 +1,168 @@
+package org.wuhollow.gateway.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.core.config.ConfigurationException;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.PolicyText;
+import org.wuhollow.gateway.access.Caller;
+import org.wuhollow.gateway.http.ConcurrencyLimit;
+import org.wuhollow.gateway.http.Json;
+import org.wuhollow.gateway.http.Parameters;
+import org.wuhollow.gateway.http.Problem;
+import org.wuhollow.gateway.http.ProblemCode;
+import org.wuhollow.gateway.http.Request;
+import org.wuhollow.gateway.http.RequestBodies;
+import org.wuhollow.governance.ConfigurationDraft;
+import org.wuhollow.governance.Member;
+import org.wuhollow.governance.UpdateProposal;
+import org.wuhollow.governance.UpdateSubmitter;
+import org.wuhollow.protocol.Organization;
+import org.wuhollow.transport.OrganizationDirectory;
+
+/** Drafts, shows, approves and submits proposals. The caller keeps them between the steps. */
+final class GovernanceRoutes {
+  private static final Set<String> DRAFT_FIELDS =
+      Set.of("change", "organization", "allow_transactions");
+
+  private interface Step {
+    ObjectNode run() throws IOException, InterruptedException;
+  }
+
+  private final LedgerClient client;
+  private final Member member;
+
+  /** Each step verifies the signatures of all earlier updates. */
+  private final ConcurrencyLimit stepLimit =
+      new ConcurrencyLimit("governance requests", 4, Duration.ofSeconds(10));
+
+  GovernanceRoutes(OrganizationDirectory organization, LedgerClient client) {
+    this.client = client;
+    member = Member.of(organization);
+  }
+
+  ObjectNode getGovernance(Request request, Caller caller) {
+    Parameters.parse(request);
+    NetworkConfiguration current = client.refreshConfiguration().join();
+    ObjectNode json =
+        Json.createObject()
+            .put("configuration_number", Long.toString(current.getNumber()))
+            .put(
+                "governance_policy",
+                PolicyText.format(
+                    current.getMessage().getGovernancePolicy(), current.getOrganizations()));
+    ArrayNode members = json.putArray("members");
+    current.getOrganizations().forEach(item -> members.add(describeMember(current, item)));
+    return json;
+  }
+
+  ObjectNode draftProposal(byte[] body, Caller caller) {
+    Map<String, String> fields = RequestBodies.parseArguments(body);
+    return runStep(
+        () -> {
+          NetworkConfiguration current = client.refreshConfiguration().join();
+          var draft = new ConfigurationDraft(current.getMessage());
+          applyChange(draft, fields);
+          return ProposalDocuments.describeProposal(
+              UpdateProposal.create(current, draft.build()), current);
+        });
+  }
+
+  ObjectNode reviewProposal(byte[] body, Caller caller) {
+    return runStep(() -> describeProposal(parseProposal(body)));
+  }
+
+  ObjectNode approveProposal(byte[] body, Caller caller) {
+    if (!caller.mayApprove()) {
+      throw new Problem(
+          ProblemCode.FORBIDDEN,
+          "the token cannot approve proposals; run 'wuhollow config sign', or use a token from"
+              + " 'wuhollow token create admin --governance'");
+    }
+    return runStep(
+        () ->
+            describeProposal(
+                parseProposal(body).approve(member.getName(), caller.identity().signingKey())));
+  }
+
+  ObjectNode submitProposal(byte[] body, Caller caller) {
+    ContractCalls.checkWritable(caller);
+    return runStep(
+        () -> {
+          UpdateProposal proposal = parseProposal(body);
+          long height = new UpdateSubmitter(member).submitProposal(proposal).height();
+          return Json.createObject()
+              .put("configuration_number", Long.toString(proposal.getNext().getNumber()))
+              .put("height", Long.toString(height));
+        });
+  }
+
+  private void applyChange(ConfigurationDraft draft, Map<String, String> fields) {
+    if (!DRAFT_FIELDS.containsAll(fields.keySet())) {
+      throw Problem.ofInvalidRequest(
+          "the body can have only the fields change, organization and allow_transactions");
+    }
+    String change = fields.getOrDefault("change", "");
+    String name = fields.getOrDefault("organization", "");
+    String allowance = fields.getOrDefault("allow_transactions", "false");
+    boolean mayTransact = allowance.equals("true") && change.equals("suspend");
+    if (!mayTransact && !allowance.equals("false")) {
+      throw Problem.ofInvalidRequest(
+          "allow_transactions is '" + allowance + "', but must be false, or true with suspend");
+    }
+    switch (change) {
+      case "suspend" -> draft.suspendOrganization(name, mayTransact);
+      case "reinstate" -> draft.endSuspension(name);
+      case "remove-organization" -> draft.removeOrganization(name);
+      case "successor" -> draft.setSuccessor(member.getName(), fields.get("organization"));
+      default ->
+          throw Problem.ofInvalidRequest(
+              "change is '"
+                  + change
+                  + "', but must be suspend, reinstate, remove-organization or successor");
+    }
+  }
+
+  private UpdateProposal parseProposal(byte[] body) {
+    return ProposalDocuments.parseProposal(body, client.getConfiguration().getNetworkId());
+  }
+
+  private ObjectNode describeProposal(UpdateProposal proposal) {
+    return ProposalDocuments.describeProposal(proposal, client.refreshConfiguration().join());
+  }
+
+  private ObjectNode runStep(Step step) {
+    stepLimit.acquirePermit();
+    try {
+      return step.run();
+    } catch (IllegalArgumentException | ConfigurationException e) {
+      throw Problem.ofInvalidRequest(String.valueOf(e.getMessage()));
+    } catch (IOException e) {
+      throw new Problem(ProblemCode.UNAVAILABLE, String.valueOf(e.getMessage()));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Problem(ProblemCode.UNAVAILABLE, "the request timed out");
+    } finally {
+      stepLimit.releasePermit();
+    }
+  }
+
+  private static ObjectNode describeMember(NetworkConfiguration current, Organization member) {
+    ObjectNode json =
+        Json.createObject()
+            .put("name", member.getName())
+            .put("suspended", false)
+            .put("may_transact", true);
+    member.getRolesList().forEach(json.putArray("roles")::add);
+    current.getMessage().getSuspensionsList().stream()
+        .filter(entry -> entry.getOrganizationId() == member.getId())
+        .forEach(entry -> json.put("suspended", true).put("may_transact", entry.getMayTransact()));
+    Organization successor = current.findOrganization(member.getSuccessorId());
+    return successor == null ? json : json.put("successor", successor.getName());
+  }
+}
