@@ -77,7 +77,8 @@ public final class LocalGateways implements Gateways, AutoCloseable {
   }
 
   public void startProcess(int index) throws IOException {
-    List<String> command = new ArrayList<>(List.of(NodeLauncher.JAVA.toString(), "-Xmx1g"));
+    List<String> command = new ArrayList<>(NodeLauncher.createJavaCommand());
+    command.add("-Xmx1g");
     command.addAll(NodeLauncher.readOptionFile("common"));
     command.addAll(jvmOptions);
     command.addAll(NodeLauncher.readOptionVariable("WUHOLLOW_GATEWAY_JAVA_OPTIONS"));
@@ -121,7 +122,11 @@ public final class LocalGateways implements Gateways, AutoCloseable {
   private void sleepBeforePoll(int index, long startNanos)
       throws IOException, InterruptedException {
     if (getProcess(index).waitFor(POLL_INTERVAL)) {
-      throw new IOException("a gateway exited; its log is " + getLogFile(index));
+      throw new IOException(
+          "a gateway exited with code "
+              + getProcess(index).exitValue()
+              + "; its log is "
+              + getLogFile(index));
     }
     if (System.nanoTime() - startNanos > READY_TIMEOUT.toNanos()) {
       throw new IOException(

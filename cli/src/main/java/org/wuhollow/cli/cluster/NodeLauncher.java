@@ -48,12 +48,7 @@ public final class NodeLauncher {
       NodeDirectory directory, List<String> extraJvmOptions, List<String> arguments)
       throws IOException {
     NodeSettings settings = directory.loadSettings();
-    List<String> command = new ArrayList<>();
-    if (Files.isExecutable(SETSID)) {
-      // In a session of its own, the node gets no signal from the launcher's terminal.
-      command.add(SETSID.toString());
-    }
-    command.add(JAVA.toString());
+    List<String> command = new ArrayList<>(createJavaCommand());
     List<String> overrides =
         Stream.concat(
                 readOptionVariable("WUHOLLOW_NODE_JAVA_OPTIONS").stream(), extraJvmOptions.stream())
@@ -67,6 +62,17 @@ public final class NodeLauncher {
     builder.environment().put("CLASSPATH", getAbsoluteClassPath());
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
     return builder;
+  }
+
+  /**
+   * In a session of its own, a process gets no signal from the launcher's terminal. Nor does
+   * pausing it make the kernel send SIGHUP to the launcher's process group when that becomes
+   * orphaned.
+   */
+  static List<String> createJavaCommand() {
+    return Files.isExecutable(SETSID)
+        ? List.of(SETSID.toString(), JAVA.toString())
+        : List.of(JAVA.toString());
   }
 
   private List<String> createJvmOptions(NodeSettings settings, List<String> overrides)
