@@ -2,10 +2,10 @@ package org.wuhollow.peer.benchmark;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sun.management.ThreadMXBean;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,9 +17,10 @@ record UsageSample(
     long processCpuNanos,
     Map<String, Long> cpuNanosByThreadName,
     Map<String, Long> nanosByStage,
+    long allocatedBytes,
     double verificationCount) {
   static UsageSample take(MeterRegistry meters) {
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     Map<String, Long> cpuNanosByThreadName = new TreeMap<>();
     for (Thread thread : Thread.getAllStackTraces().keySet()) {
       cpuNanosByThreadName.merge(
@@ -38,6 +39,7 @@ record UsageSample(
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
         cpuNanosByThreadName,
         nanosByStage,
+        threads.getTotalThreadAllocatedBytes(),
         meters.get("wuhollow.endorsement.verifications").functionCounter().count());
   }
 
@@ -51,6 +53,7 @@ record UsageSample(
         cpuNanos,
         byThread,
         subtractValues(nanosByStage, start.nanosByStage),
+        allocatedBytes - start.allocatedBytes,
         verificationCount - start.verificationCount);
   }
 

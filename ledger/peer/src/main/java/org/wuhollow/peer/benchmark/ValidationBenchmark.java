@@ -7,6 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,6 +25,8 @@ import org.wuhollow.storage.LogReader;
 
 /** Validates and commits a peer's stored blocks again, into a scratch ledger with fsync on. */
 public final class ValidationBenchmark {
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   private final ValidationOptions options;
   private final Consumer<String> progress;
   private final NodeDirectory peer;
@@ -76,6 +79,7 @@ public final class ValidationBenchmark {
     BlockFeeder feeder;
     try (Ledger ledger = Ledger.open(environment)) {
       loadSeconds = (System.nanoTime() - startNanos) / 1e9;
+      waitUntilIdle(environment.meters());
       feeder = new BlockFeeder(source, ledger);
       ledger.addCommitListener(feeder);
       ledger.addCommitListener(probe);
@@ -98,6 +102,7 @@ public final class ValidationBenchmark {
           usage.processCpuNanos() / 1e3 / timed.transactionCount(),
           timed.divideUs(usage.cpuNanosByThreadName()),
           timed.divideUs(usage.nanosByStage()),
+          usage.allocatedBytes() / timed.transactionCount(),
           usage.verificationCount() / timed.transactionCount(),
           timed.getLatencyMs(0.5),
           timed.getLatencyMs(0.99),
@@ -108,6 +113,17 @@ public final class ValidationBenchmark {
           sumStateBytes(),
           probe.measureReads(ledger));
     }
+  }
+
+  /** The store fills its caches in the background, once after each start. */
+  private void waitUntilIdle(MeterRegistry meters) throws InterruptedException {
+    progress.accept("Filling the state's caches");
+    UsageSample usage;
+    do {
+      UsageSample start = UsageSample.take(meters);
+      Thread.sleep(IDLE_CHECK_INTERVAL);
+      usage = UsageSample.take(meters).subtract(start);
+    } while (usage.processCpuNanos() > usage.timeNanos() / 20);
   }
 
   private TimedPart feedBlocks(BlockFeeder feeder, MeterRegistry meters)

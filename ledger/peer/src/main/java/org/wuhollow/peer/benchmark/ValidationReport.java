@@ -18,6 +18,7 @@ public record ValidationReport(
     double cpuUsPerTransaction,
     Map<String, Double> threadCpuUsPerTransaction,
     Map<String, Double> stageUsPerTransaction,
+    long allocatedBytesPerTransaction,
     double verificationsPerTransaction,
     double commitP50Ms,
     double commitP99Ms,

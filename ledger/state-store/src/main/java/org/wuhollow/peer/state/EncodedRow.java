@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import org.wuhollow.core.codec.ArrayView;
 import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.Versions;
 
 /**
@@ -44,6 +45,16 @@ public class EncodedRow {
     return RowMetadata.decodeVersion(metadataBuffer, metadataOffset, metadataLength);
   }
 
+  /** Does not apply to a deletion. */
+  public final OrganizationSet decodeGuards() {
+    return RowMetadata.decodeGuards(metadataBuffer, metadataOffset, metadataLength);
+  }
+
+  /** Returns the offset after the version in {@link #metadataBuffer}. */
+  public final int findGuardsOffset() {
+    return RowMetadata.findGuardsOffset(metadataBuffer, metadataOffset, metadataLength);
+  }
+
   public final ByteString copyKey() {
     return ByteString.copyFrom(key, 0, keyLength);
   }
@@ -53,7 +64,7 @@ public class EncodedRow {
     byte[] valueBuffer = loadValue();
     return new StateEntry(
         decodeVersion(),
-        RowMetadata.decodeGuards(metadataBuffer, metadataOffset, metadataLength),
+        decodeGuards(),
         ByteString.copyFrom(valueBuffer, valueOffset, valueLength));
   }
 
@@ -66,7 +77,7 @@ public class EncodedRow {
     batch.setPresent(
         index,
         decodeVersion(),
-        RowMetadata.decodeGuards(metadataBuffer, metadataOffset, metadataLength),
+        decodeGuards(),
         valueLength,
         valueLength == Long.BYTES ? ByteArrays.readLong(loadValue(), valueOffset) : 0);
   }
@@ -78,7 +89,7 @@ public class EncodedRow {
         throw new MalformedDataException("a row's version is below 1");
       }
       if (!isDeleted()) {
-        RowMetadata.decodeGuards(metadataBuffer, metadataOffset, metadataLength);
+        decodeGuards();
       }
     } catch (StateDamagedException e) {
       throw new MalformedDataException("a row has a malformed version or malformed guards");

@@ -44,13 +44,18 @@ public final class RowMetadata {
     throw new StateDamagedException("the state store holds a malformed version", null);
   }
 
+  static int findGuardsOffset(byte[] buffer, int offset, int length) {
+    int start = offset + 1;
+    while (start < offset + length && buffer[start - 1] < 0) {
+      start++;
+    }
+    return start;
+  }
+
   /** Allocates only for a set that is new or takes more than 8 bytes. */
   static OrganizationSet decodeGuards(byte[] buffer, int offset, int length) {
     int end = offset + length;
-    int start = offset + 1;
-    while (start < end && buffer[start - 1] < 0) {
-      start++;
-    }
+    int start = findGuardsOffset(buffer, offset, length);
     if (start >= end || end - start > Long.BYTES) {
       return parseGuards(buffer, start, end);
     }

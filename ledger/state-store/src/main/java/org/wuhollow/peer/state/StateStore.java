@@ -13,7 +13,7 @@ public interface StateStore extends AutoCloseable {
 
   /**
    * Atomically applies one block's {@code changes} in order, and records its {@code savepoint}. The
-   * store keeps no reference to {@code changes}.
+   * store keeps no reference to {@code changes}, whose versions must have the savepoint's height.
    */
   void apply(ChangeBatch changes, byte[] savepoint) throws IOException;
 

@@ -45,6 +45,7 @@ final class BackgroundWriter implements AutoCloseable {
   }
 
   private final RunCatalog catalog;
+  private final VersionCacheManager cacheManager;
   private final Compactor compactor;
   private final ExecutorService flushExecutor = createExecutor("state-flush");
   private final ExecutorService compactionExecutor = createExecutor("state-compact");
@@ -59,7 +60,8 @@ final class BackgroundWriter implements AutoCloseable {
   private long flushResumeNanos;
 
   /** Begins by reading the tables into the page cache. */
-  BackgroundWriter(RunCatalog catalog) {
+  BackgroundWriter(RunCatalog catalog, VersionCacheManager cacheManager) {
+    this.cacheManager = cacheManager;
     this.catalog = catalog;
     this.compactor = new Compactor(catalog, this::paceCompaction);
     compactionExecutor.execute(() -> runTask(this::preloadTables));
@@ -122,7 +124,8 @@ final class BackgroundWriter implements AutoCloseable {
     try (RunWriter writer =
         new RunWriter(catalog, memTable.keyCount(), height, (file, _) -> paceFlush(file))) {
       writer.addRows(new MergingCursor(cursors), null);
-      catalog.addNewestRun(writer.finish(), savepoint);
+      List<TableMetadata> tables = writer.finish();
+      cacheManager.publishFlush(memTable, () -> catalog.addNewestRun(tables, savepoint));
     }
     synchronized (this) {
       frozenMemTables.removeLast();

@@ -35,6 +35,9 @@ final class BatchLookup {
   private final int[] startOffsets = new int[MAX_KEYS];
   private final int[] endOffsets = new int[MAX_KEYS];
 
+  private final long[] fingerprints = new long[MAX_KEYS];
+  private final int[] bucketHashes = new int[MAX_KEYS];
+
   /** Starts a look-up of at most {@link #MAX_KEYS} keys. */
   void selectKeys(ProbeBatch batch, int startIndex, int endIndex, KeyHasher hasher) {
     pendingCount = endIndex - startIndex;
@@ -66,6 +69,29 @@ final class BatchLookup {
       } else {
         table.readVersion(versionOffset, row);
         row.copyMetadataTo(batch, index);
+      }
+    }
+  }
+
+  /** Follows the memtables. {@code endVersion} is above every version that the snapshot can see. */
+  void searchVersionCache(ProbeBatch batch, VersionCache versionCache, long endVersion) {
+    KeyFingerprinter fingerprinter = versionCache.getFingerprinter();
+    int count = takePendingKeys();
+    for (int i = 0; i < count; i++) {
+      int index = batchIndexes[i];
+      fingerprinter.hashKey(
+          batch.getKeyBuffer(),
+          batch.getKeyOffset(index),
+          batch.getKeyLength(index),
+          fingerprints,
+          bucketHashes,
+          i);
+    }
+    versionCache.prefetchBuckets(bucketHashes, count);
+    for (int i = 0; i < count; i++) {
+      if (!versionCache.readResult(
+          batch, batchIndexes[i], fingerprints[i], bucketHashes[i], endVersion)) {
+        keepPending(i, 0);
       }
     }
   }

@@ -174,6 +174,12 @@ final class MemTable {
     }
   }
 
+  /** Returns a cursor over the first {@code visibleKeyCount} keys, in the order of insertion. */
+  Cursor createUnsortedCursor(int visibleKeyCount, int visibleBytes) {
+    return new SequenceCursor(
+        Arrays.copyOf(keyOffsets, visibleKeyCount), Cursor.FIRST_KEY, visibleBytes);
+  }
+
   private int getFirstSlotIndex(long hash) {
     return (int) (hash >>> Integer.SIZE) & (slots.length() - 1);
   }

@@ -17,6 +17,10 @@ record MemTableView(
     table.addCursors(startKey, sizeBytes, getSequences(), cursors);
   }
 
+  Cursor createUnsortedCursor() {
+    return table.createUnsortedCursor(keyCount, sizeBytes);
+  }
+
   /** Keeps the first result, so that a long-lived view's scans do not slow as the table fills. */
   List<int[]> getSequences() {
     List<int[]> result = sequences.get();

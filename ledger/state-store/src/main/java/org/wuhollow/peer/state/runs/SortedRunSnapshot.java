@@ -21,8 +21,17 @@ final class SortedRunSnapshot implements StateSnapshot {
   private final MemTableView[] memTables;
   private final RunSet runSet;
   private final Run[] runs;
+  private final VersionCacheManager cacheManager;
+  private final long endVersion;
 
-  SortedRunSnapshot(KeyHasher hasher, List<MemTableView> memTables, RunSet runSet) {
+  SortedRunSnapshot(
+      KeyHasher hasher,
+      List<MemTableView> memTables,
+      RunSet runSet,
+      VersionCacheManager cacheManager,
+      long height) {
+    this.cacheManager = cacheManager;
+    endVersion = Versions.of(height + 1, 0);
     this.hasher = hasher;
     this.memTables = memTables.toArray(MemTableView[]::new);
     this.runSet = runSet;
@@ -48,6 +57,7 @@ final class SortedRunSnapshot implements StateSnapshot {
         for (MemTableView memTable : memTables) {
           lookup.searchMemTable(batch, memTable);
         }
+        cacheManager.readCache(cache -> lookup.searchVersionCache(batch, cache, endVersion));
         lookup.searchRuns(batch, runSet);
       }
     } catch (InternalError e) {

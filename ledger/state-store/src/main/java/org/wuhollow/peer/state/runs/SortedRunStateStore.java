@@ -17,6 +17,7 @@ import org.wuhollow.peer.state.StateStoreFactory;
  */
 final class SortedRunStateStore implements StateStore {
   private final RunCatalog catalog;
+  private final VersionCacheManager cacheManager;
   private final BackgroundWriter backgroundWriter;
   private final int memTableBytes;
   private final long[] hashes = new long[BatchLookup.MAX_KEYS];
@@ -35,7 +36,9 @@ final class SortedRunStateStore implements StateStore {
     this.catalog = catalog;
     memTableBytes = catalog.getOptions().tableBytes();
     savepoint = catalog.getDurableSavepoint();
-    backgroundWriter = new BackgroundWriter(catalog);
+    height = getHeight(savepoint);
+    cacheManager = new VersionCacheManager(catalog);
+    backgroundWriter = new BackgroundWriter(catalog, cacheManager);
   }
 
   @Override
@@ -73,10 +76,12 @@ final class SortedRunStateStore implements StateStore {
     try (RunWriter writer =
         new RunWriter(catalog, rowCount, getHeight(newSavepoint), (_, _) -> {})) {
       rows.writeRows(writer);
-      catalog.addNewestRun(writer.finish(), newSavepoint.clone());
+      List<TableMetadata> tables = writer.finish();
+      cacheManager.publishOtherRun(() -> catalog.addNewestRun(tables, newSavepoint.clone()));
     } catch (InternalError e) {
       throw MappedFile.describeMappingError(e);
     }
+    height = getHeight(newSavepoint);
     savepoint = newSavepoint.clone();
   }
 
@@ -85,7 +90,8 @@ final class SortedRunStateStore implements StateStore {
     // The memtables come first: one that is flushed meanwhile is then seen twice, never missed.
     List<MemTableView> memTables = new ArrayList<>(backgroundWriter.listFrozenMemTables());
     memTables.addFirst(MemTableView.of(memTable));
-    return new SortedRunSnapshot(catalog.getHasher(), memTables, catalog.acquireRuns());
+    return new SortedRunSnapshot(
+        catalog.getHasher(), memTables, catalog.acquireRuns(), cacheManager, height);
   }
 
   @Override
@@ -100,6 +106,7 @@ final class SortedRunStateStore implements StateStore {
   @Override
   public void close() {
     try (catalog;
+        cacheManager;
         backgroundWriter) {
       startFlush();
     }
