@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.wuhollow.contract.IntegerValues;
+import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.Holding;
@@ -151,6 +152,16 @@ final class GrainIndexer implements Indexer {
         : OptionalLong.empty();
   }
 
+  @Override
+  public List<String> getInvariantKeyPrefixes() {
+    return Shortfalls.KEY_PREFIXES;
+  }
+
+  @Override
+  public void addInvariants(StateEntry entry, ObjLongConsumer<String> sums) {
+    Shortfalls.addInvariants(entry, sums);
+  }
+
   static String buildOfferTerm(int buyerId) {
     return "offer/" + buyerId + "/";
   }
@@ -163,7 +174,7 @@ final class GrainIndexer implements Indexer {
     return balanceKey + "/" + movement.name();
   }
 
-  private static int parseIssuerId(String key) {
+  static int parseIssuerId(String key) {
     int start = key.indexOf('/') + 1;
     return Integer.parseInt(key, start, key.indexOf('/', start), 10);
   }

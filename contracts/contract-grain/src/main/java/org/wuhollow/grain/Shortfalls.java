@@ -2,11 +2,12 @@ package org.wuhollow.grain;
 
 import java.math.BigInteger;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ObjLongConsumer;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
-import org.wuhollow.contract.report.IndexedState;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
@@ -15,12 +16,21 @@ import org.wuhollow.grain.model.Receipt;
 
 /**
  * Computes by how much a site's receipts exceed its stock. A key with the receipts' total would be
- * written by every issue and load-out. But only adjust_stock changes the difference, so the peer
- * sums the receipts once, and the recorded adjustments give the difference at any height.
+ * written by every issue and load-out. But only adjust_stock changes the difference, so the
+ * difference plus the recorded adjustments is an invariant, which the peer keeps in an index.
  */
 final class Shortfalls {
   /** One commodity at one site. */
-  record Stock(int warehouseId, String site, Commodity commodity) {}
+  record Stock(int warehouseId, String site, Commodity commodity) {
+    /** Returns the part of its balance and adjustment keys that follows their type. */
+    String buildName() {
+      return warehouseId + "/" + site + "/" + commodity.getName();
+    }
+  }
+
+  private static final String BALANCE_PREFIX = "balance/";
+  static final List<String> KEY_PREFIXES =
+      List.of("adjustment/", BALANCE_PREFIX, GrainIndexer.RECEIPT_PREFIX);
 
   private final ReportSource source;
   private final Map<Stock, BigInteger> excessByStock = new HashMap<>();
@@ -32,12 +42,7 @@ final class Shortfalls {
   /** Returns the weight of the receipts in force less the stock. A surplus is negative. */
   BigInteger computeExcess(Stock stock) {
     return excessByStock.computeIfAbsent(
-        stock,
-        _ ->
-            source
-                .computeInvariant(
-                    buildTermPrefix(stock), state -> computeUnadjustedExcess(state, stock))
-                .subtract(readAdjustments(source, stock)));
+        stock, _ -> source.getInvariant(stock.buildName()).subtract(readAdjustments(stock)));
   }
 
   /** Returns the stock that backs a receipt, and nothing for a bill of lading. */
@@ -51,44 +56,32 @@ final class Shortfalls {
             KeySegments.parse(title.key()).getOrganizationId(1), goods.site(), goods.commodity()));
   }
 
-  private static BigInteger computeUnadjustedExcess(IndexedState state, Stock stock) {
-    BigInteger[] receipted = {BigInteger.ZERO};
-    state.forEachEntry(
-        buildTermPrefix(stock),
-        _ -> true,
-        entry -> {
-          Receipt receipt = GrainState.decodeReceipt(entry);
-          if (receipt.holding().status().isInForce()) {
-            receipted[0] = receipted[0].add(BigInteger.valueOf(receipt.quantity()));
-          }
-        });
-    return receipted[0]
-        .subtract(
-            readInteger(
-                state,
-                GrainKeys.buildBalanceKey(stock.warehouseId(), stock.site(), stock.commodity())))
-        .add(readAdjustments(state, stock));
+  /** Adds an entry's part of its stock's receipts, less its balance, plus its adjustments. */
+  static void addInvariants(StateEntry entry, ObjLongConsumer<String> sums) {
+    String key = entry.key();
+    if (key.startsWith(GrainIndexer.RECEIPT_PREFIX)) {
+      Receipt receipt = GrainState.decodeReceipt(entry);
+      if (receipt.holding().status().isInForce()) {
+        var stock =
+            new Stock(
+                GrainIndexer.parseIssuerId(key),
+                receipt.goods().site(),
+                receipt.goods().commodity());
+        sums.accept(stock.buildName(), receipt.quantity());
+      }
+    } else if (entry.value().length == Long.BYTES) {
+      long amount = IntegerValues.decode(entry.value());
+      sums.accept(
+          key.substring(key.indexOf('/') + 1),
+          key.startsWith(BALANCE_PREFIX) ? Math.negateExact(amount) : amount);
+    }
   }
 
-  private static String buildTermPrefix(Stock stock) {
-    return GrainIndexer.HOLDING_PREFIX
-        + stock.warehouseId()
-        + "/"
-        + stock.site()
-        + "/"
-        + stock.commodity().getName()
-        + "/";
-  }
-
-  private static BigInteger readAdjustments(IndexedState state, Stock stock) {
-    return readInteger(
-        state, GrainKeys.buildAdjustmentKey(stock.warehouseId(), stock.site(), stock.commodity()));
-  }
-
-  private static BigInteger readInteger(IndexedState state, String key) {
+  private BigInteger readAdjustments(Stock stock) {
     return BigInteger.valueOf(
-        state
-            .findEntry(key)
+        source
+            .findEntry(
+                GrainKeys.buildAdjustmentKey(stock.warehouseId(), stock.site(), stock.commodity()))
             .map(StateEntry::value)
             .filter(value -> value.length == Long.BYTES)
             .map(IntegerValues::decode)

@@ -11,10 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.wuhollow.contract.StateEntry;
-import org.wuhollow.contract.report.IndexedState;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.contract.report.Revision;
@@ -108,8 +106,16 @@ final class MemoryReportSource implements ReportSource {
   }
 
   @Override
-  public BigInteger computeInvariant(String name, Function<IndexedState, BigInteger> computation) {
-    BigInteger value = computation.apply(this);
+  public BigInteger getInvariant(String name) {
+    Map<String, BigInteger> sums = new HashMap<>();
+    for (String prefix : indexer.getInvariantKeyPrefixes()) {
+      for (StateEntry entry : scanEntries(prefix, _ -> true, _ -> true)) {
+        indexer.addInvariants(
+            entry,
+            (sumName, amount) -> sums.merge(sumName, BigInteger.valueOf(amount), BigInteger::add));
+      }
+    }
+    BigInteger value = sums.getOrDefault(name, BigInteger.ZERO);
     assertThat(invariants.computeIfAbsent(name, _ -> value))
         .as("invariant %s", name)
         .isEqualTo(value);

@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.StateEntry;
 
 /**
  * Declares the content of a peer's local indexes for one contract. The methods must be pure. An
@@ -39,6 +40,16 @@ public interface Indexer {
 
   /** Adds amounts to named totals, at the time of the transaction's block. */
   default void addTotals(KeyEffect effect, ObjLongConsumer<String> totals) {}
+
+  /**
+   * Returns the prefixes of the keys for {@link #addInvariants}. None may be a prefix of another.
+   */
+  default List<String> getInvariantKeyPrefixes() {
+    return List.of();
+  }
+
+  /** Adds an entry's amounts to named sums over the whole state, which no function changes. */
+  default void addInvariants(StateEntry entry, ObjLongConsumer<String> sums) {}
 
   /**
    * Returns the integer that a write replaced. Without it, a key that both writes and deltas change

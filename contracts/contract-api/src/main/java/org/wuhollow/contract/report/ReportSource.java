@@ -3,7 +3,8 @@ package org.wuhollow.contract.report;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.wuhollow.contract.StateEntry;
 
@@ -11,9 +12,14 @@ import org.wuhollow.contract.StateEntry;
  * What a report can read besides the state. A handler calls at most one of the methods that return
  * a page; the peer applies the caller's row limit and cursor to it.
  */
-public interface ReportSource extends IndexedState {
+public interface ReportSource {
   /** The times of {@link #sumTotals} are multiples of this, which suits every time zone. */
   long TOTAL_INTERVAL_MS = 15 * 60_000;
+
+  Optional<StateEntry> findEntry(String key);
+
+  /** Visits each entry once for each of its terms that has the prefix and passes the filter. */
+  void forEachEntry(String termPrefix, Predicate<String> termFilter, Consumer<StateEntry> visitor);
 
   /**
    * Returns a page of the entries that have a term with {@code termPrefix} and pass both filters,
@@ -30,10 +36,10 @@ public interface ReportSource extends IndexedState {
   List<String> listKeysChangedWith(String key);
 
   /**
-   * Returns a number that no function changes, and that is therefore the same at every height. The
-   * peer computes it on its current state and caches it under {@code name}, for at most an hour.
+   * Returns a sum of {@link Indexer#addInvariants}, or 0. It is the same at every height, so the
+   * peer takes it from an earlier scan of its state.
    */
-  BigInteger computeInvariant(String name, Function<IndexedState, BigInteger> computation);
+  BigInteger getInvariant(String name);
 
   /** Returns a page of the values that {@code key} has had, newest first. */
   List<Revision> listRevisions(String key);

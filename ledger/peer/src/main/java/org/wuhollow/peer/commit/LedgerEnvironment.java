@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.state.StateStoreFactory;
+import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.FileSystem;
 
 /**
@@ -22,6 +23,14 @@ public record LedgerEnvironment(
     LedgerSettings settings,
     MeterRegistry meters,
     Consumer<Throwable> onFatalError) {
+  public static Path getInitialStateIndexFile(Path dataDirectory) {
+    return dataDirectory.resolve("initial-state.index");
+  }
+
+  public AtomicFile getInitialStateIndex() {
+    return new AtomicFile(fileSystem, getInitialStateIndexFile(dataDirectory));
+  }
+
   public Path getBlockDirectory() {
     return dataDirectory.resolve("blocks");
   }

@@ -4,9 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -22,7 +20,7 @@ import org.wuhollow.peer.validate.DuplicateIndex;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.storage.DamagedFileException;
-import org.wuhollow.storage.StateChunk;
+import org.wuhollow.storage.StateFileIndex;
 import org.wuhollow.storage.StateFileReader;
 
 /**
@@ -198,22 +196,24 @@ record LedgerStorage(
           "the genesis names an initial state, but " + file + " is missing; copy it from any peer");
     }
     try (StateFileReader reader = StateFileReader.open(environment.fileSystem(), file)) {
-      List<Hash> chunkHashes = new ArrayList<>();
+      var chunkIndex = new StateFileIndex();
       new ChunkDecoder(ChunkDecoder.Format.STATE_FILE)
           .decodeChunks(
               reader.getChunkCount(),
               index -> {
                 ByteString chunk = reader.readChunk(index);
-                chunkHashes.add(StateChunk.computeHash(chunk));
+                chunkIndex.addChunk(chunk);
                 return chunk;
               },
               sink);
-      Hash hash = StateChunk.computeFileHash(chunkHashes);
+      Hash hash = chunkIndex.computeFileHash();
       if (!hash.toByteString().equals(expectedHash)) {
         throw new InitialStateException(
             "%s has the hash %s, but the genesis names %s; copy the file again from any peer"
                 .formatted(file, hash, Hash.fromBytes(expectedHash)));
       }
+      chunkIndex.writeFile(environment.getInitialStateIndex());
+      environment.fileSystem().evictFromCache(file);
     } catch (MalformedDataException e) {
       throw new InitialStateException(
           file + " is damaged: " + e.getMessage() + "; copy the file again from any peer");

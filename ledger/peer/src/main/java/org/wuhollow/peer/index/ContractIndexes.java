@@ -24,7 +24,7 @@ import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 
 /**
- * Searches the indexes of one contract, on one thread. Both searches throw {@link
+ * Searches the indexes of one contract, on one thread. The searches throw {@link
  * IndexNotReadyException} while their index is built.
  */
 public final class ContractIndexes {
@@ -44,6 +44,7 @@ public final class ContractIndexes {
   private final Indexer indexer;
   private final LazyIndex terms;
   private final LazyIndex totals;
+  private final LazyIndex invariants;
 
   public ContractIndexes(IndexEnvironment environment, int contractId, Indexer indexer) {
     this.environment = environment;
@@ -55,6 +56,9 @@ public final class ContractIndexes {
     totals =
         new LazyIndex(
             environment, new IndexDefinition(IndexDefinition.Kind.TOTALS, contractId, indexer));
+    invariants =
+        new LazyIndex(
+            environment, new IndexDefinition(IndexDefinition.Kind.INVARIANTS, contractId, indexer));
   }
 
   public boolean hasTerm(String key, byte[] value, String term) {
@@ -167,6 +171,16 @@ public final class ContractIndexes {
           "the peer holds no blocks before " + Instant.ofEpochMilli(generation.getMinTimeMs()));
     }
     return totals.runSearch(() -> sumPostings(generation, namePrefix, startMs, endMs));
+  }
+
+  public BigInteger getInvariant(String name) {
+    Generation generation = invariants.acquireGeneration(0);
+    if (!generation.hasCurrentContractVersion()) {
+      throw invariants.startRebuild();
+    }
+    return invariants
+        .runSearch(() -> sumPostings(generation, name, 0, Long.MAX_VALUE))
+        .getOrDefault(name, BigInteger.ZERO);
   }
 
   private static Map<String, BigInteger> sumPostings(

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -13,9 +14,11 @@ import java.util.stream.LongStream;
 import org.wuhollow.core.block.StoredTransaction;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.state.StateRow;
@@ -36,6 +39,14 @@ final class Generation {
   /** Below this many runs' worth of postings, stale ones cost too little for a new scan to pay. */
   private static final int MIN_RUN_COUNT_FOR_RESCAN = 2;
 
+  /**
+   * The guards of a record can together break an invariant, so its scan is repeated: at most
+   * hourly, and for at most a thousandth of the time.
+   */
+  private static final Duration MIN_INVARIANT_LIFETIME = Duration.ofHours(1);
+
+  private static final int INVARIANT_LIFETIME_PER_SCAN_TIME = 1_000;
+
   private final IndexEnvironment environment;
   private final IndexDefinition definition;
   private final Path directory;
@@ -47,6 +58,11 @@ final class Generation {
   private long scannedPostingCount;
   private long sealedPostingCount;
   private long bufferedTransactionCount;
+
+  /** These two apply to invariants. */
+  private int contractVersion;
+
+  private long expiryMs = Long.MAX_VALUE;
 
   private Generation(IndexEnvironment environment, IndexDefinition definition, Path directory) {
     this.environment = environment;
@@ -63,10 +79,10 @@ final class Generation {
       throws IOException {
     Files.createDirectories(directory);
     var generation = new Generation(environment, definition, directory);
-    if (definition.kind() == IndexDefinition.Kind.TERMS) {
-      generation.scanState(progress);
-    } else {
-      generation.startAtFirstBlock();
+    switch (definition.kind()) {
+      case TERMS -> generation.scanState(progress);
+      case TOTALS -> generation.startAtFirstBlock();
+      case INVARIANTS -> generation.sumInvariants(progress);
     }
     generation.writeManifest();
     return generation;
@@ -91,6 +107,8 @@ final class Generation {
     generation.minTimeMs = manifest.readUvarint();
     generation.scannedPostingCount = manifest.readUvarint();
     generation.sealedPostingCount = manifest.readUvarint();
+    generation.contractVersion = manifest.readInt();
+    generation.expiryMs = manifest.readUvarint();
     for (int runCount = manifest.readInt(); generation.runs.size() < runCount; ) {
       generation.runs.add(Run.open(generation.getNextRunPath()));
     }
@@ -121,13 +139,18 @@ final class Generation {
     return height + 1 >= environment.blocks().getFirstHeight();
   }
 
-  /** Returns whether a new scan, which drops the stale postings, costs less than keeping them. */
+  boolean hasCurrentContractVersion() {
+    return contractVersion == getContract(environment.ledger().getConfiguration()).getVersion();
+  }
+
+  /** For terms, a new scan is due once dropping the stale postings costs less than keeping them. */
   boolean needsRescan() {
-    return definition.kind() == IndexDefinition.Kind.TERMS
-        && sealedPostingCount - scannedPostingCount
-            > Math.max(
-                scannedPostingCount,
-                (long) MIN_RUN_COUNT_FOR_RESCAN * environment.runPostingCount());
+    if (definition.kind() != IndexDefinition.Kind.TERMS) {
+      return environment.clock().millis() >= expiryMs;
+    }
+    return sealedPostingCount - scannedPostingCount
+        > Math.max(
+            scannedPostingCount, (long) MIN_RUN_COUNT_FOR_RESCAN * environment.runPostingCount());
   }
 
   List<PostingSource> listSources() {
@@ -141,9 +164,7 @@ final class Generation {
     environment.checkOpen();
     StoredBlock block = environment.blocks().readBlock(height + 1);
     long timeMs = BlockSource.decodeHeader(block).timeMs();
-    ContractDefinition contract =
-        Objects.requireNonNull(
-            environment.ledger().getConfiguration().findContract(definition.contractId()));
+    ContractDefinition contract = getContract(environment.ledger().getConfiguration());
     for (StoredTransaction stored : StoredTransaction.decodeAll(block)) {
       BundleEntry.Transaction entry = stored.findValidEntry();
       if (entry != null && buffer.mayCover(entry.result())) {
@@ -179,8 +200,7 @@ final class Generation {
     var scanned = new TermBuffer(definition.contractId(), definition.indexer());
     long keyCount = 0;
     for (ByteString prefix : scanned.getKeyPrefixes()) {
-      // No UTF-8 text has the byte 0xff.
-      ByteString endKey = prefix.concat(ByteString.copyFrom(new byte[] {(byte) 0xff}));
+      ByteString endKey = createEndKey(prefix);
       for (List<StateRow> rows = scanRows(prefix, endKey);
           !rows.isEmpty();
           rows =
@@ -209,6 +229,50 @@ final class Generation {
     }
   }
 
+  /** Unlike terms, sums need all their rows from one snapshot. */
+  private void sumInvariants(Consumer<String> progress) throws IOException {
+    long startMs = environment.clock().millis();
+    long startNanos = System.nanoTime();
+    var sums = new TotalBuffer(definition.contractId(), definition.indexer());
+    long keyCount = 0;
+    try (LedgerSnapshot snapshot = environment.ledger().acquireSnapshot()) {
+      contractVersion = getContract(snapshot.getConfiguration()).getVersion();
+      for (String keyPrefix : definition.indexer().getInvariantKeyPrefixes()) {
+        ByteString prefix = StateKeys.create(definition.contractId(), keyPrefix);
+        ByteString endKey = createEndKey(prefix);
+        List<StateRow> rows = snapshot.scan(prefix, endKey, SCAN_ROW_COUNT);
+        while (!rows.isEmpty()) {
+          environment.checkOpen();
+          rows.forEach(sums::addInvariants);
+          keyCount += rows.size();
+          progress.accept("summed " + keyCount + " keys of the state");
+          if (sums.getPostingCount() >= environment.runPostingCount()) {
+            sealBuffer(sums);
+            sums = new TotalBuffer(definition.contractId(), definition.indexer());
+          }
+          rows =
+              snapshot.scan(
+                  StateKeys.createSuccessor(rows.getLast().stateKey()), endKey, SCAN_ROW_COUNT);
+        }
+      }
+    }
+    sealBuffer(sums);
+    long scanMs = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+    expiryMs =
+        startMs
+            + Math.max(
+                MIN_INVARIANT_LIFETIME.toMillis(), INVARIANT_LIFETIME_PER_SCAN_TIME * scanMs);
+  }
+
+  private ContractDefinition getContract(NetworkConfiguration configuration) {
+    return Objects.requireNonNull(configuration.findContract(definition.contractId()));
+  }
+
+  /** No UTF-8 text has the byte 0xff. */
+  private static ByteString createEndKey(ByteString prefix) {
+    return prefix.concat(ByteString.fromHex("ff"));
+  }
+
   private void startAtFirstBlock() {
     minHeight = environment.blocks().getFirstHeight();
     height = minHeight - 1;
@@ -235,6 +299,8 @@ final class Generation {
             minTimeMs,
             scannedPostingCount,
             sealedPostingCount,
+            contractVersion,
+            expiryMs,
             runs.size())
         .forEach(writer::writeUvarint);
     ChecksummedFile.writeFile(directory.resolve(MANIFEST_NAME), writer);

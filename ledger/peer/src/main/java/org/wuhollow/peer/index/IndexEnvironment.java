@@ -1,6 +1,7 @@
 package org.wuhollow.peer.index;
 
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -18,6 +19,7 @@ public record IndexEnvironment(
     BlockSource blocks,
     Path directory,
     int runPostingCount,
+    InstantSource clock,
     Executor builder,
     BooleanSupplier isClosed) {
   void checkOpen() {

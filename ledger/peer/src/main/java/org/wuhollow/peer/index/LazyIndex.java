@@ -159,7 +159,7 @@ final class LazyIndex {
     // A second rescan could repeat without end while the peer commits faster than it indexes.
     boolean hasRescanned = false;
     for (long target = environment.ledger().getHeight();
-        generation.getHeight() < target;
+        definition.followsBlocks() && generation.getHeight() < target;
         target = environment.ledger().getHeight()) {
       if (!generation.canAdvance() || (generation.needsRescan() && !hasRescanned)) {
         generation = createGeneration();

@@ -14,11 +14,13 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.peer.state.StateRow;
 
 /** Buffers the sums of each total by interval. A posting is the interval's start and the sum. */
 final class TotalBuffer implements IndexBuffer {
@@ -96,6 +98,20 @@ final class TotalBuffer implements IndexBuffer {
                 () ->
                     Iterators.transform(
                         total.getValue().entrySet().iterator(), TotalBuffer::encodePosting)));
+  }
+
+  /** Leaves out a value that the contract cannot decode, which its guards can write. */
+  void addInvariants(StateRow row) {
+    var entry =
+        new StateEntry(
+            StateKeys.getContractKey(row.stateKey()).toStringUtf8(),
+            row.entry().value().toByteArray(),
+            row.entry().storedGuards().toList());
+    try {
+      indexer.addInvariants(entry, (name, amount) -> addAmount(name, 0, amount));
+    } catch (RuntimeException e) {
+      LOG.debug("The invariants leave out {}: {}", entry.key(), e.toString());
+    }
   }
 
   private void addAmount(String name, long timeMs, long amount) {

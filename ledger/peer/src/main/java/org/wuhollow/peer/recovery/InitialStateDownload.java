@@ -17,7 +17,7 @@ import org.wuhollow.storage.StateFileWriter;
 
 /** Fetches the initial state file. The genesis authenticates its chunk hashes. */
 final class InitialStateDownload {
-  /** A source hashes its whole file before its first answer. */
+  /** A source without a stored index hashes its whole file before its first answer. */
   private static final Duration LIST_TIMEOUT = Duration.ofSeconds(60);
 
   private final LedgerEnvironment environment;

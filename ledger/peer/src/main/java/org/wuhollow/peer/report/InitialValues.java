@@ -1,38 +1,27 @@
 package org.wuhollow.peer.report;
 
 import com.google.protobuf.ByteString;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.wuhollow.core.codec.ByteReader;
-import org.wuhollow.core.codec.ByteWriter;
-import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.index.HistoryUnavailableException;
 import org.wuhollow.peer.index.IndexNotReadyException;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.StateChunk;
+import org.wuhollow.storage.StateFileIndex;
 import org.wuhollow.storage.StateFileReader;
 import org.wuhollow.storage.StateRecord;
 
 /**
  * Looks keys up in the initial state file, whose values are in no block. The whole file is read
- * once, for an index of its chunks that is kept on disk. Thread-safe.
+ * only if its stored index is missing. Thread-safe.
  */
 final class InitialValues implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(InitialValues.class);
 
   private final Path file;
   private final AtomicFile indexFile;
@@ -41,22 +30,7 @@ final class InitialValues implements AutoCloseable {
   private final BooleanSupplier isClosed;
   private @Nullable CompletableFuture<Directory> directory;
 
-  /** The verified hash and the first key of each chunk. */
-  private record ChunkIndex(List<Hash> chunkHashes, List<ByteString> firstKeys) {
-    static ChunkIndex decode(byte[] payload) {
-      var reader = new ByteReader(payload);
-      return new ChunkIndex(reader.readList(Hash::decode), reader.readList(ByteReader::readBytes));
-    }
-
-    byte[] encode() {
-      return new ByteWriter()
-          .writeList(chunkHashes, Hash::encode)
-          .writeList(firstKeys, (key, writer) -> writer.writeBytes(key))
-          .toByteArray();
-    }
-  }
-
-  private record Directory(StateFileReader reader, ChunkIndex index) {}
+  private record Directory(StateFileReader reader, StateFileIndex index) {}
 
   InitialValues(
       Path file,
@@ -73,11 +47,9 @@ final class InitialValues implements AutoCloseable {
 
   StateRecord readRecord(ByteString stateKey) {
     Directory loaded = acquireDirectory();
-    int position =
-        Collections.binarySearch(loaded.index().firstKeys(), stateKey, StateKeys::compare);
-    int chunkIndex = Math.max(0, position >= 0 ? position : -position - 2);
+    int chunkIndex = loaded.index().findChunkIndex(stateKey);
     ByteString chunk = loaded.reader().readChunk(chunkIndex);
-    if (!StateChunk.computeHash(chunk).equals(loaded.index().chunkHashes().get(chunkIndex))) {
+    if (!StateChunk.computeHash(chunk).equals(loaded.index().getChunkHashes().get(chunkIndex))) {
       throw new HistoryUnavailableException("chunk " + chunkIndex + " of " + file + " is damaged");
     }
     return StateChunk.decodeRecords(chunk).stream()
@@ -119,46 +91,26 @@ final class InitialValues implements AutoCloseable {
   private Directory loadDirectory() {
     StateFileReader reader = StateFileReader.open(LocalFileSystem.INSTANCE, file);
     try {
-      return new Directory(reader, readIndex(reader).orElseGet(() -> buildIndex(reader)));
+      return new Directory(
+          reader,
+          StateFileIndex.readFile(indexFile, expectedHash)
+              .filter(index -> index.getChunkHashes().size() == reader.getChunkCount())
+              .orElseGet(() -> buildIndex(reader)));
     } catch (RuntimeException e) {
       reader.close();
       throw e;
     }
   }
 
-  private Optional<ChunkIndex> readIndex(StateFileReader reader) {
-    try {
-      return indexFile
-          .read(ChunkIndex::decode)
-          .filter(this::hasExpectedHash)
-          .filter(index -> index.firstKeys().size() == reader.getChunkCount());
-    } catch (RuntimeException e) {
-      LOG.warn("Rebuilding the index of {}: {}", file, e.getMessage());
-      return Optional.empty();
-    }
-  }
-
-  private ChunkIndex buildIndex(StateFileReader reader) {
-    List<Hash> chunkHashes = new ArrayList<>();
-    List<ByteString> firstKeys = new ArrayList<>();
+  private StateFileIndex buildIndex(StateFileReader reader) {
+    var index = new StateFileIndex();
     for (int i = 0; i < reader.getChunkCount() && !isClosed.getAsBoolean(); i++) {
-      ByteString chunk = reader.readChunk(i);
-      chunkHashes.add(StateChunk.computeHash(chunk));
-      firstKeys.add(new ByteReader(chunk).readBytesCopy());
+      index.addChunk(reader.readChunk(i));
     }
-    var index = new ChunkIndex(chunkHashes, firstKeys);
-    if (!hasExpectedHash(index)) {
+    if (!index.computeFileHash().toByteString().equals(expectedHash)) {
       throw new HistoryUnavailableException("its hash is not the one in the genesis");
     }
-    try {
-      indexFile.write(index.encode());
-    } catch (UncheckedIOException e) {
-      LOG.warn("The index of {} is kept only in memory: {}", file, e.getMessage());
-    }
+    index.writeFile(indexFile);
     return index;
-  }
-
-  private boolean hasExpectedHash(ChunkIndex index) {
-    return StateChunk.computeFileHash(index.chunkHashes()).toByteString().equals(expectedHash);
   }
 }

@@ -19,6 +19,7 @@ import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.node.NodeContext;
+import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.index.HistoryUnavailableException;
@@ -86,12 +87,13 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
             blocks,
             context.getDataDirectory().resolve("report-index"),
             runPostingCount,
+            context.getClock(),
             builder,
             () -> isClosed);
     initialValues =
         new InitialValues(
             context.getDirectory().getInitialStateFile(),
-            environment.directory().resolve("initial-state.index"),
+            LedgerEnvironment.getInitialStateIndexFile(context.getDataDirectory()),
             ledger.getConfiguration().getGenesis().getInitialStateHash(),
             builder,
             () -> isClosed);

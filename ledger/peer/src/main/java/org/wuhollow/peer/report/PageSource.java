@@ -2,7 +2,6 @@ package org.wuhollow.peer.report;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.cache.Cache;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -17,7 +16,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
-import org.wuhollow.contract.report.IndexedState;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.contract.report.Revision;
 import org.wuhollow.contract.spi.StateReader;
@@ -37,24 +35,21 @@ final class PageSource implements ReportSource {
 
   private final HistoricalState state;
   private final @Nullable ContractIndexes indexes;
-  private final Cache<String, BigInteger> invariants;
+
   private final PageCursor cursor;
   private final int rowLimit;
   private final long startNanos = System.nanoTime();
   private long valueBytes;
-  private int computedInvariantCount;
+
   private @Nullable PageCursor nextCursor;
 
   /** {@code indexes} is null for an attestation, which any member may ask for. */
   PageSource(
-      HistoricalState state,
-      @Nullable ContractIndexes indexes,
-      Cache<String, BigInteger> invariants,
-      PageCursor cursor,
-      int rowLimit) {
+      HistoricalState state, @Nullable ContractIndexes indexes, PageCursor cursor, int rowLimit) {
+
     this.state = state;
     this.indexes = indexes;
-    this.invariants = invariants;
+
     this.cursor = cursor;
     this.rowLimit = rowLimit;
   }
@@ -184,21 +179,8 @@ final class PageSource implements ReportSource {
   }
 
   @Override
-  public BigInteger computeInvariant(String name, Function<IndexedState, BigInteger> computation) {
-    String cacheKey = state.getContractId() + "/" + name;
-    BigInteger value = invariants.getIfPresent(cacheKey);
-    // An attestation must fail alike on every peer, whatever each has cached.
-    requireIndexes();
-    if (value == null) {
-      if (computedInvariantCount++ > 0 && isBudgetSpent()) {
-        throw new IndexNotReadyException("building the index: summing " + name);
-      }
-      value =
-          computation.apply(
-              new PageSource(state.toCurrent(), indexes, invariants, cursor, rowLimit));
-      invariants.put(cacheKey, value);
-    }
-    return value;
+  public BigInteger getInvariant(String name) {
+    return requireIndexes().getInvariant(name);
   }
 
   private Optional<StateEntry> findEntryWithTerm(ContractIndexes.Candidate candidate) {

@@ -1,13 +1,9 @@
 package org.wuhollow.peer.report;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.math.BigInteger;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,8 +42,6 @@ final class ReportRunner {
   /** Only bundled contracts have reports, and each bounds its own scans. */
   private static final int MAX_SCAN_ROWS = Integer.MAX_VALUE;
 
-  private static final int MAX_CACHED_INVARIANT_COUNT = 20_000;
-
   /** An attested answer must not depend on who asked for it. */
   private static final Organization ANONYMOUS = new Organization(0, "", Set.of());
 
@@ -55,11 +49,7 @@ final class ReportRunner {
   private final InitialValues initialValues;
   private final InstantSource clock;
   private final HistoryCache historyCache = new HistoryCache();
-  private final Cache<String, BigInteger> invariants =
-      CacheBuilder.newBuilder()
-          .maximumSize(MAX_CACHED_INVARIANT_COUNT)
-          .expireAfterWrite(Duration.ofHours(1))
-          .build();
+
   private final Map<String, Contract> contractsByName = new HashMap<>();
   private final Map<Integer, ContractIndexes> indexesByContractId = new HashMap<>();
 
@@ -106,7 +96,7 @@ final class ReportRunner {
       cursor =
           PageCursor.ofFirstPage(cursor.height(), state.findBlockTimeMs().orElse(cursor.timeMs()));
     }
-    var source = new PageSource(state, indexes, invariants, cursor, request.getRowLimit());
+    var source = new PageSource(state, indexes, cursor, request.getRowLimit());
     ByteString value =
         invokeHandler(
             snapshot,
@@ -138,8 +128,7 @@ final class ReportRunner {
             initialValues,
             historyCache);
     var source =
-        new PageSource(
-            state, null, invariants, PageCursor.ofFirstPage(height, blockTimeMs), MAX_ROW_LIMIT);
+        new PageSource(state, null, PageCursor.ofFirstPage(height, blockTimeMs), MAX_ROW_LIMIT);
     ByteString value =
         invokeHandler(
             snapshot,

@@ -1,20 +1,21 @@
 package org.wuhollow.peer.snapshot;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.storage.StateChunk;
+import org.wuhollow.storage.StateFileIndex;
 import org.wuhollow.storage.StateFileReader;
 
-/** Serves the initial state file, once its hash has been checked. One thread uses it. */
+/** Serves the initial state file, and verifies each chunk. One thread uses it. */
 final class InitialStateSource implements AutoCloseable {
   private final LedgerEnvironment environment;
   private final Throttle throttle;
-  private final List<Hash> chunkHashes = new ArrayList<>();
+  private List<Hash> chunkHashes = List.of();
   private @Nullable StateFileReader reader;
 
   InitialStateSource(LedgerEnvironment environment, Throttle throttle) {
@@ -52,7 +53,7 @@ final class InitialStateSource implements AutoCloseable {
         StateFileReader.open(environment.fileSystem(), environment.initialStateFile());
     reader = opened;
     try {
-      hashChunks(opened);
+      chunkHashes = loadIndex(opened).getChunkHashes();
     } catch (InterruptedException | RuntimeException e) {
       close();
       throw e;
@@ -60,16 +61,23 @@ final class InitialStateSource implements AutoCloseable {
     return opened;
   }
 
-  private void hashChunks(StateFileReader opened) throws InterruptedException {
-    chunkHashes.clear();
-    for (int index = 0; index < opened.getChunkCount(); index++) {
+  private StateFileIndex loadIndex(StateFileReader opened) throws InterruptedException {
+    ByteString expectedHash = environment.genesisConfiguration().getGenesis().getInitialStateHash();
+    Optional<StateFileIndex> stored =
+        StateFileIndex.readFile(environment.getInitialStateIndex(), expectedHash);
+    if (stored.isPresent()) {
+      return stored.get();
+    }
+    var index = new StateFileIndex();
+    for (int i = 0; i < opened.getChunkCount(); i++) {
       long startNanos = System.nanoTime();
-      chunkHashes.add(StateChunk.computeHash(opened.readChunk(index)));
+      index.addChunk(opened.readChunk(i));
       throttle.pauseAfter(startNanos, 0);
     }
-    ByteString expectedHash = environment.genesisConfiguration().getGenesis().getInitialStateHash();
-    if (!StateChunk.computeFileHash(chunkHashes).toByteString().equals(expectedHash)) {
+    if (!index.computeFileHash().toByteString().equals(expectedHash)) {
       throw new IllegalStateException("this peer's initial state does not have the genesis's hash");
     }
+    index.writeFile(environment.getInitialStateIndex());
+    return index;
   }
 }

@@ -9,6 +9,8 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
@@ -61,6 +64,18 @@ class ContractIndexesTest {
         public void addTotals(Indexer.KeyEffect effect, ObjLongConsumer<String> totals) {
           totals.accept(effect.key(), effect.deltaSum());
         }
+
+        @Override
+        public List<String> getInvariantKeyPrefixes() {
+          return List.of("open/item");
+        }
+
+        @Override
+        public void addInvariants(StateEntry entry, ObjLongConsumer<String> sums) {
+          sums.accept(
+              "group" + Integer.parseInt(entry.key().substring("open/item".length())) % 20,
+              ByteBuffer.wrap(entry.value()).getLong());
+        }
       };
 
   @TempDir private Path directory;
@@ -73,6 +88,7 @@ class ContractIndexesTest {
   private ContractIndexes indexes;
   private long firstHeight = 1;
   private long saltNumber;
+  private Instant now = Instant.EPOCH;
 
   @BeforeEach
   void openLedger() throws Exception {
@@ -148,6 +164,38 @@ class ContractIndexesTest {
   }
 
   @Test
+  void invariantsAreSummedAgainOnlyAfterTheirLifetimeOrAnUpgrade() throws Exception {
+    for (int first = 0; first < 600; first += 30) {
+      TestTransaction transaction = createTransaction().addWrite("open/item-malformed", 1);
+      IntStream.range(first, first + 30).forEach(i -> transaction.addWrite("open/item" + i, 2));
+      ledger.commit(transaction);
+    }
+    Supplier<Long> readSum = () -> indexes.getInvariant("group1").longValueExact();
+    assertThat(runUntilReady(readSum)).isEqualTo(60);
+    assertThat(indexes.getInvariant("group")).isZero();
+
+    ledger.commit(createTransaction().addWrite("open/item1", 3));
+    reopenIndexes();
+    assertThat(runUntilReady(readSum)).as("the stored sum").isEqualTo(60);
+    assertThat(builds).isEmpty();
+
+    now = now.plus(Duration.ofDays(30));
+    assertThat(readSum.get()).as("the sum during the scan").isEqualTo(60);
+    assertThat(runUntilReady(readSum)).isEqualTo(61);
+
+    ledger.commit(createTransaction().addWrite("open/item1", 4));
+    chain.appendUpdate(
+        next ->
+            next.setContracts(
+                1,
+                next.getContracts(1).toBuilder()
+                    .setVersion(next.getContracts(1).getVersion() + 1)));
+    ledger.catchUp();
+    assertThatThrownBy(readSum::get).isInstanceOf(IndexNotReadyException.class);
+    assertThat(runUntilReady(readSum)).isEqualTo(62);
+  }
+
+  @Test
   void doesNoWorkUntilFirstUse() throws Exception {
     commitRandomBlock();
     assertThat(builds).isEmpty();
@@ -191,7 +239,8 @@ class ContractIndexesTest {
     var blocks = new BlockSource(() -> firstHeight, ledger.get()::readBlock);
     indexes =
         new ContractIndexes(
-            new IndexEnvironment(ledger.get(), blocks, directory, 8, builds::add, () -> false),
+            new IndexEnvironment(
+                ledger.get(), blocks, directory, 8, () -> now, builds::add, () -> false),
             TestChain.CONTRACT_ID,
             INDEXER);
   }
