@@ -3,11 +3,14 @@ package org.wuhollow.cli.command;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.cli.logging.LoggingConfigurator;
+import org.wuhollow.cli.warmup.WarmUp;
 import org.wuhollow.gateway.Gateway;
 import org.wuhollow.gateway.GatewaySettings;
 import org.wuhollow.gateway.TlsFiles;
@@ -48,11 +51,19 @@ final class GatewayCommand implements Callable<Integer> {
       description = "Its unencrypted PKCS #8 key in PEM.")
   private @Nullable Path keyFile;
 
+  @Option(
+      names = "--warm-up-s",
+      paramLabel = "S",
+      defaultValue = "20",
+      description =
+          "Seconds of synthetic load before an idle gateway is ready; 0 for none. Default: ${DEFAULT-VALUE}.")
+  private int warmUpSeconds;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     GatewaySettings settings = new GatewaySettings(address, port, getTlsFiles());
     OrganizationDirectory organization = clientOptions.loadOrganization();
-    Gateway gateway = Gateway.start(organization, settings);
+    Gateway gateway = Gateway.start(organization, settings, this::warmSdk);
     LoggingConfigurator.configureForNode();
     Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "shutdown"));
     output.printResult(Map.of("url", gateway.getUri().toString()), gateway.getUri().toString());
@@ -61,6 +72,13 @@ final class GatewayCommand implements Callable<Integer> {
             .formatted(organization.getName(), organization.getPath()));
     new CountDownLatch(1).await();
     return ExitCodes.SUCCESS;
+  }
+
+  private void warmSdk(LongSupplier callCounter) {
+    if (warmUpSeconds > 0) {
+      WarmUp.warmGateway(
+          callCounter, Duration.ofSeconds(warmUpSeconds), BundledDefinitions::createDefinitions);
+    }
   }
 
   private @Nullable TlsFiles getTlsFiles() {

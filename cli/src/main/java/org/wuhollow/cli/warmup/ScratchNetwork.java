@@ -6,12 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.jspecify.annotations.Nullable;
@@ -44,23 +44,22 @@ final class ScratchNetwork {
   private static final int BLOCK_TIMEOUT_MS = 5;
 
   private final Path path;
-  private final NodeRole role;
+  private final WarmUpPlan plan;
   private final String orderingPlugin;
   private final Duration duration;
   private final Supplier<List<ContractDefinition>> contracts;
   private final AtomicBoolean isStopped = new AtomicBoolean();
   private volatile @Nullable Benchmark benchmark;
 
-  /** {@code role} is that of the real node, whose code is to be compiled. */
   ScratchNetwork(
       Path path,
-      NodeRole role,
+      WarmUpPlan plan,
       String orderingPlugin,
       Duration duration,
       Supplier<List<ContractDefinition>> contracts) {
     this.contracts = contracts;
     this.path = path;
-    this.role = role;
+    this.plan = plan;
     this.orderingPlugin = orderingPlugin;
     this.duration = duration;
   }
@@ -84,7 +83,16 @@ final class ScratchNetwork {
                 ? PeerNode.start(context)
                 : OrdererNode.start(context));
       }
-      sendLoad(cluster, workloadFile);
+      Map<String, ScratchGateway> gateways = new HashMap<>();
+      if (plan == WarmUpPlan.GATEWAY) {
+        for (String name : cluster.listOrganizationNames()) {
+          var gateway = new ScratchGateway(cluster.loadOrganization(name));
+          resources.push(gateway);
+          gateways.put(name, gateway);
+        }
+      }
+      resources.push(startUncommonTraffic(cluster));
+      sendLoad(cluster, workloadFile, gateways);
     } catch (IOException | InterruptedException | JMException | RuntimeException e) {
       abortLoad(e);
     }
@@ -101,7 +109,7 @@ final class ScratchNetwork {
 
   void abortLoad(Throwable failure) {
     if (!isStopped.getAndSet(true)) {
-      LOG.warn("The warm-up failed; the node runs without it", failure);
+      LOG.warn("The warm-up failed; the process runs without it", failure);
     }
     requestStop();
   }
@@ -119,21 +127,26 @@ final class ScratchNetwork {
         key_count: 100000
         client_count: 100
         phases: [{duration_s: %s, rate: 100, end_rate: %s}]
-        reads: {point_rate: %s}
+        reads: {point_rate: %s, range_rate: %s}
+        hot: {key_count: 3, read_fraction: 0.05}
+        race_fraction: 0.005
+        duplicate_fraction: 0.005
+        reference_fraction: 0.98
         """
             .formatted(
                 duration.toSeconds(),
-                role == NodeRole.PEER ? 2_000 : 400,
-                role == NodeRole.PEER ? 200 : 0));
+                plan.finalWriteRate,
+                plan.pointReadRate,
+                Math.min(1, plan.pointReadRate)));
   }
 
   private ClusterDirectory generateNetwork(Path workloadFile) throws IOException {
     return NetworkGenerator.generate(
         path.resolve("network"),
         new NetworkSpecification()
-            .setOrganizationCount(role == NodeRole.PEER ? 3 : 4)
+            .setOrganizationCount(plan.organizationCount)
             .setPeersPerOrganization(1)
-            .setOrdererCount(role == NodeRole.PEER ? 1 : 4)
+            .setOrdererCount(plan.ordererCount)
             .setOrderingPlugin(orderingPlugin)
             .setContracts(contracts.get())
             .updateLimits(limits -> limits.setBlockTimeoutMs(BLOCK_TIMEOUT_MS))
@@ -141,7 +154,24 @@ final class ScratchNetwork {
             .setInitialStateWriter(Preloader.create(workloadFile, null, _ -> {})));
   }
 
-  private void sendLoad(ClusterDirectory cluster, Path workloadFile)
+  private AutoCloseable startUncommonTraffic(ClusterDirectory cluster) {
+    Runnable sender =
+        () -> {
+          try {
+            new UncommonTraffic(cluster).sendUntil(isStopped::get);
+          } catch (IOException | InterruptedException e) {
+            abortLoad(e);
+          }
+        };
+    Thread thread = Thread.ofPlatform().daemon().name("uncommon-traffic").start(sender);
+    return () -> {
+      isStopped.set(true);
+      thread.join();
+    };
+  }
+
+  private void sendLoad(
+      ClusterDirectory cluster, Path workloadFile, Map<String, ScratchGateway> gateways)
       throws IOException, InterruptedException {
     List<Path> organizations =
         cluster.listOrganizationNames().stream().map(cluster::getOrganizationPath).toList();
@@ -160,16 +190,14 @@ final class ScratchNetwork {
                 List.of()),
             LOG::debug);
     benchmark = load;
-    var _ = load.runWorkload(Map.of());
+    var _ = load.runWorkload(gateways);
   }
 
   /** Leaves the optimizing compiler's time to the code that the real node runs. */
   private void excludeOtherRolesFromOptimization() throws IOException, JMException {
     String patterns =
-        (role == NodeRole.PEER
-                ? Stream.of("client", "bench", "orderer", "consensus")
-                : Stream.of("client", "bench", "peer", "contract", "grain"))
-            .map(name -> "\"org/wuhollow/" + name + "/*.*\"")
+        plan.listUnusedMethodPatterns().stream()
+            .map(pattern -> '"' + pattern + '"')
             .collect(Collectors.joining(","));
     Path file =
         Files.writeString(

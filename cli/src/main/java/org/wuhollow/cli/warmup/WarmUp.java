@@ -4,58 +4,97 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
 import org.wuhollow.core.rate.DecayingRate;
 import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.NodeRole;
 import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.Transport;
 
 /**
- * Runs a {@link ScratchNetwork} once a node has caught up, unless and until real load does the same
- * job. The node serves meanwhile, and only its status says that it is not ready. See
- * journal/warm-up.md.
+ * Runs a {@link ScratchNetwork} in a gateway, or in a node that has caught up, unless and until
+ * real load does the same job. The process serves meanwhile, and only its status says that it is
+ * not ready. See journal/warm-up.md.
  */
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final double LOADED_CALLS_PER_SECOND = 800;
+  private static final int RECEIVED_BYTES_PER_CALL = 250;
 
-  /** About 800 transactions a second. */
-  private static final double LOADED_BYTES_PER_SECOND = 200_000;
+  /** An {@link OutOfMemoryError} in the scratch network would end the process. */
+  private static final long MIN_HEAP_BYTES = 500L << 20;
 
-  private final NodeContext context;
   private final ScratchNetwork network;
-  private final DecayingRate receivedRate = new DecayingRate(1_000);
-  private long receivedBytes;
+  private final LongSupplier callCounter;
+  private final DecayingRate callRate = new DecayingRate(1_000);
+  private long callCount;
 
-  private WarmUp(
-      NodeContext context, Duration duration, Supplier<List<ContractDefinition>> contracts) {
-    this.context = context;
-    network =
-        new ScratchNetwork(
-            context.getDirectory().path().resolve("warm-up"),
-            context.getSettings().role(),
-            context.getConfiguration().getMessage().getOrderingPlugin(),
-            duration,
-            contracts);
+  private WarmUp(ScratchNetwork network, LongSupplier callCounter) {
+    this.network = network;
+    this.callCounter = callCounter;
+    callCount = callCounter.getAsLong();
   }
 
   /** Call this before the node starts. */
   public static void start(
       NodeContext context, Duration duration, Supplier<List<ContractDefinition>> contracts) {
+    CompilerPriority.startThread();
+    var network =
+        new ScratchNetwork(
+            context.getDirectory().path().resolve("warm-up"),
+            context.getSettings().role() == NodeRole.PEER ? WarmUpPlan.PEER : WarmUpPlan.ORDERER,
+            context.getConfiguration().getMessage().getOrderingPlugin(),
+            duration,
+            contracts);
+    LongAdder receivedBytes = context.getTransport().getCounters().received().bytes();
+    var warmUp = new WarmUp(network, () -> receivedBytes.sum() / RECEIVED_BYTES_PER_CALL);
     context.setWarmingUp(true);
-    Thread.ofPlatform()
-        .daemon()
-        .name("warm-up")
-        .start(new WarmUp(context, duration, contracts)::warmNode);
+    Thread.ofPlatform().daemon().name("warm-up").start(() -> warmUp.warmNode(context));
   }
 
-  private void warmNode() {
+  /** Blocks until the SDK's code is warm. {@code callCounter} counts the gateway's real calls. */
+  public static void warmGateway(
+      LongSupplier callCounter, Duration duration, Supplier<List<ContractDefinition>> contracts) {
+    CompilerPriority.startThread();
+    try {
+      Path path = Files.createTempDirectory("wuhollow-warm-up");
+      // Unlike a node, a gateway would not find these files at its next start.
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteQuietly(path)));
+      var network =
+          new ScratchNetwork(
+              path.resolve("scratch"), WarmUpPlan.GATEWAY, "raft", duration, contracts);
+      new WarmUp(network, callCounter).runNetworkUntilLoaded(() -> {});
+      deleteQuietly(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static void deleteQuietly(Path directory) {
+    try {
+      LocalFileSystem.INSTANCE.deleteRecursively(directory);
+    } catch (IOException | UncheckedIOException e) {
+      LOG.debug("Cannot delete {}", directory, e);
+    }
+  }
+
+  private void warmNode(NodeContext context) {
     try {
       boolean isLoaded;
       do {
@@ -63,7 +102,7 @@ public final class WarmUp {
         isLoaded = detectLoad();
       } while (!context.isServing());
       if (!isLoaded) {
-        runNetworkUntilLoaded();
+        runNetworkUntilLoaded(() -> context.setWarmingUp(false));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -72,8 +111,12 @@ public final class WarmUp {
     }
   }
 
-  private void runNetworkUntilLoaded() throws InterruptedException {
-    LOG.info("Warming up on a scratch network, since the node is idle");
+  private void runNetworkUntilLoaded(Runnable onLoad) throws InterruptedException {
+    if (Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES) {
+      LOG.info("Skipping the warm-up, which needs a heap of {} MiB", MIN_HEAP_BYTES >> 20);
+      return;
+    }
+    LOG.info("Warming up on a scratch network, since the process is idle");
     // Shared threads must not start in the scratch network's group.
     Transport.runOnEventLoops(() -> {});
     ThreadGroup group = createIsolatedGroup();
@@ -86,20 +129,20 @@ public final class WarmUp {
     while (!thread.join(POLL_INTERVAL)) {
       isLoaded |= detectLoad();
       if (isLoaded) {
-        context.setWarmingUp(false);
+        onLoad.run();
         network.requestStop();
       }
     }
     logging.getTurboFilterList().remove(filter);
-    LOG.info(isLoaded ? "Ended the warm-up, since the node has load" : "Warmed up");
+    LOG.info(isLoaded ? "Ended the warm-up, since the process has load" : "Warmed up");
   }
 
   private boolean detectLoad() {
     long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-    long totalBytes = context.getTransport().getCounters().received().bytes().sum();
-    receivedRate.add((double) (totalBytes - receivedBytes), nowMs);
-    receivedBytes = totalBytes;
-    return receivedRate.getPerSecond(nowMs) > LOADED_BYTES_PER_SECOND;
+    long previousCount = callCount;
+    callCount = callCounter.getAsLong();
+    callRate.add((double) (callCount - previousCount), nowMs);
+    return callRate.getPerSecond(nowMs) > LOADED_CALLS_PER_SECOND;
   }
 
   /** The default handler of uncaught exceptions would stop the real node. */

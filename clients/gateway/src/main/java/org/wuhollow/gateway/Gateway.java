@@ -7,6 +7,8 @@ import java.net.URI;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.gateway.api.ApiRoutes;
@@ -23,7 +25,11 @@ public final class Gateway implements AutoCloseable {
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final URI uri;
 
-  private Gateway(OrganizationDirectory organization, GatewaySettings settings) throws IOException {
+  private Gateway(
+      OrganizationDirectory organization,
+      GatewaySettings settings,
+      Consumer<LongSupplier> sdkWarmUp)
+      throws IOException {
     try {
       SslContext tls = settings.tls() == null ? null : settings.tls().createContext();
       // Callbacks only encode a response and queue it, so they need no thread of their own.
@@ -53,7 +59,11 @@ public final class Gateway implements AutoCloseable {
       metrics.addGauge("connections", server::getConnectionCount);
       metrics.addGauge("request.memory.bytes", limits.requestMemory()::getUsedBytes);
       metrics.addGauge("request.memory.limit.bytes", limits.requestMemory()::getMaxBytes);
-      health.start(() -> WarmUp.warmRequestPath(tls));
+      health.start(
+          () -> {
+            WarmUp.warmRequestPath(tls);
+            sdkWarmUp.accept(metrics::countAnsweredCalls);
+          });
       uri = formatUri(settings, server.getAddress().getPort());
     } catch (IOException | RuntimeException e) {
       close();
@@ -64,7 +74,19 @@ public final class Gateway implements AutoCloseable {
   /** Returns once the gateway accepts requests. The network need not be running. */
   public static Gateway start(OrganizationDirectory organization, GatewaySettings settings)
       throws IOException {
-    return new Gateway(organization, settings);
+    return start(organization, settings, _ -> {});
+  }
+
+  /**
+   * The gateway is not ready until {@code sdkWarmUp} has returned. That gets a counter of the real
+   * commits and queries.
+   */
+  public static Gateway start(
+      OrganizationDirectory organization,
+      GatewaySettings settings,
+      Consumer<LongSupplier> sdkWarmUp)
+      throws IOException {
+    return new Gateway(organization, settings, sdkWarmUp);
   }
 
   public URI getUri() {

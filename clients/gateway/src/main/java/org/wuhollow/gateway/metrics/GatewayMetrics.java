@@ -82,6 +82,10 @@ public final class GatewayMetrics implements AutoCloseable {
     queryTimer.record(latencyNanos, TimeUnit.NANOSECONDS);
   }
 
+  public long countAnsweredCalls() {
+    return commitTimer.count() + queryTimer.count();
+  }
+
   public MetricsWindow getWindow() {
     return window;
   }

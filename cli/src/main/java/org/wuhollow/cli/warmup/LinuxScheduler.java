@@ -1,0 +1,110 @@
+package org.wuhollow.cli.warmup;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.BufferedReader;
+import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.wuhollow.peer.concurrent.ThreadPriorities;
+import org.wuhollow.storage.NativeFunction;
+
+/** Reads {@code /proc}, and moves the C2 compiler's threads to and from {@code SCHED_IDLE}. */
+final class LinuxScheduler implements CompilerPriority.Scheduler {
+  private static final File TASK_DIRECTORY = new File("/proc/self/task");
+  private static final String AFFINITY_PREFIX = "Cpus_allowed:";
+  private static final String CORE_PREFIX = "cpu";
+  private static final int IDLE_COLUMN = 4;
+  private static final int IO_WAIT_COLUMN = 5;
+  private static final long NANOS_PER_TICK = 10_000_000;
+  private static final int SCHED_OTHER = 0;
+  private static final int SCHED_IDLE = 5;
+
+  private final NativeFunction setScheduler =
+      new NativeFunction("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
+
+  /** The threads at the last change. One that they start later inherits their policy. */
+  private final Map<String, Long> cpuNanosByThreadId = new HashMap<>();
+
+  /**
+   * Leaving {@code SCHED_IDLE} needs at most the privilege that raising a thread does. The calling
+   * thread stays raised, so that it also runs on a saturated machine.
+   */
+  static boolean canRestorePriority() {
+    return ThreadPriorities.raiseCurrentThread();
+  }
+
+  @Override
+  public long readIdleNanos() throws IOException {
+    BigInteger affinity = readAffinity();
+    long tickCount = 0;
+    try (BufferedReader lines = Files.newBufferedReader(Path.of("/proc/stat"))) {
+      // The first line has the sums of all cores.
+      var _ = lines.readLine();
+      for (String line = lines.readLine();
+          line != null && line.startsWith(CORE_PREFIX);
+          line = lines.readLine()) {
+        String[] columns = line.split(" ", IO_WAIT_COLUMN + 2);
+        if (affinity.testBit(Integer.parseInt(columns[0].substring(CORE_PREFIX.length())))) {
+          tickCount +=
+              Long.parseLong(columns[IDLE_COLUMN]) + Long.parseLong(columns[IO_WAIT_COLUMN]);
+        }
+      }
+    }
+    return tickCount * NANOS_PER_TICK;
+  }
+
+  @Override
+  public long takeCompilerNanos() {
+    long totalNanos = 0;
+    for (var thread : cpuNanosByThreadId.entrySet()) {
+      long cpuNanos = readCpuNanos(thread.getKey());
+      totalNanos += Math.max(0, cpuNanos - thread.setValue(cpuNanos));
+    }
+    return totalNanos;
+  }
+
+  @Override
+  public void setCompilerLowered(boolean isLowered) {
+    cpuNanosByThreadId.clear();
+    int policy = isLowered ? SCHED_IDLE : SCHED_OTHER;
+    try (Arena arena = Arena.ofConfined()) {
+      for (String threadId : Objects.requireNonNullElse(TASK_DIRECTORY.list(), new String[0])) {
+        if (readThreadFile(threadId, "comm").startsWith("C2 Compiler")) {
+          var _ = setScheduler.invoke(Integer.parseInt(threadId), policy, arena.allocate(JAVA_INT));
+          cpuNanosByThreadId.put(threadId, readCpuNanos(threadId));
+        }
+      }
+    }
+  }
+
+  private static BigInteger readAffinity() throws IOException {
+    for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
+      if (line.startsWith(AFFINITY_PREFIX)) {
+        return new BigInteger(line.substring(AFFINITY_PREFIX.length()).replace(",", "").trim(), 16);
+      }
+    }
+    throw new IOException("/proc/self/status has no line " + AFFINITY_PREFIX);
+  }
+
+  private static long readCpuNanos(String threadId) {
+    String statistics = readThreadFile(threadId, "schedstat");
+    return statistics.isEmpty() ? 0 : Long.parseLong(statistics.split(" ", 2)[0]);
+  }
+
+  /** Returns an empty string for a thread that has ended. */
+  private static String readThreadFile(String threadId, String fileName) {
+    try {
+      return Files.readString(TASK_DIRECTORY.toPath().resolve(threadId, fileName));
+    } catch (IOException threadHasEnded) {
+      return "";
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package org.wuhollow.cli.warmup;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The scratch network and the load that suit one kind of process. */
+enum WarmUpPlan {
+  PEER(3, 1, 2_000, 400, "client orderer consensus"),
+  ORDERER(4, 4, 400, 0, "client peer contract grain"),
+  GATEWAY(3, 1, 1_500, 500, "orderer consensus peer contract grain");
+
+  final int organizationCount;
+  final int ordererCount;
+  final int finalWriteRate;
+  final int pointReadRate;
+  private final String unusedPackages;
+
+  WarmUpPlan(
+      int organizationCount,
+      int ordererCount,
+      int finalWriteRate,
+      int pointReadRate,
+      String unusedPackages) {
+    this.organizationCount = organizationCount;
+    this.ordererCount = ordererCount;
+    this.finalWriteRate = finalWriteRate;
+    this.pointReadRate = pointReadRate;
+    this.unusedPackages = unusedPackages;
+  }
+
+  /** Returns HotSpot's patterns for the methods that only the scratch network runs often. */
+  List<String> listUnusedMethodPatterns() {
+    return Stream.concat(
+            Stream.of("org/wuhollow/bench", "jdk/internal/net/http"),
+            Stream.of(unusedPackages.split(" ")).map(name -> "org/wuhollow/" + name))
+        .map(path -> path + "/*.*")
+        .toList();
+  }
+}
