@@ -15,6 +15,7 @@ import java.util.ServiceLoader;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.core.crypto.SigningKey;
@@ -37,6 +38,7 @@ import org.wuhollow.peer.report.AccessPolicy;
 import org.wuhollow.peer.report.InspectionService;
 import org.wuhollow.peer.session.SessionService;
 import org.wuhollow.peer.snapshot.RecoveryService;
+import org.wuhollow.peer.sync.ForkDetector;
 import org.wuhollow.peer.sync.GrpcDeliveryClient;
 import org.wuhollow.peer.sync.Synchronizer;
 import org.wuhollow.protocol.NodeDefinition;
@@ -243,6 +245,7 @@ public final class PeerNode implements AutoCloseable {
         sync.commitHashMismatches().stream()
             .map(mismatch -> Map.of("peer_id", mismatch.peerId(), "height", mismatch.height()))
             .toList());
+    details.put("forks", Stream.ofNullable(sync.fork()).map(ForkDetector.Fork::toMap).toList());
     return new NodeStatus(isReady, head.height(), head.commitHash().toHex(), false, details);
   }
 
