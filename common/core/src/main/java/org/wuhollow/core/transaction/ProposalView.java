@@ -38,7 +38,11 @@ public record ProposalView(
 
   /** Parses a proposal of any rules version. Throws {@link MalformedDataException}. */
   public static ProposalView parse(ByteString encoded) {
-    ByteReader reader = new ByteReader(encoded);
+    return parse(new ByteReader(encoded));
+  }
+
+  /** Consumes all of {@code reader}. */
+  public static ProposalView parse(ByteReader reader) {
     int organizationId = reader.readInt("organization_id", 1, Integer.MAX_VALUE);
     int identityLength = reader.readInt();
     int identityOffset = reader.skipRaw(identityLength);
@@ -82,7 +86,12 @@ public record ProposalView(
 
   /** Parses a proposal that is well formed under {@code rulesVersion}. */
   public static ProposalView parse(ByteString encoded, int rulesVersion) {
-    ProposalView view = parse(encoded);
+    return parse(new ByteReader(encoded), rulesVersion);
+  }
+
+  /** Parses all of {@code reader} as a proposal that is well formed under {@code rulesVersion}. */
+  public static ProposalView parse(ByteReader reader, int rulesVersion) {
+    ProposalView view = parse(reader);
     if (view.hasReference() && view.hasCheckedHeight() == (rulesVersion == 1)) {
       throw new MalformedDataException(
           "the reference is not encoded for rules version " + rulesVersion);
