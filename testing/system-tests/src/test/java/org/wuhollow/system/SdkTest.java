@@ -9,13 +9,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.bench.load.TransactionDuplicator;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.IdentityAdministration;
@@ -24,7 +27,7 @@ import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.Query;
 import org.wuhollow.client.QueryResult;
-import org.wuhollow.client.internal.DuplicatingListener;
+import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.SigningKey;
@@ -39,6 +42,7 @@ class SdkTest {
 
   @TempDir private static Path directory;
   private static TestCluster cluster;
+  private static final TransactionDuplicator duplicator = new TransactionDuplicator();
   private static LedgerClient client;
   private static ClientIdentity admin;
 
@@ -46,7 +50,7 @@ class SdkTest {
   static void startCluster() throws IOException {
     cluster = new TestCluster(directory);
     cluster.startCluster("--orgs", "4", "--peers-per-org", "2").assertSuccess();
-    client = LedgerClient.open(getOrganizationDirectory(BANK));
+    client = duplicator.openClient(getOrganizationDirectory(BANK));
     admin = ClientIdentity.load(getOrganizationDirectory(BANK), ClientIdentity.ADMIN_NAME);
   }
 
@@ -77,7 +81,7 @@ class SdkTest {
   @Test
   void appliesReferenceAndDuplicateOnce() throws IOException {
     awaitCommit(client.submit(createOpening(admin, "once")));
-    Operation deposit = DuplicatingListener.addTo(createDeposit("once").withReference("slip-1"));
+    Operation deposit = duplicator.markOperation(createDeposit("once").withReference("slip-1"));
     Outcome.Committed committed = awaitCommit(client.submit(deposit));
     assertThat(client.submit(deposit).join())
         .isEqualTo(
@@ -89,7 +93,22 @@ class SdkTest {
                 0));
     assertThat(client.getStatus(committed.transactionId(), 0).join().getFlag())
         .isEqualTo(ValidityFlag.VALID);
+    waitUntilDuplicateIsCommitted(committed);
     assertThat(readBalance("once")).isEqualTo("1.00");
+  }
+
+  private static void waitUntilDuplicateIsCommitted(Outcome.Committed original) throws IOException {
+    long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
+    try (LedgerReader reader = LedgerReader.open(getOrganizationDirectory(BANK), client)) {
+      while (LongStream.rangeClosed(original.height(), reader.fetchHeight())
+          .mapToObj(reader::findBlock)
+          .flatMap(Optional::stream)
+          .flatMap(block -> block.transactions().stream())
+          .filter(transaction -> transaction.flag() == ValidityFlag.DUPLICATE)
+          .noneMatch(copy -> copy.content().orElseThrow().id().equals(original.transactionId()))) {
+        assertThat(System.nanoTime() - deadlineNanos).isNegative();
+      }
+    }
   }
 
   @Test

@@ -29,7 +29,6 @@ import org.wuhollow.client.IdentityAdministration;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
-import org.wuhollow.client.internal.DuplicatingListener;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
@@ -160,7 +159,7 @@ final class FixtureGenerator {
         network,
         network.createOperation("open_account", Map.of("owner", "trader1", "account", "fixture")));
     Hash firstDepositId =
-        commitOperation(network, DuplicatingListener.addTo(network.createDeposit(0)));
+        commitOperation(network, network.getDuplicator().markOperation(network.createDeposit(0)));
     network.getClient().submitConfigurationUpdate(createUpdate(cluster)).join();
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
     for (int number = 1; number < DEPOSIT_COUNT - 1; number++) {

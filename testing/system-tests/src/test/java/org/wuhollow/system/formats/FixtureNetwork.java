@@ -15,12 +15,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.wuhollow.bench.load.TransactionDuplicator;
 import org.wuhollow.chaos.node.ProxyNameResolverProvider;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Query;
-import org.wuhollow.client.internal.grpc.ClientFactory;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.client.internal.runtime.SharedEventLoop;
 import org.wuhollow.client.reader.LedgerReader;
@@ -49,6 +49,7 @@ final class FixtureNetwork implements AutoCloseable {
   private final ResourceStack resources = new ResourceStack();
   private final Map<String, NodeContext> contextsByName = new TreeMap<>();
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  private final TransactionDuplicator duplicator = new TransactionDuplicator();
   private LedgerClient client;
 
   FixtureNetwork(Fixture fixture, Clock clock) {
@@ -70,6 +71,10 @@ final class FixtureNetwork implements AutoCloseable {
     waitUntilAll(NodeStatus::isReady);
     client = openClient();
     resources.push(client);
+  }
+
+  TransactionDuplicator getDuplicator() {
+    return duplicator;
   }
 
   LedgerClient getClient() {
@@ -165,7 +170,7 @@ final class FixtureNetwork implements AutoCloseable {
             method.getName().equals("getWallClockMs")
                 ? clock.millis()
                 : method.invoke(loop, arguments);
-    return ClientFactory.openClient(
+    return duplicator.openClient(
         cluster.getOrganizationPath(Fixture.BANK),
         (EventLoop)
             Proxy.newProxyInstance(

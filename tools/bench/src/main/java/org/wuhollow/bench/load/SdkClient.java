@@ -24,7 +24,6 @@ import org.wuhollow.client.Operation;
 import org.wuhollow.client.OperationTrace;
 import org.wuhollow.client.Query;
 import org.wuhollow.client.QueryResult;
-import org.wuhollow.client.internal.DuplicatingListener;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.grain.GrainContract;
 import org.wuhollow.protocol.HistoryEvent;
@@ -35,7 +34,7 @@ import org.wuhollow.protocol.TransactionStatus;
 /** The SDK instances and identities of one organization. One thread sends through it. */
 final class SdkClient implements OrganizationClient {
   /** The number is unique in the process. */
-  private record Instance(int number, LedgerClient client) {}
+  private record Instance(int number, LedgerClient client, TransactionDuplicator duplicator) {}
 
   /** The completion of the operation's future publishes {@code trace}. */
   private static final class TraceCapture implements AttemptListener {
@@ -83,8 +82,9 @@ final class SdkClient implements OrganizationClient {
   }
 
   void openInstance(int number) throws IOException {
+    var duplicator = new TransactionDuplicator();
     // The callbacks only add to queues, which costs less than a hand-over to another thread.
-    instances.add(new Instance(number, LedgerClient.open(directory, Runnable::run)));
+    instances.add(new Instance(number, duplicator.openClient(directory), duplicator));
     var _ = instances.getLast().client.connect();
   }
 
@@ -114,7 +114,7 @@ final class SdkClient implements OrganizationClient {
     var _ =
         instance
             .client
-            .submit(isDuplicated ? DuplicatingListener.addTo(operation) : operation)
+            .submit(isDuplicated ? instance.duplicator.markOperation(operation) : operation)
             .thenAccept(
                 outcome ->
                     callback.accept(

@@ -7,8 +7,10 @@ import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.internal.connection.Connector;
 import org.wuhollow.client.internal.engine.DefaultLedgerClient;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.client.internal.runtime.SharedEventLoop;
@@ -27,21 +29,26 @@ public final class ClientFactory {
   private ClientFactory() {}
 
   public static LedgerClient openClient(Path organizationDirectory) throws IOException {
-    return openClient(organizationDirectory, SharedEventLoop.selectNext());
+    EventLoop loop = SharedEventLoop.selectNext();
+    return openClient(
+        organizationDirectory, loop, loop::executeCallback, (connector, unused) -> connector);
   }
 
   public static LedgerClient openClient(Path organizationDirectory, Executor callbackExecutor)
       throws IOException {
-    return openClient(organizationDirectory, SharedEventLoop.selectNext(), callbackExecutor);
+    return openClient(
+        organizationDirectory,
+        SharedEventLoop.selectNext(),
+        callbackExecutor,
+        (connector, unused) -> connector);
   }
 
-  public static LedgerClient openClient(Path organizationDirectory, EventLoop loop)
+  public static LedgerClient openClient(
+      Path organizationDirectory,
+      EventLoop loop,
+      Executor callbackExecutor,
+      BiFunction<Connector, NetworkConfiguration, Connector> connectorDecorator)
       throws IOException {
-    return openClient(organizationDirectory, loop, loop::executeCallback);
-  }
-
-  private static LedgerClient openClient(
-      Path organizationDirectory, EventLoop loop, Executor callbackExecutor) throws IOException {
     OrganizationDirectory directory = OrganizationDirectory.load(organizationDirectory);
     NetworkConfiguration configuration =
         UpdatesFile.applyUpdates(organizationDirectory, loadGenesis(directory));
@@ -49,7 +56,7 @@ public final class ClientFactory {
         new DefaultLedgerClient(
             loop,
             callbackExecutor,
-            new GrpcConnector(directory, configuration),
+            connectorDecorator.apply(new GrpcConnector(directory, configuration), configuration),
             configuration,
             directory.getName(),
             new SplittableRandom());
