@@ -22,6 +22,7 @@ import org.wuhollow.transport.BatchingWindow;
 public final class RootSigner {
   private static final int MAX_DIGESTS_PER_ROOT = 256;
   private static final int MAX_PENDING_DIGESTS = 16_384;
+  private static final long WINDOW_UPDATE_INTERVAL_MS = 100;
 
   private record PendingDigest(Hash digest, Consumer<RootSignature> callback) {}
 
@@ -30,6 +31,9 @@ public final class RootSigner {
   private final SigningKey key;
   private final RootRateMeter rates = new RootRateMeter();
   private final BatchingWindow<PendingDigest> window;
+  private volatile long windowMs = RootWindows.MIN_WINDOW_MS;
+  private volatile long lastRootMs = getTimeMs() - RootWindows.MAX_WINDOW_MS;
+  private long windowUpdateMs = getTimeMs() - WINDOW_UPDATE_INTERVAL_MS;
 
   public RootSigner(Hash networkId, int peerId, SigningKey key, ScheduledExecutorService executor) {
     this.networkId = networkId;
@@ -54,23 +58,35 @@ public final class RootSigner {
   /** Adapts the window to the number of signers. Called by the committing thread only. */
   public void recordBlock(CommittedBlock block, int organizationId) {
     NetworkConfiguration configuration = block.configuration();
-    long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    long nowMs = getTimeMs();
     for (int signerId : block.rootSignerIds()) {
       NodeDefinition signer = configuration.findPeer(signerId);
-      if (signer != null && signer.getOrganizationId() == organizationId) {
-        rates.recordRoot(signerId, nowMs);
+      if (signer != null) {
+        rates.recordRoot(signer.getOrganizationId(), signerId, nowMs);
       }
     }
-    window.setInterval(
-        Duration.ofMillis(
-            RootWindows.computeWindowMs(configuration, rates.estimateSignerCount(nowMs))));
+    if (nowMs - windowUpdateMs >= WINDOW_UPDATE_INTERVAL_MS) {
+      windowUpdateMs = nowMs;
+      windowMs = RootWindows.computeWindowMs(configuration, rates.estimateSignerCount(organizationId, nowMs));
+      window.setInterval(Duration.ofMillis(windowMs));
+    }
+  }
+
+  /** Returns how long a digest that is added now would wait for its root. */
+  public long estimateDelayMs() {
+    return Math.max(0, lastRootMs + windowMs - getTimeMs());
   }
 
   public int getPendingCount() {
     return window.getPendingCount();
   }
 
+  private static long getTimeMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
   private void signRoot(List<PendingDigest> batch) {
+    lastRootMs = getTimeMs();
     MerkleTree tree = new MerkleTree(batch.stream().map(PendingDigest::digest).toList());
     ByteString signature = key.sign(SignatureDomain.ENDORSEMENT_ROOT, networkId, tree.getRoot());
     for (int i = 0; i < batch.size(); i++) {

@@ -49,9 +49,10 @@ final class SimulatedEndorsers {
   }
 
   long getWindowMs() {
-    double signerCount = meter.estimateSignerCount(network.events.getTimeMs());
+    int count = network.configuration.getOrganizations().size();
+    double signerCount = count * Math.max(1, meter.estimateSignerCount(0, network.events.getTimeMs()));
     return network.isRootWindowUnscaled
-        ? Math.min(UNSCALED_WINDOW_MS, RootWindows.computeWindowMs(network.configuration, 1))
+        ? Math.min(UNSCALED_WINDOW_MS, RootWindows.computeWindowMs(network.configuration, count))
         : RootWindows.computeWindowMs(network.configuration, signerCount);
   }
 
@@ -77,7 +78,7 @@ final class SimulatedEndorsers {
   private void signRoot(int index) {
     long windowMs = getWindowMs();
     if (network.random.nextDouble() > Math.exp(-requestsPerMs * shares[index] * windowMs)) {
-      meter.recordRoot(nodes.get(index).getId(), network.events.getTimeMs());
+      meter.recordRoot(0, nodes.get(index).getId(), network.events.getTimeMs());
       network.rootCount++;
     }
     network.events.schedule(windowMs, () -> signRoot(index));
