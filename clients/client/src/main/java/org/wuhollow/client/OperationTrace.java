@@ -11,9 +11,12 @@ public interface OperationTrace {
     /** Waits for the bundling window to close. */
     BUNDLING,
     SIGNING,
-    /** Waits for the result and endorsement of a peer of the client's organization. */
+    /**
+     * Waits for the result from the client's organization, and for its endorsement if no other is
+     * needed.
+     */
     EXECUTION,
-    /** Waits for the last endorsement of another organization. */
+    /** Has asked other organizations, and waits for the last endorsement. */
     ENDORSEMENT,
     /** Is fully endorsed, and waits for the rest of its bundle. */
     STRAGGLERS,

@@ -69,6 +69,12 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   /** How long after KEY_BUSY the peer announces the turn. At 0, that overtakes the refusal. */
   long keyTurnDelayMs = 50;
 
+  /** How long a request waits for its root signature. */
+  long rootDelayMs;
+
+  /** Sends two partial responses, whatever the request accepts. */
+  boolean sendsUnrequestedPartials;
+
   int proposalCount;
   int queryCount;
   int bundlingWindowMs;
@@ -149,7 +155,23 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
     if (bundlingWindowMs != 0) {
       response.getLoadBuilder().setBundlingWindowMs(bundlingWindowMs);
     }
-    sendResponse(response, session);
+    if (rootDelayMs == 0 || !response.getEndorse().hasRootSignature()) {
+      sendResponse(response, session);
+      return;
+    }
+    if (request.getEndorse().getAcceptsEarlyResults() || sendsUnrequestedPartials) {
+      SessionResponse partial =
+          response
+              .clone()
+              .setIsPartial(true)
+              .setEndorse(response.getEndorse().toBuilder().clearRootSignature())
+              .build();
+      for (int count = 0; count < (sendsUnrequestedPartials ? 2 : 1); count++) {
+        session.respond(partial);
+      }
+      response.getEndorseBuilder().clearOutcomes();
+    }
+    loop.schedule(rootDelayMs, () -> sendResponse(response, session));
   }
 
   void sendResponse(SessionResponse.Builder response, Session session) {

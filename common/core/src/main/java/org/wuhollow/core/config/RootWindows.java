@@ -38,6 +38,8 @@ public final class RootWindows {
     int organizationCount = configuration.getOrganizations().size();
     return Math.max(
         computeWindowMs(configuration, organizationCount),
-        Math.min(computeWindowMs(configuration, EXPECTED_SIGNERS_PER_ORGANIZATION * organizationCount), MAX_EXPECTED_WINDOW_MS));
+        Math.min(
+            computeWindowMs(configuration, EXPECTED_SIGNERS_PER_ORGANIZATION * organizationCount),
+            MAX_EXPECTED_WINDOW_MS));
   }
 }

@@ -67,7 +67,9 @@ public final class RootSigner {
     }
     if (nowMs - windowUpdateMs >= WINDOW_UPDATE_INTERVAL_MS) {
       windowUpdateMs = nowMs;
-      windowMs = RootWindows.computeWindowMs(configuration, rates.estimateSignerCount(organizationId, nowMs));
+      windowMs =
+          RootWindows.computeWindowMs(
+              configuration, rates.estimateSignerCount(organizationId, nowMs));
       window.setInterval(Duration.ofMillis(windowMs));
     }
   }

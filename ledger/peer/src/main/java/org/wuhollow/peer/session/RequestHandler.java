@@ -31,6 +31,9 @@ final class RequestHandler {
 
   private static final int MAX_UPDATES_PER_RESPONSE = 8;
 
+  /** A shorter wait for the root does not justify a second response. */
+  private static final long MIN_EARLY_RESULT_GAIN_MS = 3;
+
   private final LedgerView ledger;
   private final Endorser endorser;
   private final RootSigner signer;
@@ -157,7 +160,11 @@ final class RequestHandler {
     if (subsetDigest == null) {
       sendResponse(request, response.setEndorse(endorsement), configuration);
     } else {
-
+      if (needsEarlyResults(request)) {
+        sendResponse(
+            request, response.clone().setIsPartial(true).setEndorse(endorsement), configuration);
+        endorsement.clearOutcomes();
+      }
       signer.signDigest(
           subsetDigest,
           signature ->
@@ -168,11 +175,22 @@ final class RequestHandler {
     }
   }
 
+  /**
+   * Clients that are advised to bundle for long need fewer messages more than a few milliseconds.
+   */
+  private boolean needsEarlyResults(PendingRequest request) {
+    return request.message().getEndorse().getAcceptsEarlyResults()
+        && signer.estimateDelayMs()
+            >= MIN_EARLY_RESULT_GAIN_MS + request.session().getBundlingWindowMs() / 8;
+  }
+
   private void sendResponse(
       PendingRequest request,
       SessionResponse.Builder response,
       NetworkConfiguration configuration) {
-    request.session().getRequestMemory().release(request.estimateHeapBytes());
+    if (!response.getIsPartial()) {
+      request.session().getRequestMemory().release(request.estimateHeapBytes());
+    }
     request
         .session()
         .sendResponse(

@@ -60,6 +60,11 @@ final class Session implements Requester {
     return requestMemory;
   }
 
+  /** Returns the window that the client is advised to use. */
+  int getBundlingWindowMs() {
+    return loadMeter == null ? 0 : loadMeter.getReport().getBundlingWindowMs();
+  }
+
   void recordRequest(PendingRequest request) {
     EndorseRequest endorse = request.message().getEndorse();
     if (endorse.getProposalsCount() > 0 && !endorse.getProposals(0).getIsSimulation()) {

@@ -27,7 +27,8 @@ class RootRateMeterTest {
         int index = inFlight.remove().peerIndex();
         meter.recordRoot(index / peersPerOrganization, index, nowMs);
       }
-      long windowMs = (long) Math.max(ORGANIZATION_COUNT / 2.0, meter.estimateSignerCount(0, nowMs));
+      long windowMs =
+          (long) Math.max(ORGANIZATION_COUNT / 2.0, meter.estimateSignerCount(0, nowMs));
       for (int index = 0; index < nextRootMs.length; index++) {
         if (nextRootMs[index] <= nowMs) {
           nextRootMs[index] = nowMs + windowMs;

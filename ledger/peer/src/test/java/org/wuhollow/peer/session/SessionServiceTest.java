@@ -179,6 +179,28 @@ class SessionServiceTest {
   }
 
   @Test
+  void sendsResultsBeforeARootThatIsNotDue() throws Exception {
+    EndorseRequest request =
+        EndorseRequest.newBuilder()
+            .setAcceptsEarlyResults(true)
+            .addProposals(signProposal(createProposal(1, "admin", REVOKE, 0, "clerk"), adminKey))
+            .build();
+    SessionResponse response = sendEndorseRequest(request);
+    assertThat(response.getIsPartial()).as("an idle signer signs at once").isFalse();
+    EndorseResponse expected = response.getEndorse();
+
+    // A request must arrive within 2 ms of the last root, which cold code does not achieve.
+    for (int count = 0; count < 5_000 && !response.getIsPartial(); count++) {
+      response = sendEndorseRequest(request);
+    }
+
+    assertThat(response.getEndorse()).isEqualTo(expected.toBuilder().clearRootSignature().build());
+    SessionResponse finalResponse = responses.take();
+    assertThat(finalResponse.getIsPartial()).isFalse();
+    assertThat(finalResponse.getEndorse()).isEqualTo(expected.toBuilder().clearOutcomes().build());
+  }
+
+  @Test
   void endorsementOfADelegatedProposalCoversTheSession() throws Exception {
     Authorization delegation = signDelegation("clerk", CLERK_KEY, 1, expiryMs);
     EndorseRequest request = createDelegatedRequest("clerk", delegation, SESSION_KEY);

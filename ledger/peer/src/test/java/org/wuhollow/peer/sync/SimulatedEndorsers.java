@@ -50,7 +50,8 @@ final class SimulatedEndorsers {
 
   long getWindowMs() {
     int count = network.configuration.getOrganizations().size();
-    double signerCount = count * Math.max(1, meter.estimateSignerCount(0, network.events.getTimeMs()));
+    double signerCount =
+        count * Math.max(1, meter.estimateSignerCount(0, network.events.getTimeMs()));
     return network.isRootWindowUnscaled
         ? Math.min(UNSCALED_WINDOW_MS, RootWindows.computeWindowMs(network.configuration, count))
         : RootWindows.computeWindowMs(network.configuration, signerCount);

@@ -26,7 +26,8 @@ import org.wuhollow.protocol.SessionResponse;
 /**
  * Collects other organizations' endorsements with one request each, and submits the attempts as
  * they become complete. Complete attempts wait only briefly for the rest, so a slow organization
- * delays only the operations that need it.
+ * delays only the operations that need it. Nothing is submitted before {@link
+ * #recordOwnEndorsement}.
  */
 final class EndorsementCollector {
   // Covers the difference between the nearest and the farthest site.
@@ -84,13 +85,42 @@ final class EndorsementCollector {
             .indexes
             .set(index);
       }
-      missingEndorsementCounts[index] = endorsers.foreignIds().size();
-      boolean isComplete = missingEndorsementCounts[index] == 0;
-      (isComplete ? complete : incomplete).set(index);
-      getTrace(index).enterStage(isComplete ? Stage.STRAGGLERS : Stage.ENDORSEMENT, startTimeMs);
+      missingEndorsementCounts[index] = 1 + endorsers.foreignIds().size();
+      incomplete.set(index);
+      if (!endorsers.foreignIds().isEmpty()) {
+        getTrace(index).enterStage(Stage.ENDORSEMENT, startTimeMs);
+      }
     }
     openRequests.values().forEach(OrganizationRequest::send);
+  }
+
+  /** Reports that the set holds the verified endorsement of the client's own peer. */
+  void recordOwnEndorsement() {
+    long nowMs = loop.getTimeMs();
+    for (int index = 0; index < endorsedSet.getSize(); index++) {
+      countEndorsement(index, nowMs);
+    }
     advance();
+  }
+
+  List<OpenOperation> listRemainingOperations() {
+    return endorsedSet.getAttempts(incomplete).stream().map(attempt -> attempt.operation).toList();
+  }
+
+  /**
+   * Discards all attempts without a call of the listener. Replaces {@link #recordOwnEndorsement}.
+   */
+  void cancel() {
+    incomplete.clear();
+    advance();
+  }
+
+  private void countEndorsement(int index, long nowMs) {
+    if (--missingEndorsementCounts[index] == 0 && incomplete.get(index)) {
+      incomplete.clear(index);
+      complete.set(index);
+      getTrace(index).enterStage(Stage.STRAGGLERS, nowMs);
+    }
   }
 
   private TraceRecorder getTrace(int index) {
@@ -254,10 +284,8 @@ final class EndorsementCollector {
               interpretRefusal(attempt, peer, outcome.getFailure(), response.getHeight());
           refusalCount += cause.kind() == RetryCause.Kind.KEY_BUSY ? 0 : 1;
           dropAttempt(index, cause);
-        } else if (--missingEndorsementCounts[index] == 0 && incomplete.get(index)) {
-          incomplete.clear(index);
-          complete.set(index);
-          getTrace(index).enterStage(Stage.STRAGGLERS, nowMs);
+        } else {
+          countEndorsement(index, nowMs);
         }
       }
       group.recordEndorsements(indexes.cardinality(), refusalCount);

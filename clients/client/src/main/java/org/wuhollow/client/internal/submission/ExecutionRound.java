@@ -3,6 +3,7 @@ package org.wuhollow.client.internal.submission;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
@@ -24,6 +25,10 @@ import org.wuhollow.protocol.SessionResponse;
 /**
  * Signs a group of operations and has one peer of the client's organization execute them. No second
  * peer sees these proposals, so a transaction ID has only one result.
+ *
+ * <p>The results can arrive before the peer's root signature. Other organizations are then asked at
+ * once, since they need only the proposals and leaf hashes. No salt is disclosed before the
+ * signature is verified.
  */
 final class ExecutionRound implements PeerCall.Listener {
   private final RoundContext context;
@@ -39,7 +44,11 @@ final class ExecutionRound implements PeerCall.Listener {
   private final BitSet recordsRejection = new BitSet();
   private List<SaltedProposal> proposals = List.of();
   private @Nullable RoundSession session;
+  // Null until the results are decoded.
   private @Nullable EndorsedSet endorsedSet;
+  // From then on, each operation has left the round or is in the collector.
+  private boolean hasHandledResults;
+  private @Nullable EndorsementCollector collector;
 
   ExecutionRound(RoundContext context, List<OpenOperation> operations, int peerIndex) {
     this.context = context;
@@ -64,7 +73,7 @@ final class ExecutionRound implements PeerCall.Listener {
   private void sendProposals(RoundSigner.SignedRound round) {
     proposals = round.proposals();
     session = round.session();
-    EndorseRequest.Builder request = EndorseRequest.newBuilder();
+    EndorseRequest.Builder request = EndorseRequest.newBuilder().setAcceptsEarlyResults(true);
     for (int index = 0; index < proposals.size(); index++) {
       recordsRejection.set(index, operations.get(index).needsRejectionRecord());
       request.addProposals(
@@ -98,10 +107,30 @@ final class ExecutionRound implements PeerCall.Listener {
   }
 
   @Override
+  public void onPartialResponse(Peer peer, SessionResponse response) {
+    if (endorsedSet == null) {
+      endorsedSet = decodeResults(response.getEndorse());
+      if (endorsedSet != null) {
+        handleResults(peer, response, endorsedSet);
+      }
+    }
+  }
+
+  @Override
   public boolean isValid(Peer peer, SessionResponse response) {
-    EndorseResponse endorse = response.getEndorse();
+    if (endorsedSet == null) {
+      endorsedSet = decodeResults(response.getEndorse());
+    }
+    return endorsedSet != null
+        && (endorsedSet.getSize() == 0
+            || endorsedSet.addEndorsement(
+                peer, response.getEndorse().getRootSignature(), endorsedSet.getAllIndexes()));
+  }
+
+  /** Returns null if the outcomes are malformed. */
+  private @Nullable EndorsedSet decodeResults(EndorseResponse endorse) {
     if (endorse.getOutcomesCount() != proposals.size()) {
-      return false;
+      return null;
     }
     List<Attempt> attempts = new ArrayList<>(proposals.size());
     try {
@@ -113,18 +142,23 @@ final class ExecutionRound implements PeerCall.Listener {
         }
       }
     } catch (MalformedDataException e) {
-      return false;
+      return null;
     }
-    if (attempts.isEmpty()) {
-      return true;
-    }
-    endorsedSet = new EndorsedSet(configuration, attempts, session);
-    return endorsedSet.addEndorsement(
-        peer, endorse.getRootSignature(), endorsedSet.getAllIndexes());
+    return new EndorsedSet(configuration, attempts, session);
   }
 
   @Override
   public void onSuccess(Peer peer, SessionResponse response) {
+    if (!hasHandledResults) {
+      handleResults(peer, response, Objects.requireNonNull(endorsedSet));
+    }
+    if (collector != null) {
+      collector.recordOwnEndorsement();
+    }
+  }
+
+  private void handleResults(Peer peer, SessionResponse response, EndorsedSet results) {
+    hasHandledResults = true;
     if (response.getConfigurationNumber() > configuration.getNumber()) {
       context
           .follower()
@@ -137,7 +171,8 @@ final class ExecutionRound implements PeerCall.Listener {
     if ((!isHeightCurrent && topology.hasHeightOf(configuration))
         || expiryHeight - response.getHeight()
             <= configuration.getLimits().getExpiryWindowBlocks() / 4) {
-      retryAll(new RetryCause(RetryCause.Kind.REROUTE, "the client's height was too low", 0));
+      var cause = new RetryCause(RetryCause.Kind.REROUTE, "the client's height was too low", 0);
+      operations.forEach(operation -> listener.retry(operation, cause));
       return;
     }
     for (int index = 0; index < operations.size(); index++) {
@@ -150,9 +185,10 @@ final class ExecutionRound implements PeerCall.Listener {
             peer);
       }
     }
-    if (endorsedSet != null) {
-      recordResults(endorsedSet);
-      new EndorsementCollector(context, configuration, endorsedSet).start(response.getHeight());
+    if (results.getSize() > 0) {
+      recordResults(results);
+      collector = new EndorsementCollector(context, configuration, results);
+      collector.start(response.getHeight());
     }
   }
 
@@ -180,24 +216,38 @@ final class ExecutionRound implements PeerCall.Listener {
   public void onFailure(Failure failure) {
     context.follower().refreshInBackground();
     // The failure of a whole request, such as a lowered limit, is no verdict on its proposals.
-    retryAll(RetryCause.fromPeerFailure(failure, topology.getOrganizationId(), group));
+    RetryCause cause = RetryCause.fromPeerFailure(failure, topology.getOrganizationId(), group);
+    abandonRound().forEach(operation -> listener.retry(operation, cause));
   }
 
   @Override
   public void onReroute(Failure failure, int nextPeerIndex) {
     RetryCause cause = RetryCause.fromPeerFailure(failure, topology.getOrganizationId(), group);
-    operations.forEach(operation -> listener.onDelay(operation, cause));
-    listener.regroup(operations, nextPeerIndex);
+    List<OpenOperation> remaining = abandonRound();
+    remaining.forEach(operation -> listener.onDelay(operation, cause));
+    listener.regroup(remaining, nextPeerIndex);
   }
 
   @Override
   public void onSlow() {
     RetryCause cause = RetryCause.fromSilence(topology.getOrganizationId(), group);
-    operations.forEach(operation -> listener.onDelay(operation, cause));
+    listRemainingOperations().forEach(operation -> listener.onDelay(operation, cause));
   }
 
-  private void retryAll(RetryCause cause) {
-    operations.forEach(operation -> listener.retry(operation, cause));
+  private List<OpenOperation> listRemainingOperations() {
+    if (collector != null) {
+      return collector.listRemainingOperations();
+    }
+    return hasHandledResults ? List.of() : operations;
+  }
+
+  /** Returns the operations that have not left the round yet. The caller passes them on. */
+  private List<OpenOperation> abandonRound() {
+    List<OpenOperation> remaining = listRemainingOperations();
+    if (collector != null) {
+      collector.cancel();
+    }
+    return remaining;
   }
 
   private void handleFailure(int index, Failure failure, long height, Peer peer) {
