@@ -40,7 +40,7 @@ class Ed25519EdgeCaseTest {
     assertThat(
             key.getVerifyingKey().verify(SignatureDomain.PROPOSAL, NETWORK_ID, PAYLOAD, signature))
         .isTrue();
-    assertThat(key.getVerifyingKey().verify(SignatureDomain.QUERY, NETWORK_ID, PAYLOAD, signature))
+    assertThat(key.getVerifyingKey().verify(SignatureDomain.READER, NETWORK_ID, PAYLOAD, signature))
         .isFalse();
     assertThat(
             key.getVerifyingKey()

@@ -1,6 +1,7 @@
 package org.wuhollow.peer.endorse;
 
 import com.google.protobuf.ByteString;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.storage.DamagedLogException;
 import org.wuhollow.transport.Budget;
+import org.wuhollow.transport.ReaderCredential;
 
 /** Checks who sent a proposal or query, and when. Thread-safe. */
 public final class Authenticator {
@@ -42,11 +44,14 @@ public final class Authenticator {
       VerifyingKey sessionKey,
       Authorization authorization) {}
 
+  private record VerifiedReader(Credential credential, ByteString signature) {}
+
   private final InstantSource clock;
   private final CredentialStore credentials;
   private final BlockSource blocks;
   private final OrganizationCache<ByteString, VerifyingKey> sessionKeys;
   private final OrganizationCache<DelegationKey, Delegation> delegations;
+  private final OrganizationCache<String, VerifiedReader> readers;
 
   public Authenticator(InstantSource clock, BlockSource blocks, Budget cacheBudget) {
     this.clock = clock;
@@ -54,6 +59,7 @@ public final class Authenticator {
     credentials = new CredentialStore(cacheBudget);
     sessionKeys = new OrganizationCache<>(cacheBudget);
     delegations = new OrganizationCache<>(cacheBudget);
+    readers = new OrganizationCache<>(cacheBudget);
   }
 
   /** Called by the committing thread only. */
@@ -135,6 +141,30 @@ public final class Authenticator {
               + " did not sign the request: the signature is missing, or is by another key or for"
               + " another network");
     }
+    return creator;
+  }
+
+  /** Verifies the signature of a reader credential once for each version of the identity. */
+  Credential authenticateReader(LedgerSnapshot snapshot, Proposal query, ByteString signature) {
+    VerifiedReader verified = readers.get(query.organizationId(), query.identity());
+    // The signature is a bearer token, so the comparison must take constant time.
+    if (verified != null
+        && MessageDigest.isEqual(verified.signature().toByteArray(), signature.toByteArray())
+        && verified.credential().equals(loadCreator(snapshot, query))) {
+      return verified.credential();
+    }
+    Credential creator =
+        authenticateSignature(
+            snapshot,
+            query,
+            SignatureDomain.READER,
+            new ReaderCredential(query.identity(), signature).getPayload(),
+            signature);
+    readers.put(
+        query.organizationId(),
+        query.identity(),
+        new VerifiedReader(creator, ByteString.copyFrom(signature.toByteArray())),
+        HEAP_BYTES_PER_ENTRY);
     return creator;
   }
 

@@ -5,7 +5,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.reference.ReferenceChecker;
@@ -14,7 +13,7 @@ import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.QueryResponse;
 import org.wuhollow.protocol.SignedQuery;
 
-/** Answers signed queries from one snapshot. Thread-safe. */
+/** Answers authenticated queries from one snapshot. Thread-safe. */
 public final class QueryEvaluator {
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
@@ -58,9 +57,7 @@ public final class QueryEvaluator {
     NetworkConfiguration configuration = snapshot.getConfiguration();
     Proposal query = FunctionRunner.decodeProposal(signed.getQuery(), configuration);
     Authenticator.checkConnection(query, connectionOrganizationId, configuration);
-    Credential creator =
-        authenticator.authenticateSignature(
-            snapshot, query, SignatureDomain.QUERY, signed.getQuery(), signed.getSignature());
+    Credential creator = authenticator.authenticateReader(snapshot, query, signed.getSignature());
     if (query.isReferenceCall()) {
       RequestFailure.throwIfPresent(references.checkReference(query, snapshot.getHeight()));
       return ByteString.EMPTY;

@@ -48,6 +48,7 @@ import org.wuhollow.protocol.SignedProposal;
 import org.wuhollow.protocol.SignedQuery;
 import org.wuhollow.protocol.SubmitRequest;
 import org.wuhollow.transport.OrganizationDirectory;
+import org.wuhollow.transport.ReaderCredential;
 import org.wuhollow.transport.Transport;
 
 /** Builds and sends, with one member's keys, messages that the SDK never sends. Thread-safe. */
@@ -136,7 +137,8 @@ final class MemberClient implements AutoCloseable {
     SignedQuery signed =
         SignedQuery.newBuilder()
             .setQuery(query)
-            .setSignature(adminKey.sign(SignatureDomain.QUERY, configuration.getNetworkId(), query))
+            .setSignature(
+                ReaderCredential.sign(configuration.getNetworkId(), "admin", adminKey).signature())
             .build();
     return QueryRequest.newBuilder()
         .addAllQueries(Collections.nCopies(ITEMS_PER_REQUEST, signed))

@@ -2,6 +2,7 @@ package org.wuhollow.client.internal.engine;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,12 +18,10 @@ import org.wuhollow.client.internal.routing.PeerCall;
 import org.wuhollow.client.internal.routing.RetryingCall;
 import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.client.internal.runtime.EventLoop;
-import org.wuhollow.client.internal.runtime.ParallelMapper;
 import org.wuhollow.client.internal.submission.ContractCall;
 import org.wuhollow.client.internal.submission.Outcomes;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
-import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.EndorseRequest;
@@ -56,12 +55,14 @@ final class ReadService {
   private final Topology topology;
   private final ConfigurationFollower follower;
   private final BatchingWindow<OpenQuery> window;
+  private final ReaderSignatures readerSignatures;
   private int nextPeerIndex;
 
   ReadService(Topology topology, ConfigurationFollower follower, RandomGenerator random) {
     this.loop = topology.getLoop();
     this.topology = topology;
     this.follower = follower;
+    this.readerSignatures = new ReaderSignatures(loop, topology.getConfiguration().getNetworkId());
     this.window =
         loop.createWindow(
             MAX_BATCH_SIZE,
@@ -118,23 +119,23 @@ final class ReadService {
   }
 
   private void signQueries(List<OpenQuery> queries) {
-    Hash networkId = topology.getConfiguration().getNetworkId();
-    int organizationId = topology.getOrganizationId();
+    readerSignatures.loadSignatures(
+        queries.stream().map(query -> query.contractCall().identity()).toList(),
+        signatures -> sendQueries(queries, signatures));
+  }
+
+  private void sendQueries(List<OpenQuery> queries, List<ByteString> signatures) {
     long timestampMs = loop.getWallClockMs();
-    ParallelMapper.mapIndexes(
-        loop,
-        queries.size(),
-        queries.size() > 2,
-        index -> {
-          OpenQuery query = queries.get(index);
-          ByteString bytes =
-              query.contractCall().createProposal(organizationId, timestampMs, 0, 0).encode();
-          SigningKey key = query.contractCall().identity().signingKey();
-          ByteString signature = key.sign(SignatureDomain.QUERY, networkId, bytes);
-          return new Item(
-              query, SignedQuery.newBuilder().setQuery(bytes).setSignature(signature).build());
-        },
-        items -> new QueryCall(items).start());
+    List<Item> items = new ArrayList<>(queries.size());
+    for (int index = 0; index < queries.size(); index++) {
+      OpenQuery query = queries.get(index);
+      Proposal proposal =
+          query.contractCall().createProposal(topology.getOrganizationId(), timestampMs, 0, 0);
+      SignedQuery.Builder message =
+          SignedQuery.newBuilder().setQuery(proposal.encode()).setSignature(signatures.get(index));
+      items.add(new Item(query, message.build()));
+    }
+    new QueryCall(items).start();
   }
 
   private final class QueryCall extends RetryingCall {
