@@ -43,13 +43,18 @@ public final class LocalGateways implements Gateways, AutoCloseable {
   private final Path directory;
   private final TokenStore tokens;
   private final int count;
+  private final boolean hasWarmUp;
   private final List<String> jvmOptions;
 
-  /** Starts no process. Non-empty {@code jvmOptions} replace those of a gateway. */
+  /**
+   * Starts no process. Non-empty {@code jvmOptions} replace those of a gateway, and disable its
+   * warm-up.
+   */
   public LocalGateways(Path organizationDirectory, int count, List<String> jvmOptions)
       throws IOException {
     this.directory = organizationDirectory.toAbsolutePath();
     this.count = count;
+    hasWarmUp = jvmOptions.isEmpty();
     this.jvmOptions = jvmOptions.isEmpty() ? NodeLauncher.readOptionFile("gateway") : jvmOptions;
     tokens = new TokenStore(directory, InstantSource.system());
     Runtime.getRuntime().addShutdownHook(exitHook);
@@ -84,6 +89,9 @@ public final class LocalGateways implements Gateways, AutoCloseable {
     command.addAll(NodeLauncher.readOptionVariable("WUHOLLOW_GATEWAY_JAVA_OPTIONS"));
     command.addAll(
         List.of(NodeLauncher.MAIN_CLASS, "gateway", "--dir", directory.toString(), "--port", "0"));
+    if (!hasWarmUp) {
+      command.add("--warm-up-s=0");
+    }
     var builder =
         new ProcessBuilder(command)
             .redirectError(ProcessBuilder.Redirect.appendTo(getLogFile(index).toFile()));
@@ -162,9 +170,9 @@ public final class LocalGateways implements Gateways, AutoCloseable {
   private synchronized void releaseResources() {
     processes.values().forEach(process -> process.destroyForcibly().onExit().join());
     try {
-      for (String id; (id = tokenIds.poll()) != null; ) {
-        tokens.revokeToken(id);
-      }
+      List<String> ids = List.copyOf(tokenIds);
+      tokenIds.clear();
+      tokens.revokeTokens(ids);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

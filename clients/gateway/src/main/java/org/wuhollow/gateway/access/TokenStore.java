@@ -149,12 +149,13 @@ public final class TokenStore {
     return text.length() < endIndex ? "" : text.substring(PREFIX.length(), endIndex);
   }
 
-  /** A tombstone keeps a token revoked when a backup or a copy brings its file back. */
-  private void revokeTokens(List<String> ids) throws IOException {
+  /** Revokes existing tokens, and waits for the gateways only once. */
+  public void revokeTokens(List<String> ids) throws IOException {
     if (ids.isEmpty()) {
       return;
     }
     for (String id : ids) {
+      // A tombstone keeps a token revoked when a backup or a copy brings its file back.
       Files.move(getFile(id), getTombstone(id), StandardCopyOption.ATOMIC_MOVE);
     }
     PublicFiles.forceToDisk(directory);
