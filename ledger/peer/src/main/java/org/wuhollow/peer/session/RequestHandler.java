@@ -2,6 +2,7 @@ package org.wuhollow.peer.session;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -198,6 +199,7 @@ final class RequestHandler {
                 .setRequestId(request.message().getRequestId())
                 .setConfigurationNumber(configuration.getNumber())
                 .setHasExactReaders(endorser.hasExactReaders())
+                .setBacklogAgeMs((int) TimeUnit.NANOSECONDS.toMillis(ledger.getBacklogAgeNanos()))
                 .setUtilizationPercent(utilizationMeter.getUtilizationPercent()));
   }
 }
