@@ -33,6 +33,14 @@ authenticate a network whose first nodes had been replaced.
   from those of its stored chain alone. It now takes heights and blocks from the latest known ones.
 - **A removed peer reported itself ready.**
 
+## Through a gateway
+
+| Question | Options | Choice |
+|---|---|---|
+| Who signs | Any `admin` token; the browser, with the key file; a new kind of token | The new token, valid for a day by default. Existing `admin` tokens can already spend, but that ends at their revocation; an approval of new keys or a successor would outlast it. Signing in the browser would give the key to scripts that the gateway serves. |
+| Where proposals wait | On the ledger; at each gateway; in files | The files of the commands. A gateway stays without state, and a member with an offline key takes part. On the ledger, a proposal would need a working contract policy, which a failed member can break. |
+| What it drafts | Every change; membership only | Membership. A successor's takeover generates keys and starts a peer, so it stays a command. The others can approve it in the console. |
+
 ## Open
 
 The `disk_lost` marker is per epoch, so an orderer that has not yet entered a new epoch counts as

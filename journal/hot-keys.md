@@ -12,7 +12,7 @@ operations a second on 300 shifting Zipf keys, and one adjustment a second on th
 
 | Design | Hot: committed, ordered attempts, p99 | Exact: ordered attempts, p99 | Overall p99 |
 |---|---|---|---|
-| `baseline`: readers and deltas alternate, and any reader's retry wins | 100%, 1.00, 1.6 s | 1.37, 6.9 s | 755 ms |
+| `2ecd318`: readers and deltas alternate, and any reader's retry wins | 100%, 1.00, 1.6 s | 1.37, 6.9 s | 755 ms |
 | Readers queue and share one drain; stale snapshots are refused; claims time out by each block's oldest transaction (chosen) | 100%, 1.00, 2.2 s | 1.00, 1.4 s | 920 ms |
 
 Deltas pay for it, as they wait for several readers. They are 9% of this load, so the overall p99 shows it.

@@ -1,8 +1,8 @@
 # Performance of release 0.1.0
 
 These figures are from separate machines. [Performance on one machine](../docs/performance-single-machine.md)
-has validation alone, a nearly idle network, other workloads, the gateway and the ratio to tag
-`baseline`, and [sizing](../docs/sizing.md) has the resource use.
+has validation alone, a nearly idle network, other workloads, the gateway and the ratio to commit
+`2ecd318`, and [sizing](../docs/sizing.md) has the resource use.
 
 ## Method
 

@@ -42,6 +42,10 @@ the launch: the shell that had put the run in the background exited at about the
 that machine, such an exit killed a stopped `sleep` with SIGHUP and spared its running sibling. That is no proof, because
 the run does not print the gateway's exit code.
 
+A later experiment confirmed it. A script started `chaos --faults pause --rounds 1` in the background of a shell, and
+ended that shell once a gateway was stopped. Both runs failed in the same way. Nodes had their own sessions, but gateways
+shared the launcher's process group, which the shell's exit orphaned. With `setsid` for gateways, both runs passed.
+
 ## Scripted restarts
 
 Chaos brings every orderer back after `restart-all`. So a script ran these steps on 7 orderers and 14 peers, under

@@ -9,7 +9,7 @@ audited. They show direction, not the gain of each change.
 
 | Run | Change | At 12,000 tx/s: p50 / p99 | Peer CPU per transaction | Higher rates |
 |---|---|---|---|---|
-| 1 | `baseline` | 590 ms / 1.2% refused | 89 µs | saturates at about 19,000 |
+| 1 | `2ecd318` | 590 ms / 1.2% refused | 89 µs | saturates at about 19,000 |
 | 2 | Foreign `min_height` from read versions; endorsement spread by load; relay apart from the first endorser; root window 10 to 14 ms; four collectors, a quarter of the nodes each | 338 / 678 ms | 80 µs | 20,000 with a few refusals |
 | 3 | `sorted_runs` store, off-heap duplicate index, new admission | 333 / 564 ms | 48 µs | 22,000 with none refused, worst second 0.9 to 1.6 s; about 27,600 of 30,000 |
 | 4 | ZGC on all nodes; root window up to three times longer under load | not run | 36 µs under overload | about 28,700 of 30,000; 35,219 of 75,000 |

@@ -3,13 +3,18 @@ package org.wuhollow.cli.command;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ReferenceStatus;
+import org.wuhollow.client.reader.TransactionView;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.governance.ConfigurationText;
 import org.wuhollow.protocol.TransactionStatus;
+import org.wuhollow.protocol.ValidityFlag;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -65,6 +70,9 @@ final class StatusCommand implements Callable<Integer> {
           ? ExitCodes.SUCCESS
           : ExitCodes.UNSETTLED;
     }
+    Optional<String> explanation =
+        status.getFlag() == ValidityFlag.VALID ? Optional.empty() : findExplanation(id);
+    explanation.ifPresent(text -> document.put("explanation", text));
     output.printResult(
         document
             .put("flag", status.getFlag().name())
@@ -72,11 +80,24 @@ final class StatusCommand implements Callable<Integer> {
             .put("index", status.getIndex()),
         String.format(
             Locale.ROOT,
-            "%s at height %d, index %d",
+            "%s at height %d, index %d%s",
             status.getFlag(),
             status.getHeight(),
-            status.getIndex()));
+            status.getIndex(),
+            explanation.map(text -> ": " + ConfigurationText.escapeText(text)).orElse("")));
     return ExitCodes.SUCCESS;
+  }
+
+  /**
+   * Unlike the status, this needs an identity's key, and a block that the peer has not archived.
+   */
+  private Optional<String> findExplanation(Hash id) {
+    try (LedgerReader reader = clientOptions.openReader(identityOption)) {
+      return reader.findTransaction(id).map(TransactionView::explanation);
+    } catch (IOException | LedgerException e) {
+      output.printProgress("The flag has no explanation: " + e.getMessage());
+      return Optional.empty();
+    }
   }
 
   private int printReferenceStatus(String text) throws IOException {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.bench.load.TransactionDuplicator;
+import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.IdentityAdministration;
@@ -30,6 +31,7 @@ import org.wuhollow.client.QueryResult;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.Organization;
@@ -95,6 +97,33 @@ class SdkTest {
         .isEqualTo(ValidityFlag.VALID);
     waitUntilDuplicateIsCommitted(committed);
     assertThat(readBalance("once")).isEqualTo("1.00");
+  }
+
+  @Test
+  void statusCommandExplainsAFlag() throws Exception {
+    awaitCommit(client.submit(createOpening(admin, "empty")));
+    var submittedId = new CompletableFuture<Hash>();
+    Operation withdrawal =
+        createOperation(
+                admin, "withdraw_cash", Map.of("bank", BANK, "account", "empty", "amount", "1"))
+            .withReference("overdraft")
+            .withListener(
+                new AttemptListener() {
+                  @Override
+                  public void onSubmit(Hash transactionId, long expiryHeight) {
+                    submittedId.complete(transactionId);
+                  }
+                });
+    assertThat(client.submit(withdrawal).join()).isInstanceOf(Outcome.Rejected.class);
+    cluster
+        .getProcesses()
+        .waitUntilCaughtUp(cluster.getProcesses().listNodeNames(), TestCluster.TIMEOUT);
+    assertThat(
+            cluster
+                .runCommand("status --as bank1", submittedId.resultNow().toHex())
+                .assertSuccess()
+                .output())
+        .contains("REJECTED", "insufficient funds in account");
   }
 
   private static void waitUntilDuplicateIsCommitted(Outcome.Committed original) throws IOException {

@@ -186,6 +186,7 @@ class WebClientsTest {
                     "-Xmx256m",
                     Main.class.getName(),
                     "gateway",
+                    "--warm-up-s=0",
                     "--dir",
                     cluster.getDirectory().path().toString(),
                     "--as",
