@@ -28,11 +28,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.bench.load.TransactionDuplicator;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
-import org.wuhollow.client.internal.DuplicatingListener;
 import org.wuhollow.client.reader.BlockSummary;
 import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.EventFilter;
@@ -55,6 +55,7 @@ class ReportEventProofTest {
 
   @TempDir private static Path directory;
   private static TestCluster cluster;
+  private static final TransactionDuplicator duplicator = new TransactionDuplicator();
   private static final Map<String, LedgerClient> clients = new HashMap<>();
   private static LedgerReader reader;
   private static long height;
@@ -66,7 +67,7 @@ class ReportEventProofTest {
         .startCluster("--orgs", "3", "--peers-per-org", "2", "--orderers", "1", "--keys", "3000")
         .assertSuccess();
     for (String name : ORGANIZATIONS) {
-      clients.put(name, LedgerClient.open(getOrganizationDirectory(name)));
+      clients.put(name, duplicator.openClient(getOrganizationDirectory(name)));
     }
     reader = LedgerReader.open(getOrganizationDirectory(TRADER));
   }
@@ -240,7 +241,7 @@ class ReportEventProofTest {
     Outcome.Committed committed =
         commit(
             TRADER,
-            DuplicatingListener.addTo(
+            duplicator.markOperation(
                 createOperation(TRADER, "register_site site=referenced location=x license=y")
                     .withReference("order 17")));
     JsonNode status =
@@ -353,7 +354,7 @@ class ReportEventProofTest {
         expectedIds.add(
             commit(
                     BANK,
-                    DuplicatingListener.addTo(
+                    duplicator.markOperation(
                         createOperation(
                             BANK, "deposit_cash owner=trader1 amount=1 account=" + signal)))
                 .transactionId());
