@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.MergePolicy;
 
@@ -50,17 +51,38 @@ record StatusIndexMerger(FileSystem fileSystem, Path directory) {
         inputBytes += readers.getLast().getSizeBytes();
       }
       new StatusIndexWriter(fileSystem, directory, output)
-          .writeFile(
-              inputBytes,
-              group -> {
-                List<ByteBuffer> parts = new ArrayList<>();
-                for (StatusIndexReader reader : readers) {
-                  parts.addAll(reader.readGroup(group, output.firstHeight()));
-                }
-                return parts;
-              });
+          .writeFile(inputBytes, new PacedGroupSource(readers, output.firstHeight()));
     }
     return output;
+  }
+
+  /** Pauses between groups, since a merge at full speed takes a core from validation. */
+  private static final class PacedGroupSource implements StatusIndexWriter.GroupSource {
+    private final Throttle throttle = new Throttle(/* coreFraction= */ 0.1, Long.MAX_VALUE);
+    private final List<StatusIndexReader> readers;
+    private final long firstHeight;
+    private long startNanos = System.nanoTime();
+
+    PacedGroupSource(List<StatusIndexReader> readers, long firstHeight) {
+      this.firstHeight = firstHeight;
+      this.readers = readers;
+    }
+
+    @Override
+    public List<ByteBuffer> readGroup(int group) throws IOException {
+      try {
+        throttle.pauseAfter(startNanos, 0);
+      } catch (InterruptedException e) {
+        // The index is closing, so the merge ends without further pauses.
+        Thread.currentThread().interrupt();
+      }
+      startNanos = System.nanoTime();
+      List<ByteBuffer> parts = new ArrayList<>();
+      for (StatusIndexReader reader : readers) {
+        parts.addAll(reader.readGroup(group, firstHeight));
+      }
+      return parts;
+    }
   }
 
   private static boolean isMergeable(List<StatusIndexFile> files) {
