@@ -42,7 +42,10 @@ record MarkerQuorums(
         || configuration.getPeers(self.getOrganizationId()).isEmpty()) {
       return NONE;
     }
-    List<Integer> ownPeerIds = listEligiblePeerIds(configuration, self.getOrganizationId());
+    List<Integer> ownPeerIds =
+        listEligiblePeers(configuration, self.getOrganizationId()).stream()
+            .map(NodeDefinition::getId)
+            .toList();
     HolderGroup foreignPeers = selectForeignPeers(configuration, self);
     int restOfQuorum = configuration.getOrdererQuorum() - 1;
     // Shares a correct orderer with the rest of any quorum.
@@ -60,39 +63,71 @@ record MarkerQuorums(
         hasSinglePeer && !configuration.isByzantine() ? intersectingCount : restOfQuorum);
   }
 
-  /** Takes one peer of each organization after that of {@code orderer}, in cyclic order of IDs. */
+  /**
+   * Takes the nearest candidates, and under raft a write quorum that fits into the site if it can.
+   */
   private static HolderGroup selectForeignPeers(
       NetworkConfiguration configuration, NodeDefinition orderer) {
-    int faultyCount = configuration.getMaxFaultyOrderers();
+    List<NodeDefinition> candidates = listCandidates(configuration, orderer);
+    if (candidates.size() < 2) {
+      return HolderGroup.EMPTY;
+    }
     int liarCount = configuration.getHeaderSignatureThreshold() - 1;
+    int absentCount = configuration.getMaxFaultyOrderers();
+    if (!configuration.isByzantine()) {
+      // Every vote needs a write quorum, which therefore is at most half, rounded up.
+      absentCount = Math.min(absentCount, (candidates.size() - 1) / 2);
+      int sameSiteCount =
+          (int) candidates.stream().filter(peer -> isInSameSite(peer, orderer)).count();
+      absentCount = sameSiteCount < 2 ? absentCount : Math.min(absentCount, sameSiteCount - 1);
+    }
+    List<Integer> peerIds =
+        candidates.stream()
+            .limit(2L * absentCount + liarCount + 2)
+            .map(NodeDefinition::getId)
+            .toList();
+    return HolderGroup.create(peerIds, absentCount, liarCount);
+  }
+
+  /**
+   * Returns one peer of each other organization: those in the site of {@code orderer} first, and
+   * otherwise in cyclic order of the organizations' IDs.
+   */
+  private static List<NodeDefinition> listCandidates(
+      NetworkConfiguration configuration, NodeDefinition orderer) {
     int ownId = orderer.getOrganizationId();
-    List<List<Integer>> candidates =
+    List<List<NodeDefinition>> peersByOrganization =
         configuration.getPeers().stream()
             .map(NodeDefinition::getOrganizationId)
             .distinct()
             .filter(id -> id != ownId)
             .sorted(Comparator.comparing((Integer id) -> id < ownId).thenComparingInt(id -> id))
-            .limit(2L * faultyCount + liarCount + 2)
-            .map(id -> listEligiblePeerIds(configuration, id))
+            .map(id -> listEligiblePeers(configuration, id))
             .toList();
-    List<Integer> peerIds =
-        candidates.size() == 1
-            ? candidates.getFirst()
-            : candidates.stream().map(ids -> ids.get(orderer.getId() % ids.size())).toList();
-    if (peerIds.size() < 2 || candidates.size() <= liarCount) {
-      return HolderGroup.EMPTY;
+    if (peersByOrganization.size() == 1 && !configuration.isByzantine()) {
+      return peersByOrganization.getFirst();
     }
-    // Under raft every vote needs a write quorum, which therefore is at most half, rounded up.
-    int absentCount =
-        configuration.isByzantine() ? faultyCount : Math.min(faultyCount, (peerIds.size() - 1) / 2);
-    return HolderGroup.create(peerIds, absentCount, liarCount);
+    return peersByOrganization.stream()
+        .map(peers -> selectPeer(peers, orderer))
+        .sorted(Comparator.comparing(peer -> !isInSameSite(peer, orderer)))
+        .toList();
   }
 
-  private static List<Integer> listEligiblePeerIds(
+  private static NodeDefinition selectPeer(List<NodeDefinition> peers, NodeDefinition orderer) {
+    List<NodeDefinition> sameSitePeers =
+        peers.stream().filter(peer -> isInSameSite(peer, orderer)).toList();
+    List<NodeDefinition> preferred = sameSitePeers.isEmpty() ? peers : sameSitePeers;
+    return preferred.get(orderer.getId() % preferred.size());
+  }
+
+  private static boolean isInSameSite(NodeDefinition peer, NodeDefinition orderer) {
+    return peer.getSite().equals(orderer.getSite());
+  }
+
+  private static List<NodeDefinition> listEligiblePeers(
       NetworkConfiguration configuration, int organizationId) {
     return configuration.getPeers(organizationId).stream()
-        .map(NodeDefinition::getId)
-        .sorted()
+        .sorted(Comparator.comparingInt(NodeDefinition::getId))
         .limit(MAX_PEERS_PER_ORGANIZATION)
         .toList();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -71,6 +72,17 @@ class MarkerQuorumsTest {
         .containsExactly(writeCount, readCount);
     assertThat(quorums.hasWriteQuorum(quorums.ownPeers().peerIds()::contains))
         .isEqualTo(plugin.equals("bft"));
+  }
+
+  @Test
+  void raftWriteQuorumFitsIntoTheOrderersSite() {
+    Configuration.Builder builder =
+        TestNetworks.createGenesis("raft", 7, limits -> limits).getMessage().toBuilder();
+    builder.getOrderersBuilder(0).setSite("east");
+    List.of(0, 4, 6).forEach(index -> builder.getPeersBuilder(index).setSite("east"));
+
+    assertThat(createQuorums(builder).foreignPeers())
+        .isEqualTo(new HolderGroup(List.of(105, 107, 102, 103), 2, 3));
   }
 
   private static MarkerQuorums createQuorums(Configuration.Builder builder) {
