@@ -115,7 +115,12 @@ final class LeaderMonitor {
     undecidedMs = isWaiting ? undecidedMs + Timeouts.TICK_MS : 0;
     long pendingMs = Math.min(environment.application().getOldestPendingAgeMs(), viewAgeMs);
     boolean isSlow = recordWait(viewState, pendingMs, timeoutMs);
-    if (Math.max(pendingMs, undecidedMs) > timeoutMs) {
+    // A new leader first has to order its predecessor's backlog.
+    long forwardingTimeoutMs =
+        getBackoffFactor() > 1 || viewAgeMs <= 2 * timeoutMs
+            ? timeoutMs
+            : Math.clamp(2 * getExpectedWaitMs(), Timeouts.MIN_FORWARDING_TIMEOUT_MS, timeoutMs);
+    if (pendingMs > forwardingTimeoutMs || undecidedMs > timeoutMs) {
       return Suspicion.WORK_NOT_DECIDED;
     }
     if (isSlow) {
@@ -126,15 +131,17 @@ final class LeaderMonitor {
 
   /** Returns whether the leader is slow now, and has been for over {@code timeoutMs} in total. */
   private boolean recordWait(ViewState viewState, long waitMs, long timeoutMs) {
-    long expectedMs =
-        EXPECTED_PROCESSING_MS + EXPECTED_ROUND_TRIPS * heartbeats.getQuorumRoundTripMs();
-    if (waitMs <= expectedMs * getBackoffFactor()) {
+    if (waitMs <= getExpectedWaitMs() * getBackoffFactor()) {
       return false;
     }
     long slownessMs =
         slownessMsByLeader.getOrDefault(viewState.getLeaderId(), 0L) + Timeouts.TICK_MS;
     slownessMsByLeader.put(viewState.getLeaderId(), Math.min(slownessMs, 2 * timeoutMs));
     return slownessMs > timeoutMs;
+  }
+
+  private long getExpectedWaitMs() {
+    return EXPECTED_PROCESSING_MS + EXPECTED_ROUND_TRIPS * heartbeats.getQuorumRoundTripMs();
   }
 
   private int getBackoffFactor() {

@@ -11,10 +11,13 @@ final class Timeouts {
   static final long HEARTBEAT_INTERVAL_MS = 200;
 
   /** An orderer that sends no heartbeat for this long is presumed down. */
-  static final long SILENCE_TIMEOUT_MS = 1_000;
+  static final long SILENCE_TIMEOUT_MS = 600;
 
   /** The time for a view to start, and for pending work to be decided, before backoff. */
   static final long PROGRESS_TIMEOUT_MS = 1_000;
+
+  /** Forwarded work gets twice its expected time, between this and {@link #PROGRESS_TIMEOUT_MS}. */
+  static final long MIN_FORWARDING_TIMEOUT_MS = 450;
 
   static final int MAX_BACKOFF_FACTOR = 4;
 

@@ -27,10 +27,10 @@ import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
  */
 final class Election {
   private static final Logger LOGGER = LoggerFactory.getLogger(Election.class);
-  private static final long LEADER_TIMEOUT_MS = 1000;
-  // Shorter than LEADER_TIMEOUT_MS by more than a heartbeat interval, so that the first candidate
-  // finds the others ready to vote.
-  private static final long LEADER_LIVENESS_MS = 700;
+  private static final long LEADER_TIMEOUT_MS = 500;
+  // Shorter than the first candidate's timeout by more than a heartbeat interval, so that it finds
+  // the others ready to vote.
+  private static final long LEADER_LIVENESS_MS = 400;
   // Longer than a pre-vote plus the way of a vote request, between sites 60 ms apart.
   private static final long RANK_STEP_MS = 150;
   private static final long RETRY_INTERVAL_MS = 300;
