@@ -99,6 +99,16 @@ class OrdererFaultTest extends SimulatedClientTest {
   }
 
   @Test
+  void leavesPausedLeaderAtTheFirstTimeout() {
+    loop.schedule(1_000, () -> network.getOrderer(101).isPaused = true);
+    loop.schedule(1_000, () -> ledger.setStalled(true));
+    loop.schedule(2_200, () -> ledger.setStalled(false));
+
+    assertAllCommitted(
+        network.runLoad(client, 4_000, 1_000, index -> createIncrement("k" + index)), 1_400);
+  }
+
+  @Test
   void doesNotMultiplyBacklogDuringStall() {
     loop.schedule(1_000, () -> ledger.setStalled(true));
     loop.schedule(5_000, () -> ledger.setStalled(false));

@@ -19,13 +19,27 @@ public final class Orderer extends Node {
   private final OrdererConnection connection;
   private long lastDisconnectMs = -1;
 
+  /** The time of the first submission after the last response. */
+  private long silenceStartMs = Long.MAX_VALUE;
+
   Orderer(EventLoop loop, Connector connector, NodeDefinition definition) {
     super(loop, definition, PROBE_BACKOFF);
     this.connection = new OrdererConnection(loop, connector, definition, this::onDisconnect);
   }
 
   public void submitBundle(ByteString bundle, Consumer<SubmitResponse> handler) {
-    connection.submitBundle(bundle, handler);
+    silenceStartMs = Math.min(silenceStartMs, loop.getTimeMs());
+    connection.submitBundle(
+        bundle,
+        response -> {
+          silenceStartMs = Long.MAX_VALUE;
+          handler.accept(response);
+        });
+  }
+
+  /** Returns whether a response has been due since {@code timeMs}, and none has arrived. */
+  public boolean isSilentSince(long timeMs) {
+    return silenceStartMs <= timeMs;
   }
 
   public boolean hasDisconnectedSince(long timeMs) {

@@ -178,7 +178,8 @@ final class PendingBundle {
     long nowMs = loop.getTimeMs();
     long timeoutMs = submitter.getCommitTimeoutMs();
     long recentMs = nowMs - timeoutMs / 2;
-    boolean isConnected = !orderer.hasDisconnectedSince(sendTimeMs);
+    boolean isConnected =
+        !orderer.hasDisconnectedSince(sendTimeMs) && !orderer.isSilentSince(recentMs);
     if (isConnected && nowMs - sendTimeMs < MAX_QUEUE_WAIT_MS && submitter.isQueued(sendTimeMs)) {
       scheduleCheck(timeoutMs / 2);
     } else if (isConnected && !areBlocksArriving(recentMs) && !submitter.tryStartStallProbe()) {
