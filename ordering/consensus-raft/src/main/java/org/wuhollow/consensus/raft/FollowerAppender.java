@@ -54,7 +54,7 @@ final class FollowerAppender extends LogAppenderBase {
 
   private long sentCommitIndex = -1;
   private long lastSendMs;
-  private long lastReplyMs = lastSendMs;
+  private long lastReplyMs;
 
   FollowerAppender(
       LongSupplier clockMs,
@@ -70,6 +70,7 @@ final class FollowerAppender extends LogAppenderBase {
     this.term = division.getInfo().getCurrentTerm();
     this.clockMs = clockMs;
     lastSendMs = clockMs.getAsLong();
+    lastReplyMs = lastSendMs;
     this.state = state;
     this.messenger = messenger;
     this.onStart = onStart;

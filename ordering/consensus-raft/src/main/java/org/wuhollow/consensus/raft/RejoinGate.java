@@ -224,10 +224,11 @@ final class RejoinGate {
             .findAny()
             .orElse(null);
     long nowMs = clockMs.getAsLong();
-    if (leaderLogEnd == null || term <= promisedTerm || nowMs >= resumeDeadlineMs) {
-      startRound(RejoinPhase.RAISE, term);
-    } else if (replies.size() < membership.ordererIds().size()) {
+    boolean isAnswerMissing = replies.size() < membership.ordererIds().size();
+    if (isAnswerMissing && nowMs < resumeDeadlineMs) {
       resumeDeadlineMs = Math.min(resumeDeadlineMs, nowMs + RESUME_WAIT_MS);
+    } else if (isAnswerMissing || leaderLogEnd == null || term <= promisedTerm) {
+      startRound(RejoinPhase.RAISE, term);
     } else {
       state.raiseTerm(term);
       fencedTerm = term - 1;

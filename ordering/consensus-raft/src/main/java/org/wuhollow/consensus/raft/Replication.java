@@ -4,10 +4,14 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.wuhollow.consensus.raft.RaftMessage.AppendReply;
 
 /** The leader's side of replication: the appenders of the current term. */
 final class Replication {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replication.class);
+
   // Long enough that a loaded machine does not depose its leader; the others need not wait for it.
   private static final long QUORUM_TIMEOUT_MS = 5000;
 
@@ -52,6 +56,8 @@ final class Replication {
                     appender.isRunning() && nowMs - appender.getLastReplyMs() > QUORUM_TIMEOUT_MS)
             .count();
     if (membership.ordererIds().size() - silentCount < membership.getQuorumSize()) {
+      LOGGER.info(
+          "Ceasing to lead in term {}: {} followers are silent", state.getTerm(), silentCount);
       state.becomeFollower(state.getTerm());
     }
   }

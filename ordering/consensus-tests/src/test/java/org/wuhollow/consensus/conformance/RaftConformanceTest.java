@@ -67,6 +67,9 @@ final class RaftConformanceTest extends ConformanceSuite {
     long term = cluster.getOrderer(leaderId).getStatus().view();
     List<Integer> followerIds = cluster.getIdsExcept(List.of(leaderId));
 
+    // The leader's answer is often the last one.
+    cluster.getNetwork().setConditions(new TestNetwork.Conditions(0, 20, 0, 0));
+
     for (int id : followerIds) {
       cluster.stopOrderers(List.of(id));
       if (isDiskEmpty) {
@@ -83,6 +86,20 @@ final class RaftConformanceTest extends ConformanceSuite {
     cluster.decideValues(cluster.getRunningIds(), 1);
     assertThat(cluster.getOrderer(followerIds.getLast()).isLastDecisionFresh()).isTrue();
     assertThat(cluster.getOrderer(leaderId).getStatus().view()).isEqualTo(term);
+  }
+
+  @Test
+  void newLeaderWaitsForItsFirstReplies() {
+    List<Integer> allIds = startCluster(3);
+    cluster.decideValues(allIds, 1);
+    cluster.waitUntilRejoined(allIds);
+    // The clocks pass the leader's quorum timeout, wherever they have started.
+    TestCluster.sleepFor(Duration.ofSeconds(5));
+    cluster.getNetwork().setConditions(new TestNetwork.Conditions(75, 0, 0, 0));
+
+    cluster.stopOrderers(getIdsFromLeader(1));
+
+    cluster.decideValues(cluster.getRunningIds(), 1);
   }
 
   @Test
