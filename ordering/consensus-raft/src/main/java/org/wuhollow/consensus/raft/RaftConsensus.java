@@ -33,6 +33,7 @@ final class RaftConsensus implements Consensus {
   private final ConsensusApplication application;
   private final int retainedEntryCount;
   private final ReplicaThread thread;
+  private final SlownessBackoff slownessBackoff = new SlownessBackoff();
   private final AtomicLong queuedMessageBytes = new AtomicLong();
 
   /** The values that this replica proposed in the current term and that await their decision. */
@@ -173,7 +174,9 @@ final class RaftConsensus implements Consensus {
     boolean isFollower = getStatus().role() == ConsensusStatus.Role.FOLLOWER;
     long pendingAgeMs = isFollower ? application.getOldestPendingAgeMs() : 0;
     long term = getStatus().view();
-    if (pendingAgeMs > SLOW_PENDING_AGE_MS || (isFollower && application.isLeaderUnfit())) {
+    boolean isSlow = pendingAgeMs > SLOW_PENDING_AGE_MS || application.isLeaderUnfit();
+    if (isFollower
+        && slownessBackoff.shouldReport(term, isSlow, context.scheduler().getMonotonicTimeMs())) {
       thread.executeTask(() -> getReplica().reportSlowLeader(term));
     }
     boolean isOverdue = pendingAgeMs > MAX_PENDING_AGE_MS;
