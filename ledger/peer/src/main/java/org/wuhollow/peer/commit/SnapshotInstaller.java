@@ -33,13 +33,7 @@ public final class SnapshotInstaller {
       LongFunction<StoredBlock> windowBlocks,
       StateStoreFactory.RowSource rows)
       throws IOException {
-    byte[] savepoint =
-        new Savepoint(
-                environment.genesisConfiguration().getNetworkId(),
-                manifest.getHeight(),
-                manifest.getConfigurationUpdatesCount(),
-                Hash.fromBytes(manifest.getCommitHash()))
-            .encode();
+    byte[] savepoint = encodeSavepoint(environment, manifest);
     if (manifest.getFirstHeight() == 0) {
       installHistory(environment, manifest, windowBlocks);
       environment.stateStoreFactory().create(rows, savepoint).close();
@@ -57,6 +51,16 @@ public final class SnapshotInstaller {
     } catch (StateDamagedException | DamagedLogException e) {
       throw new MalformedDataException("it is incremental, but " + e.getMessage());
     }
+  }
+
+  /** Installs a whole state whose rows {@code store} already holds. */
+  public static void completeInstallation(LedgerEnvironment environment, SnapshotManifest manifest, LongFunction<StoredBlock> windowBlocks, StateStoreFactory.PendingStore store) throws IOException {
+    installHistory(environment, manifest, windowBlocks);
+    store.completeStore(encodeSavepoint(environment, manifest)).close();
+  }
+
+  private static byte[] encodeSavepoint(LedgerEnvironment environment, SnapshotManifest manifest) {
+    return new Savepoint(environment.genesisConfiguration().getNetworkId(), manifest.getHeight(), manifest.getConfigurationUpdatesCount(), Hash.fromBytes(manifest.getCommitHash())).encode();
   }
 
   /** The rows replace every later change, so the state can be at any height from their base on. */

@@ -25,6 +25,15 @@ final class ChunkPrefetcher implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(400);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Is told of the chunks from the first on, in order. */
+  @FunctionalInterface
+  interface Listener {
+    Listener NONE = (_, _) -> {};
+
+    void onChunkStored(SnapshotRange range, ByteString hash);
+  }
+
+  private final Listener listener;
   private final PeerConnections connections;
   private final NodeDefinition hashSource;
   private final ParallelDownload download;
@@ -38,7 +47,7 @@ final class ChunkPrefetcher implements AutoCloseable {
       PeerConnections connections,
       List<NodeDefinition> signers,
       SnapshotRange range,
-      ChunkFiles files) {
+      ChunkFiles files, Listener listener) { this.listener = listener;
     this.connections = connections;
     this.range = range;
     this.files = files;
@@ -80,7 +89,7 @@ final class ChunkPrefetcher implements AutoCloseable {
           Thread.sleep(POLL_INTERVAL);
         }
         storeChunks(storedCount, chunks);
-        storedCount += chunks.size();
+        
       }
     } catch (IOException e) {
       if (!Thread.currentThread().isInterrupted()) {
@@ -98,8 +107,14 @@ final class ChunkPrefetcher implements AutoCloseable {
     download.downloadParts(
         missing.length,
         i -> createChunkCall(chunks.get(missing[i])),
-        (i, records) ->
-            files.writeChunk(firstIndex + missing[i], chunks.get(missing[i]).getHash(), records));
+        (i, records) -> { files.writeChunk(firstIndex + missing[i], chunks.get(missing[i]).getHash(), records);
+   reportChunks(chunks.subList(storedCount - firstIndex, missing[i] + 1)); });
+   reportChunks(chunks.subList(storedCount - firstIndex, chunks.size()));
+  }
+
+  private void reportChunks(List<HashedChunk> chunks) {
+    chunks.forEach(chunk -> listener.onChunkStored(range, chunk.getHash()));
+    storedCount += chunks.size();
   }
 
   /** A mismatch is a failure and no proven lie, since the expected hash can be the wrong one. */

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.recovery;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -334,8 +335,7 @@ public final class Recovery {
 
   private Ledger openOrBuildLedger(ReferencePrefetcher references)
       throws IOException, InterruptedException {
-    for (int attempt = 0; ; attempt++) {
-      installStagedSnapshot(references);
+    for (int attempt = 0; ; attempt++) { installStagedSnapshot(references, null);
       progress.setPhase(RecoveryProgress.Phase.OPENING_LEDGER);
       Optional<Ledger> ledger = Ledger.openExisting(environment);
       if (ledger.isPresent()) {
@@ -353,14 +353,24 @@ public final class Recovery {
       }
       try {
         learnConfiguration();
-        snapshots.stageSnapshot(getStagingDirectory(), survey.listCandidates(), 0, 0, null);
+        fetchWholeState(references);
       } catch (SourcesUnavailableException e) {
         waitAfterFailure(e);
       }
     }
   }
 
-  private void installStagedSnapshot(ReferencePrefetcher references) throws IOException {
+  private void fetchWholeState(ReferencePrefetcher references) throws IOException, InterruptedException {
+    try (var store = new SpeculativeStore(environment.stateStoreFactory(), new ChunkFiles(environment.fileSystem(), getStagingDirectory()))) {
+      snapshots.setPrefetchListener(store);
+      snapshots.stageSnapshot(getStagingDirectory(), survey.listCandidates(), 0, 0, null);
+      installStagedSnapshot(references, store);
+    } finally {
+      snapshots.setPrefetchListener(ChunkPrefetcher.Listener.NONE);
+    }
+  }
+
+  private void installStagedSnapshot(ReferencePrefetcher references, @Nullable SpeculativeStore store) throws IOException, InterruptedException {
     try (StagedSnapshot staged =
         StagedSnapshot.open(environment.fileSystem(), getStagingDirectory()).orElse(null)) {
       if (staged == null || !staged.isMarkedComplete()) {
@@ -372,7 +382,7 @@ public final class Recovery {
       }
       progress.setPhase(RecoveryProgress.Phase.INSTALLING_SNAPSHOT);
       references.startOnce();
-      staged.install(environment, progress);
+      staged.install(environment, progress, store == null ? null : store.finishRows(staged.getManifest()).orElse(null));
       planner.recordInstallation();
       maxGapBlocks = 0;
       LOG.info("Installed the snapshot at height {}", staged.getManifest().getHeight());

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.state.runs;
 
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -25,7 +26,10 @@ public final class SortedRunStateStoreFactory implements StateStoreFactory {
   /** Bounds what a start after a crash replays, which is usually one memtable and at most three. */
   private static final int MAX_MEMTABLE_BYTES = (32 << 20) - 64;
 
-  private final FileSystem fileSystem;
+  /** Durable tables that no manifest names yet. */
+ private record Base(KeyHasher hasher, long height, List<TableMetadata> tables) {}
+
+ private final FileSystem fileSystem;
   private final Path directory;
   private final StoreOptions options;
 
@@ -63,11 +67,19 @@ public final class SortedRunStateStoreFactory implements StateStoreFactory {
 
   @Override
   public StateStore create(RowSource rows, byte[] savepoint) throws IOException {
+    return prepareStore(rows, options.savepointHeight().applyAsLong(savepoint)).completeStore(savepoint);
+  }
+
+  @Override
+  public PendingStore prepareStore(RowSource rows, long height) throws IOException {
     fileSystem.createDirectories(directory);
     discard();
     deleteFiles(_ -> true);
-    writeStore(rows, savepoint);
-    return openStore();
+    Base base = writeBase(rows, height);
+    return savepoint -> {
+      commitBase(base, savepoint);
+      return openStore();
+    };
   }
 
   @Override
@@ -91,18 +103,24 @@ public final class SortedRunStateStoreFactory implements StateStoreFactory {
       }
       LOG.info("Converting the state store in {} to the current format", directory);
       deleteFiles(SortedRunStateStoreFactory::isOwnFile);
-      writeStore(legacyStore, legacyStore.readSavepoint());
+      byte[] savepoint = legacyStore.readSavepoint();
+ commitBase(writeBase(legacyStore, options.savepointHeight().applyAsLong(savepoint)), savepoint);
       return true;
     }
   }
 
-  private void writeStore(RowSource rows, byte[] savepoint) throws IOException {
-    long height = options.savepointHeight().applyAsLong(savepoint);
+  private Base writeBase(RowSource rows, long height) throws IOException {
     var hasher = new KeyHasher(new SecureRandom().nextLong());
-    try (var catalog = new RunCatalog(options, hasher, savepoint, height);
+    try (var catalog = new RunCatalog(options, hasher, new byte[0], height);
         var writer = new RunWriter(catalog, RunWriter.BASE, height, (_, _) -> {})) {
       rows.writeRows(writer);
-      catalog.commitBase(writer.finish());
+      return new Base(hasher, height, writer.finish());
+    }
+  }
+
+  private void commitBase(Base base, byte[] savepoint) throws IOException {
+    try (var catalog = new RunCatalog(options, base.hasher(), savepoint, base.height())) {
+      catalog.commitBase(base.tables());
     }
     fileSystem.openForWriting(directory.resolve(MARKER_NAME)).close();
   }
