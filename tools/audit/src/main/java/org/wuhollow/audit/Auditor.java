@@ -3,6 +3,7 @@ package org.wuhollow.audit;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.check.AuditObserver;
@@ -26,6 +27,7 @@ import org.wuhollow.audit.format.SignatureVerifier;
 import org.wuhollow.audit.grain.GrainInvariants;
 import org.wuhollow.audit.log.PeerLedger;
 import org.wuhollow.audit.state.ReplayState;
+import org.wuhollow.audit.state.RunStore;
 import org.wuhollow.audit.validate.Epoch;
 import org.wuhollow.protocol.Genesis;
 
@@ -64,9 +66,17 @@ public final class Auditor {
   public static AuditReport audit(AuditOptions options) throws IOException {
     Auditor auditor = new Auditor(options);
     auditor.requirePeer();
-    try (ExecutorService executor = createExecutor()) {
-      return auditor.runChecks(executor);
+    Path checkpointDirectory = options.checkpointDirectory();
+    try (var store = new RunStore(checkpointDirectory);
+        ExecutorService executor = createExecutor()) {
+      return auditor.runChecks(store, executor);
+    } catch (UncheckedIOException e) {
+      IOException cause = Objects.requireNonNull(e.getCause());
+      throw checkpointDirectory == null
+          ? cause
+          : Checkpoint.describeFailure(checkpointDirectory, cause);
     } catch (BadDataException e) {
+
       return new AuditReport(
           0,
           0,
@@ -103,7 +113,7 @@ public final class Auditor {
     return Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
   }
 
-  private AuditReport runChecks(Executor executor) throws IOException {
+  private AuditReport runChecks(RunStore store, Executor executor) throws IOException {
     List<LedgerSummary.Peer> remotePeers = new ArrayList<>();
     List<OrdererChain> allOrderers = new ArrayList<>(orderers);
     for (Path file : options.summaryFiles()) {
@@ -114,9 +124,20 @@ public final class Auditor {
     Genesis genesis = parseGenesis();
     compareGenesisCopies();
     Path checkpointDirectory = options.checkpointDirectory();
+    var invariants = new GrainInvariants();
     Checkpoint checkpoint =
-        checkpointDirectory == null ? null : new Checkpoint(checkpointDirectory, networkId);
-    Replay replay = startReplay(genesis, checkpoint, executor);
+        checkpointDirectory == null
+            ? null
+            : new Checkpoint(checkpointDirectory, networkId, store, invariants);
+    List<AuditObserver> observers = new ArrayList<>(List.of(invariants));
+    observers.addAll(options.observers());
+    Replay replay =
+        startReplay(
+            genesis,
+            checkpoint,
+            store,
+            start ->
+                new Replay(start, new ReplayState(store), verifier, observers, findings, executor));
     long startHeight = replay.getPosition().height();
     var comparison =
         new PeerComparison(peers, remotePeers, startHeight, verifier, findings, executor);
@@ -139,22 +160,22 @@ public final class Auditor {
         findings.getWarnings());
   }
 
-  private Replay startReplay(Genesis genesis, @Nullable Checkpoint checkpoint, Executor executor)
+  private Replay startReplay(
+      Genesis genesis,
+      @Nullable Checkpoint checkpoint,
+      RunStore store,
+      Function<ChainPosition, Replay> replayFactory)
       throws IOException {
-    List<AuditObserver> observers = new ArrayList<>(List.of(new GrainInvariants()));
-    observers.addAll(options.observers());
-    BiFunction<ChainPosition, ReplayState, Replay> replayFactory =
-        (start, state) -> new Replay(start, state, verifier, observers, findings, executor);
     if (checkpoint == null || !checkpoint.exists()) {
+      loadInitialState(genesis, store);
       return replayFactory.apply(
-          ChainPosition.atGenesis(new Epoch(genesis.getConfiguration(), networkId)),
-          loadInitialState(genesis));
+          ChainPosition.atGenesis(new Epoch(genesis.getConfiguration(), networkId)));
     }
     if (!options.observers().isEmpty()) {
       throw new IOException("a history is checked from the genesis; omit the checkpoint");
     }
     options.progress().accept("checking the checkpoint");
-    return checkpoint.loadReplay(() -> loadInitialState(genesis), replayFactory);
+    return checkpoint.loadReplay(this::findInitialState, replayFactory);
   }
 
   private void validateChain(
@@ -164,9 +185,7 @@ public final class Auditor {
       Executor executor)
       throws IOException {
     ChainPosition start = replay.getPosition();
-    Path scratchDirectory =
-        Objects.requireNonNullElse(
-            options.checkpointDirectory(), Path.of(System.getProperty("java.io.tmpdir")));
+
     try (ChainReader chain = new ChainReader(peers, start, verifier, findings, executor)) {
       if (chain.getLastHeight() < start.height()) {
         findings.addFailure(
@@ -185,7 +204,7 @@ public final class Auditor {
         if (replay.hasChainEnded()) {
           return;
         }
-        replay.getState().mergeChanges(scratchDirectory);
+        replay.getState().flushChanges();
       }
     }
   }
@@ -210,25 +229,28 @@ public final class Auditor {
     }
   }
 
-  private ReplayState loadInitialState(Genesis genesis) throws IOException {
+  private Path findInitialState() throws IOException {
+    return Stream.concat(Stream.of(options.directory()), peers.stream().map(PeerLedger::directory))
+        .map(directory -> directory.resolve(INITIAL_STATE_FILE))
+        .filter(Files::exists)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "the genesis names an initial state; copy "
+                        + INITIAL_STATE_FILE
+                        + " to "
+                        + options.directory()));
+  }
+
+  private void loadInitialState(Genesis genesis, RunStore store) throws IOException {
     if (genesis.getInitialStateHash().isEmpty()) {
-      return ReplayState.createEmpty();
+      return;
     }
-    Path file =
-        Stream.concat(Stream.of(options.directory()), peers.stream().map(PeerLedger::directory))
-            .map(directory -> directory.resolve(INITIAL_STATE_FILE))
-            .filter(Files::exists)
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new IOException(
-                        "the genesis names an initial state; copy "
-                            + INITIAL_STATE_FILE
-                            + " to "
-                            + options.directory()));
+    Path file = findInitialState();
     options.progress().accept("checking the initial state");
     try {
-      return ReplayState.open(file, genesis.getInitialStateHash());
+      store.addInitialState(file, genesis.getInitialStateHash());
     } catch (BadDataException e) {
       throw new BadDataException(file + " is damaged: " + e.getMessage());
     }

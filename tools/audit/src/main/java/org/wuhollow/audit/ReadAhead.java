@@ -2,6 +2,7 @@ package org.wuhollow.audit;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Callable;
@@ -60,6 +61,7 @@ public final class ReadAhead<T> {
       switch (e.getCause()) {
         case IOException cause -> throw cause;
         case BadDataException cause -> throw cause;
+        case UncheckedIOException cause -> throw cause;
         case null, default -> throw new IllegalStateException("a task of the audit failed", e);
       }
     } catch (InterruptedException e) {

@@ -114,6 +114,12 @@ class GrainInvariantsTest extends AuditTestBase {
     assertThat(report.warnings())
         .singleElement()
         .hasToString("shortfall at elevator/ames/corn: live receipts exceed the stock by 12.500");
+    AuditOptions options =
+        AuditOptions.of(cluster).withCheckpointDirectory(cluster.resolve("checkpoint"));
+    Auditor.audit(options);
+    AuditReport continued = Auditor.audit(options);
+    assertThat(continued.checkpointHeight()).isEqualTo(network.blocks.size());
+    assertThat(continued.warnings()).isEqualTo(report.warnings());
   }
 
   @Test

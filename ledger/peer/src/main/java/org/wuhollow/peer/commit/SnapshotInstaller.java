@@ -54,13 +54,23 @@ public final class SnapshotInstaller {
   }
 
   /** Installs a whole state whose rows {@code store} already holds. */
-  public static void completeInstallation(LedgerEnvironment environment, SnapshotManifest manifest, LongFunction<StoredBlock> windowBlocks, StateStoreFactory.PendingStore store) throws IOException {
+  public static void completeInstallation(
+      LedgerEnvironment environment,
+      SnapshotManifest manifest,
+      LongFunction<StoredBlock> windowBlocks,
+      StateStoreFactory.PendingStore store)
+      throws IOException {
     installHistory(environment, manifest, windowBlocks);
     store.completeStore(encodeSavepoint(environment, manifest)).close();
   }
 
   private static byte[] encodeSavepoint(LedgerEnvironment environment, SnapshotManifest manifest) {
-    return new Savepoint(environment.genesisConfiguration().getNetworkId(), manifest.getHeight(), manifest.getConfigurationUpdatesCount(), Hash.fromBytes(manifest.getCommitHash())).encode();
+    return new Savepoint(
+            environment.genesisConfiguration().getNetworkId(),
+            manifest.getHeight(),
+            manifest.getConfigurationUpdatesCount(),
+            Hash.fromBytes(manifest.getCommitHash()))
+        .encode();
   }
 
   /** The rows replace every later change, so the state can be at any height from their base on. */

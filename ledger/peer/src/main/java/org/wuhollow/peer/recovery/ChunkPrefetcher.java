@@ -47,7 +47,9 @@ final class ChunkPrefetcher implements AutoCloseable {
       PeerConnections connections,
       List<NodeDefinition> signers,
       SnapshotRange range,
-      ChunkFiles files, Listener listener) { this.listener = listener;
+      ChunkFiles files,
+      Listener listener) {
+    this.listener = listener;
     this.connections = connections;
     this.range = range;
     this.files = files;
@@ -89,7 +91,6 @@ final class ChunkPrefetcher implements AutoCloseable {
           Thread.sleep(POLL_INTERVAL);
         }
         storeChunks(storedCount, chunks);
-        
       }
     } catch (IOException e) {
       if (!Thread.currentThread().isInterrupted()) {
@@ -107,9 +108,11 @@ final class ChunkPrefetcher implements AutoCloseable {
     download.downloadParts(
         missing.length,
         i -> createChunkCall(chunks.get(missing[i])),
-        (i, records) -> { files.writeChunk(firstIndex + missing[i], chunks.get(missing[i]).getHash(), records);
-   reportChunks(chunks.subList(storedCount - firstIndex, missing[i] + 1)); });
-   reportChunks(chunks.subList(storedCount - firstIndex, chunks.size()));
+        (i, records) -> {
+          files.writeChunk(firstIndex + missing[i], chunks.get(missing[i]).getHash(), records);
+          reportChunks(chunks.subList(storedCount - firstIndex, missing[i] + 1));
+        });
+    reportChunks(chunks.subList(storedCount - firstIndex, chunks.size()));
   }
 
   private void reportChunks(List<HashedChunk> chunks) {

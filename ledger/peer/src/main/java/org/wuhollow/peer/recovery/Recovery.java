@@ -1,6 +1,5 @@
 package org.wuhollow.peer.recovery;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +16,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.crypto.Hash;
@@ -335,7 +335,8 @@ public final class Recovery {
 
   private Ledger openOrBuildLedger(ReferencePrefetcher references)
       throws IOException, InterruptedException {
-    for (int attempt = 0; ; attempt++) { installStagedSnapshot(references, null);
+    for (int attempt = 0; ; attempt++) {
+      installStagedSnapshot(references, null);
       progress.setPhase(RecoveryProgress.Phase.OPENING_LEDGER);
       Optional<Ledger> ledger = Ledger.openExisting(environment);
       if (ledger.isPresent()) {
@@ -360,8 +361,12 @@ public final class Recovery {
     }
   }
 
-  private void fetchWholeState(ReferencePrefetcher references) throws IOException, InterruptedException {
-    try (var store = new SpeculativeStore(environment.stateStoreFactory(), new ChunkFiles(environment.fileSystem(), getStagingDirectory()))) {
+  private void fetchWholeState(ReferencePrefetcher references)
+      throws IOException, InterruptedException {
+    try (var store =
+        new SpeculativeStore(
+            environment.stateStoreFactory(),
+            new ChunkFiles(environment.fileSystem(), getStagingDirectory()))) {
       snapshots.setPrefetchListener(store);
       snapshots.stageSnapshot(getStagingDirectory(), survey.listCandidates(), 0, 0, null);
       installStagedSnapshot(references, store);
@@ -370,7 +375,9 @@ public final class Recovery {
     }
   }
 
-  private void installStagedSnapshot(ReferencePrefetcher references, @Nullable SpeculativeStore store) throws IOException, InterruptedException {
+  private void installStagedSnapshot(
+      ReferencePrefetcher references, @Nullable SpeculativeStore store)
+      throws IOException, InterruptedException {
     try (StagedSnapshot staged =
         StagedSnapshot.open(environment.fileSystem(), getStagingDirectory()).orElse(null)) {
       if (staged == null || !staged.isMarkedComplete()) {
@@ -382,7 +389,10 @@ public final class Recovery {
       }
       progress.setPhase(RecoveryProgress.Phase.INSTALLING_SNAPSHOT);
       references.startOnce();
-      staged.install(environment, progress, store == null ? null : store.finishRows(staged.getManifest()).orElse(null));
+      staged.install(
+          environment,
+          progress,
+          store == null ? null : store.finishRows(staged.getManifest()).orElse(null));
       planner.recordInstallation();
       maxGapBlocks = 0;
       LOG.info("Installed the snapshot at height {}", staged.getManifest().getHeight());

@@ -56,7 +56,7 @@ final class SnapshotDownload {
   private int timeoutCount;
   private BooleanSupplier isObsolete = () -> false;
   private Runnable downloadListener = () -> {};
- private ChunkPrefetcher.Listener prefetchListener = ChunkPrefetcher.Listener.NONE;
+  private ChunkPrefetcher.Listener prefetchListener = ChunkPrefetcher.Listener.NONE;
 
   SnapshotDownload(
       FileSystem fileSystem,
@@ -139,9 +139,11 @@ final class SnapshotDownload {
     downloadListener = listener;
   }
 
-  void setPrefetchListener(ChunkPrefetcher.Listener listener) { prefetchListener = listener; }
+  void setPrefetchListener(ChunkPrefetcher.Listener listener) {
+    prefetchListener = listener;
+  }
 
- /** Returns a call that fetches one chunk of a snapshot, or of the initial state at height 0. */
+  /** Returns a call that fetches one chunk of a snapshot, or of the initial state at height 0. */
   static PeerConnections.Call<ByteString> createChunkCall(
       SnapshotRange range, int index, ByteString hash) {
     var request = ReadChunkRequest.newBuilder().setSnapshot(range).setIndex(index).build();
@@ -219,7 +221,8 @@ final class SnapshotDownload {
         range.getHeight(),
         peers.stream().map(NodeDefinition::getName).toList());
     long stateBytes = Math.max(1, getMedian(ledgers.values(), LedgerDescription::getStateBytes));
-    try (var prefetcher = new ChunkPrefetcher(connections, peers, range, chunks, prefetchListener)) {
+    try (var prefetcher =
+        new ChunkPrefetcher(connections, peers, range, chunks, prefetchListener)) {
       var collector =
           new ManifestCollector(connections, survey, trustRules, genesis, adminKey, range);
       return collectManifest(collector, peers, stateBytes, prefetcher);

@@ -1,23 +1,23 @@
 package org.wuhollow.peer.recovery;
 
-import java.util.concurrent.Future;
-import org.wuhollow.peer.concurrent.Threads;
-import java.util.Optional;
-import org.wuhollow.peer.state.ChunkDecoder;
-import org.wuhollow.protocol.SnapshotManifest;
-import org.wuhollow.peer.state.StateStoreFactory;
-import java.util.concurrent.ExecutionException;
-import org.slf4j.LoggerFactory;
-import java.util.concurrent.BlockingQueue;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.io.InterruptedIOException;
-import java.util.concurrent.LinkedBlockingQueue;
 import com.google.protobuf.ByteString;
-import org.wuhollow.protocol.SnapshotRange;
-import org.slf4j.Logger;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.peer.state.ChunkDecoder;
+import org.wuhollow.peer.state.StateStoreFactory;
+import org.wuhollow.protocol.SnapshotManifest;
+import org.wuhollow.protocol.SnapshotRange;
 
 /**
  * Writes the tables of a whole state while its chunks arrive, for a peer that has no state to lose.
@@ -46,7 +46,8 @@ final class SpeculativeStore implements ChunkPrefetcher.Listener, AutoCloseable 
   public synchronized void onChunkStored(SnapshotRange chunkRange, ByteString hash) {
     if (store == null) {
       range = chunkRange;
-      store = executor.submit(() -> factory.prepareStore(this::decodeChunks, chunkRange.getHeight()));
+      store =
+          executor.submit(() -> factory.prepareStore(this::decodeChunks, chunkRange.getHeight()));
     }
     chunkHashes.add(hash);
     queuedHashes.add(Optional.of(hash));
@@ -56,7 +57,8 @@ final class SpeculativeStore implements ChunkPrefetcher.Listener, AutoCloseable 
    * Adds the remaining chunks of {@code manifest}, which must be stored. Returns nothing if the
    * earlier ones are not its own, or if the writing failed.
    */
-  synchronized Optional<StateStoreFactory.PendingStore> finishRows(SnapshotManifest manifest) throws InterruptedException {
+  synchronized Optional<StateStoreFactory.PendingStore> finishRows(SnapshotManifest manifest)
+      throws InterruptedException {
     List<ByteString> signedHashes = manifest.getStateChunkHashesList();
     try {
       if (store == null
@@ -88,7 +90,9 @@ final class SpeculativeStore implements ChunkPrefetcher.Listener, AutoCloseable 
     var decoder = new ChunkDecoder(ChunkDecoder.Format.WHOLE_STATE);
     try {
       int index = 0;
-      for (Optional<ByteString> hash = queuedHashes.take(); hash.isPresent(); hash = queuedHashes.take()) {
+      for (Optional<ByteString> hash = queuedHashes.take();
+          hash.isPresent();
+          hash = queuedHashes.take()) {
         decoder.decodeChunk(files.readChunk(index++, hash.get()), sink);
       }
     } catch (InterruptedException e) {

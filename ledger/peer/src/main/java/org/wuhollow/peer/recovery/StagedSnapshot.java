@@ -1,12 +1,12 @@
 package org.wuhollow.peer.recovery;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
@@ -160,14 +160,24 @@ final class StagedSnapshot implements AutoCloseable {
   }
 
   /** Throws {@link DamagedFileException} if a part is missing or damaged. */
-  void install(LedgerEnvironment environment, RecoveryProgress progress) throws IOException { install(environment, progress, null); }
+  void install(LedgerEnvironment environment, RecoveryProgress progress) throws IOException {
+    install(environment, progress, null);
+  }
 
   /** {@code store} holds the snapshot's rows, or is null if they are still to be written. */
-  void install(LedgerEnvironment environment, RecoveryProgress progress, StateStoreFactory.@Nullable PendingStore store) throws IOException { try {
+  void install(
+      LedgerEnvironment environment,
+      RecoveryProgress progress,
+      StateStoreFactory.@Nullable PendingStore store)
+      throws IOException {
+    try {
       checkManifest(environment.genesisConfiguration());
       if (store == null) {
-      SnapshotInstaller.installSnapshot(environment, manifest, this::readWindowBlock, sink -> writeRows(sink, progress));
-      } else { SnapshotInstaller.completeInstallation(environment, manifest, this::readWindowBlock, store); }
+        SnapshotInstaller.installSnapshot(
+            environment, manifest, this::readWindowBlock, sink -> writeRows(sink, progress));
+      } else {
+        SnapshotInstaller.completeInstallation(environment, manifest, this::readWindowBlock, store);
+      }
     } catch (MalformedDataException | ConfigurationException e) {
       throw new DamagedFileException(directory, String.valueOf(e.getMessage()));
     }

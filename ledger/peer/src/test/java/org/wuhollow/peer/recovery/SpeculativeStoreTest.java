@@ -1,23 +1,24 @@
 package org.wuhollow.peer.recovery;
 
-import org.wuhollow.testsupport.InMemoryFileSystem;
-import org.wuhollow.peer.state.StateEntry;
-import org.wuhollow.peer.state.StateStore;
-import org.wuhollow.protocol.SnapshotManifest;
-import org.junit.jupiter.api.Test;
-import org.wuhollow.peer.state.StateStoreFactory;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.nio.file.Path;
-import org.wuhollow.core.config.OrganizationSet;
-import org.wuhollow.peer.state.StateRow;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
-import com.google.protobuf.ByteString;
-import org.wuhollow.peer.state.runs.SortedRunStateStoreFactory;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.peer.state.ChunkEncoder;
+import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.peer.state.StateRow;
 import org.wuhollow.peer.state.StateSnapshot;
+import org.wuhollow.peer.state.StateStore;
+import org.wuhollow.peer.state.StateStoreFactory;
+import org.wuhollow.peer.state.runs.SortedRunStateStoreFactory;
+import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.SnapshotRange;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.wuhollow.testsupport.InMemoryFileSystem;
 
 class SpeculativeStoreTest {
   private static final Path DIRECTORY = Path.of("/snapshot");
@@ -25,7 +26,9 @@ class SpeculativeStoreTest {
 
   private final InMemoryFileSystem fileSystem = new InMemoryFileSystem();
   private final ChunkFiles files = new ChunkFiles(fileSystem, DIRECTORY);
-  private final StateStoreFactory factory = new SortedRunStateStoreFactory(fileSystem, Path.of("/state"), 1 << 20, 1 << 20, _ -> RANGE.getHeight());
+  private final StateStoreFactory factory =
+      new SortedRunStateStoreFactory(
+          fileSystem, Path.of("/state"), 1 << 20, 1 << 20, _ -> RANGE.getHeight());
   private final SpeculativeStore store = new SpeculativeStore(factory, files);
 
   @AfterEach
@@ -41,8 +44,11 @@ class SpeculativeStoreTest {
     var pending = store.finishRows(createManifest(first, writeChunk(1, "b"))).orElseThrow();
 
     assertThat(factory.open()).isEmpty();
-    try (StateStore completed = pending.completeStore(new byte[1]); StateSnapshot state = completed.createSnapshot()) {
-      assertThat(state.scan(ByteString.copyFromUtf8("a"), ByteString.copyFromUtf8("z"), 9)).extracting(row -> row.stateKey().toStringUtf8()).containsExactly("a", "b");
+    try (StateStore completed = pending.completeStore(new byte[1]);
+        StateSnapshot state = completed.createSnapshot()) {
+      assertThat(state.scan(ByteString.copyFromUtf8("a"), ByteString.copyFromUtf8("z"), 9))
+          .extracting(row -> row.stateKey().toStringUtf8())
+          .containsExactly("a", "b");
     }
   }
 
@@ -77,13 +83,22 @@ class SpeculativeStoreTest {
   }
 
   private static SnapshotManifest createManifest(ByteString... hashes) {
-    return SnapshotManifest.newBuilder().setHeight(RANGE.getHeight()).addAllStateChunkHashes(List.of(hashes)).build();
+    return SnapshotManifest.newBuilder()
+        .setHeight(RANGE.getHeight())
+        .addAllStateChunkHashes(List.of(hashes))
+        .build();
   }
 
   private ByteString writeChunk(int index, String key) throws IOException {
-    var row = new StateRow(ByteString.copyFromUtf8(key), new StateEntry(1, OrganizationSet.EMPTY, ByteString.EMPTY));
+    var row =
+        new StateRow(
+            ByteString.copyFromUtf8(key),
+            new StateEntry(1, OrganizationSet.EMPTY, ByteString.EMPTY));
     var encoder = new ChunkEncoder();
-    encoder.encodeChunk((start, _, _) -> start.equals(row.stateKey()) ? List.of(row) : List.of(), 0, row.stateKey());
+    encoder.encodeChunk(
+        (start, _, _) -> start.equals(row.stateKey()) ? List.of(row) : List.of(),
+        0,
+        row.stateKey());
     ByteString hash = encoder.computeHash().toByteString();
     fileSystem.createDirectories(DIRECTORY);
     files.writeChunk(index, hash, encoder.copyBytes());

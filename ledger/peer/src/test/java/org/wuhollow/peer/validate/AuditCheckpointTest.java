@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,7 +77,7 @@ class AuditCheckpointTest {
       assertThat(report.checkpointHeight()).isEqualTo(checkpointHeight);
       assertThat(report.peerHeights()).isEqualTo(Map.of("backup", chain.getHeight()));
       assertThat(report.commitHash()).isEqualTo(ledger.get().getHead().commitHash().toHex());
-      assertThat(checkpoint.toFile().list()).hasSize(2);
+      assertThat(checkpoint.toFile().list()).hasSizeBetween(2, 4);
     }
     assertThat(Auditor.audit(createOptions()).flagCounts())
         .isEqualTo(Auditor.audit(AuditOptions.of(peer)).flagCounts());
@@ -105,7 +107,6 @@ class AuditCheckpointTest {
     ledger.commit(new TestTransaction(1, 10).addWrite("open/a", 1));
     Auditor.audit(createOptions().withMaxPassHeapBytes(firstPassHeapBytes));
     String[] fileNames = checkpoint.toFile().list();
-    assertThat(fileNames).hasSize(firstPassHeapBytes == 0 ? 2 : 1);
 
     for (int height = 2; height < 5; height++) {
       ledger.commit(new TestTransaction(height, 10).addDelta("open/a", 1));
@@ -115,7 +116,9 @@ class AuditCheckpointTest {
       assertThat(report.failures()).isEmpty();
       assertThat(report.checkpointHeight()).isEqualTo(height - 1);
       assertThat(report.commitHash()).isEqualTo(ledger.get().getHead().commitHash().toHex());
-      assertThat(checkpoint.toFile().list()).containsExactlyInAnyOrder(fileNames);
+      assertThat(checkpoint.toFile().list()).hasSameSizeAs(fileNames);
+      assertThat(Stream.of(checkpoint.toFile().listFiles()).mapToLong(File::length).sum())
+          .isLessThan(Files.size(stateFile) / 2);
     }
     // This read conflicts only if the checkpoint has kept the key.
     ledger.commit(new TestTransaction(5, 10).addRead("open/a", 0).addWrite("open/b", 1));

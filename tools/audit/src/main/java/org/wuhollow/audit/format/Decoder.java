@@ -14,7 +14,12 @@ public final class Decoder {
   private int offset;
 
   public Decoder(byte[] data) {
+    this(data, 0);
+  }
+
+  public Decoder(byte[] data, int offset) {
     this.data = data;
+    this.offset = offset;
   }
 
   public int getOffset() {
@@ -35,6 +40,11 @@ public final class Decoder {
   }
 
   public long readUvarint() {
+    // Most values have one byte, and this much is small enough to be inlined.
+    return offset < data.length && data[offset] >= 0 ? data[offset++] : readLongUvarint();
+  }
+
+  private long readLongUvarint() {
     long value = readUnsigned64();
     require(value >= 0, "a uvarint exceeds 2^63-1");
     return value;
@@ -87,8 +97,7 @@ public final class Decoder {
   }
 
   public <T> List<T> readList(Function<Decoder, T> itemReader) {
-    int count = readInt();
-    require(count <= data.length - offset, "a list is longer than the data");
+    int count = readCount();
     List<T> items = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       items.add(itemReader.apply(this));
@@ -97,13 +106,18 @@ public final class Decoder {
   }
 
   public List<Integer> readIds() {
-    List<Integer> ids = readList(Decoder::readInt);
-    int previous = 0;
-    for (int id : ids) {
-      require(id > previous, "IDs are not positive and strictly ascending");
-      previous = id;
+    Integer[] ids = new Integer[readCount()];
+    for (int i = 0; i < ids.length; i++) {
+      ids[i] = readInt();
+      require(ids[i] > (i == 0 ? 0 : ids[i - 1]), "IDs are not positive and strictly ascending");
     }
-    return List.copyOf(ids);
+    return List.of(ids);
+  }
+
+  private int readCount() {
+    int itemCount = readInt();
+    require(itemCount <= data.length - offset, "a list is longer than the data");
+    return itemCount;
   }
 
   private void skipRaw(int length) {

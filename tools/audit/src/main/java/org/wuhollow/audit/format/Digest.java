@@ -32,6 +32,9 @@ public final class Digest {
   /** Used only in the audit's own checkpoints. */
   public static final int AUDIT_CHECKPOINT = 0xfe;
 
+  /** Used only in the audit's own state runs. */
+  public static final int AUDIT_PAGE = 0xfd;
+
   private final MessageDigest sha256;
 
   public Digest(int domain) {

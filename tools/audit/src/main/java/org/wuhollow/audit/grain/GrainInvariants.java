@@ -3,6 +3,9 @@ package org.wuhollow.audit.grain;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.wuhollow.audit.format.BadDataException.require;
 
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.HashMap;
@@ -17,6 +20,8 @@ import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.CheckQueue;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.FieldWriter;
+import org.wuhollow.audit.format.RecordStream;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
@@ -37,13 +42,38 @@ public final class GrainInvariants implements AuditObserver {
   private static final StateView NO_STATE = ReplayState.createEmpty();
 
   /** By {@code <warehouse>/<site>/<commodity>}: live receipts less stock, in thousandths. */
-  private final Map<String, BigInteger> shortfalls = new ConcurrentHashMap<>();
+  private final Map<String, ConcurrentSum> shortfalls = new ConcurrentHashMap<>();
 
   private final Map<Integer, String> organizationNames = new HashMap<>();
   private final CheckQueue checks = CheckQueue.createOrdered();
   private StateView state = NO_STATE;
   private Findings findings = new Findings();
   private @Nullable ContractDefinition contract;
+  private boolean isOpeningChecked;
+
+  /**
+   * Writes what a later audit would otherwise read from the whole state. It follows {@link
+   * #onFinish}.
+   */
+  public void saveTo(DataOutputStream output) throws IOException {
+    output.writeBoolean(isOpeningChecked);
+    RecordStream.writeEntries(
+        output,
+        shortfalls,
+        (stockName, shortfall) ->
+            new FieldWriter()
+                .writeBytes(stockName.getBytes(UTF_8))
+                .writeBytes(shortfall.getValue().toByteArray()));
+  }
+
+  /** Must precede {@link #onConfiguration}. */
+  public void loadFrom(DataInputStream input) throws IOException {
+    isOpeningChecked = input.readBoolean();
+    RecordStream.readEntries(
+        input,
+        entry ->
+            shortfalls.put(entry.readText(), new ConcurrentSum(new BigInteger(entry.readBytes()))));
+  }
 
   @Override
   public void onStart(StateView state, Findings findings) {
@@ -59,7 +89,8 @@ public final class GrainInvariants implements AuditObserver {
             organization -> organizationNames.put(organization.getId(), organization.getName()));
     for (ContractDefinition definition : configuration.getContractsList()) {
       if (definition.getName().equals(CONTRACT_NAME)) {
-        if (contract == null) {
+        if (!isOpeningChecked) {
+          isOpeningChecked = true;
           state.forEachRowInParallel(definition.getId(), this::checkOpeningRecord);
         }
         contract = definition;
@@ -109,7 +140,8 @@ public final class GrainInvariants implements AuditObserver {
     checks.awaitChecks();
     new TreeMap<>(shortfalls)
         .forEach(
-            (stockName, shortfall) -> {
+            (stockName, sum) -> {
+              BigInteger shortfall = sum.getValue();
               if (shortfall.signum() > 0) {
                 String[] parts = stockName.split("/", 2);
                 findings.addWarning(
@@ -184,7 +216,12 @@ public final class GrainInvariants implements AuditObserver {
   }
 
   private void addShortfall(String stockName, long delta) {
-    shortfalls.merge(stockName, BigInteger.valueOf(delta), BigInteger::add);
+    // computeIfAbsent can lock a bin also for a present key.
+    ConcurrentSum sum = shortfalls.get(stockName);
+    if (sum == null) {
+      sum = shortfalls.computeIfAbsent(stockName, _ -> new ConcurrentSum(BigInteger.ZERO));
+    }
+    sum.addAmount(delta);
   }
 
   /** A record's guards can write any bytes, so every failure to parse one is a violation too. */

@@ -1,9 +1,9 @@
 package org.wuhollow.peer.state.runs;
 
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -27,9 +27,9 @@ public final class SortedRunStateStoreFactory implements StateStoreFactory {
   private static final int MAX_MEMTABLE_BYTES = (32 << 20) - 64;
 
   /** Durable tables that no manifest names yet. */
- private record Base(KeyHasher hasher, long height, List<TableMetadata> tables) {}
+  private record Base(KeyHasher hasher, long height, List<TableMetadata> tables) {}
 
- private final FileSystem fileSystem;
+  private final FileSystem fileSystem;
   private final Path directory;
   private final StoreOptions options;
 
@@ -67,7 +67,8 @@ public final class SortedRunStateStoreFactory implements StateStoreFactory {
 
   @Override
   public StateStore create(RowSource rows, byte[] savepoint) throws IOException {
-    return prepareStore(rows, options.savepointHeight().applyAsLong(savepoint)).completeStore(savepoint);
+    return prepareStore(rows, options.savepointHeight().applyAsLong(savepoint))
+        .completeStore(savepoint);
   }
 
   @Override
@@ -104,7 +105,8 @@ public final class SortedRunStateStoreFactory implements StateStoreFactory {
       LOG.info("Converting the state store in {} to the current format", directory);
       deleteFiles(SortedRunStateStoreFactory::isOwnFile);
       byte[] savepoint = legacyStore.readSavepoint();
- commitBase(writeBase(legacyStore, options.savepointHeight().applyAsLong(savepoint)), savepoint);
+      commitBase(
+          writeBase(legacyStore, options.savepointHeight().applyAsLong(savepoint)), savepoint);
       return true;
     }
   }

@@ -1,0 +1,37 @@
+package org.wuhollow.audit.state;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads rows in ascending order of their keys. */
+@FunctionalInterface
+interface RowCursor {
+  RowCursor EMPTY = () -> null;
+
+  /** Returns null at the end. */
+  @Nullable StateRow readRow();
+
+  /** Returns the rows of both cursors. Of two with one key, it returns that of {@code newer}. */
+  static RowCursor merge(RowCursor newer, RowCursor older) {
+    return new RowCursor() {
+      private @Nullable StateRow newerRow = newer.readRow();
+      private @Nullable StateRow olderRow = older.readRow();
+
+      @Override
+      public @Nullable StateRow readRow() {
+        int order =
+            newerRow == null
+                ? 1
+                : olderRow == null ? -1 : Arrays.compareUnsigned(newerRow.key(), olderRow.key());
+        StateRow row = order <= 0 ? newerRow : olderRow;
+        if (order <= 0) {
+          newerRow = newer.readRow();
+        }
+        if (order >= 0 && olderRow != null) {
+          olderRow = older.readRow();
+        }
+        return row;
+      }
+    };
+  }
+}
