@@ -16,7 +16,7 @@ and with a new state store and routing. **The changes were not measured one by o
 
 | Design | Goodput, with recovery | Admitted p99 | Refusal p99 | Refused in the ramp | Smallest organization commits |
 |---|---|---|---|---|---|
-| 1. `baseline`, `raft` (its audit gave no result) | 7,304 | 3.3 s | 2.2 s | 362 | 92% |
+| 1. `2ecd318`, `raft` (its audit gave no result) | 7,304 | 3.3 s | 2.2 s | 362 | 92% |
 | 2. Limit = rate x target by share; newest verdict signals congestion; queue age limit 5 s; no copies to a working peer; validation first | 9,353 | 6.9 s | 0.59 s | 0 | 100% |
 | 3. Plus: 10% late verdicts signal congestion; refusal by predicted wait; newest waiter first; `raft` | 7,373 | 5.3 s | 0.71 s | 869 | 82% |
 | 4. The same, `bft` | 7,691 | 5.9 s | 0.75 s | 0 | 80% |

@@ -14,64 +14,80 @@ import org.wuhollow.transport.TimeBudget;
 
 /**
  * A blocking queue that gives each organization an equal share of the workers' measured time. It
- * refuses an organization's requests while the oldest of them has waited too long.
+ * refuses an organization's requests while the oldest of them has waited too long. Watches have an
+ * account of their own, and are neither paused nor refused.
  */
 final class FairQueue {
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** With validation behind, the queue does not drain by itself, so its oldest requests go. */
+  private static final long MAX_PAUSED_WAIT_NANOS = MAX_WAIT_NANOS / 2;
+
+  private record AccountKey(int organizationId, boolean isWatch) {}
 
   private record Entry(PendingRequest request, long enqueueNanos) {}
 
   private static final class Account {
     final ArrayDeque<Entry> entries = new ArrayDeque<>();
+    final AccountKey key;
     final TimeBudget cpuBudget;
     int runningCount;
 
     /** Worker time received, on the queue's common scale. */
     long virtualNanos;
 
-    Account(TimeBudget cpuBudget) {
+    Account(AccountKey key, TimeBudget cpuBudget) {
+      this.key = key;
       this.cpuBudget = cpuBudget;
     }
   }
 
   private final int maxWorkersPerOrganization;
   private final IntToDoubleFunction coreLimits;
+  private final ValidationPriority priority;
   private final LongSupplier nanoTime;
-  private final Map<Integer, Account> accounts = new HashMap<>();
+  private final Map<AccountKey, Account> accounts = new HashMap<>();
   private final List<Account> backlogged = new ArrayList<>();
   private long virtualNanos;
   private int size;
   private boolean isClosed;
 
   /** {@code coreLimits} maps an organization ID to the CPU that it may use even of an idle peer. */
-  FairQueue(int maxWorkersPerOrganization, IntToDoubleFunction coreLimits, LongSupplier nanoTime) {
+  FairQueue(int maxWorkersPerOrganization, IntToDoubleFunction coreLimits, ValidationPriority priority, LongSupplier nanoTime) {
     this.maxWorkersPerOrganization = maxWorkersPerOrganization;
     this.coreLimits = coreLimits;
+    this.priority = priority;
     this.nanoTime = nanoTime;
   }
 
   /** Returns a queue whose {@code workerCount} workers one organization may use fully. */
-  static FairQueue createUnlimited(int workerCount) {
-    return new FairQueue(workerCount, _ -> workerCount, System::nanoTime);
+  static FairQueue createUnlimited(int workerCount, ValidationPriority priority) {
+    return new FairQueue(workerCount, _ -> workerCount, priority, System::nanoTime);
   }
 
-  synchronized boolean offer(PendingRequest request) {
+  /** Returns the requests to refuse: none, this one, or older ones of its organization. */
+  synchronized List<PendingRequest> offer(PendingRequest request) {
     long nowNanos = nanoTime.getAsLong();
     Account account = getAccount(request);
-    Entry oldest = account.entries.peek();
-    if (oldest == null) {
+    if (account.entries.isEmpty()) {
       // Idle time earns no credit.
       account.virtualNanos = Math.max(account.virtualNanos, virtualNanos);
       backlogged.add(account);
-    } else if (!request.isWatch() && nowNanos - oldest.enqueueNanos() > MAX_WAIT_NANOS) {
-      return false;
     }
     account.entries.add(new Entry(request, nowNanos));
-    size++;
+    List<PendingRequest> refused = new ArrayList<>();
+    if (getPauseNanos(account, nowNanos) > 0) {
+      while (getWaitNanos(account, nowNanos) > MAX_PAUSED_WAIT_NANOS) {
+        refused.add(account.entries.remove().request());
+      }
+    } else if (!request.isWatch() && getWaitNanos(account, nowNanos) > MAX_WAIT_NANOS) {
+      refused.add(account.entries.removeLast().request());
+    }
+    size += 1 - refused.size();
     if (account.runningCount < maxWorkersPerOrganization) {
       notify();
     }
-    return true;
+    return refused;
   }
 
   /** Returns null once the queue is closed. The caller then calls {@link #recordService}. */
@@ -81,7 +97,7 @@ final class FairQueue {
       long waitNanos = Long.MAX_VALUE;
       Account next = null;
       for (Account account : backlogged) {
-        long delayNanos = account.cpuBudget.getDelayNanos(nowNanos);
+        long delayNanos = Math.max(account.cpuBudget.getDelayNanos(nowNanos), getPauseNanos(account, nowNanos));
         if (delayNanos > 0) {
           waitNanos = Math.min(waitNanos, delayNanos);
         } else if (account.runningCount < maxWorkersPerOrganization
@@ -101,17 +117,22 @@ final class FairQueue {
     Account account = getAccount(request);
     account.runningCount--;
     account.virtualNanos += elapsedNanos;
-    account.cpuBudget.chargeWork(cpuNanos, nanoTime.getAsLong());
+    long nowNanos = nanoTime.getAsLong();
+    account.cpuBudget.chargeWork(cpuNanos, nowNanos);
+    if (!request.isWatch()) {
+      priority.recordRequest(account.key.organizationId(), elapsedNanos, nowNanos);
+    }
   }
 
   synchronized void removeSession(Session session) {
-    Account account = accounts.get(session.getOrganizationId());
-    if (account != null) {
-      size -= account.entries.size();
-      account.entries.removeIf(entry -> entry.request().session().equals(session));
-      size += account.entries.size();
-      backlogged.removeIf(other -> other.entries.isEmpty());
+    for (Account account : backlogged) {
+      if (account.key.organizationId() == session.getOrganizationId()) {
+        size -= account.entries.size();
+        account.entries.removeIf(entry -> entry.request().session().equals(session));
+        size += account.entries.size();
+      }
     }
+    backlogged.removeIf(account -> account.entries.isEmpty());
   }
 
   synchronized void close() {
@@ -124,13 +145,21 @@ final class FairQueue {
     long nowNanos = nanoTime.getAsLong();
     return backlogged.stream()
         .filter(account -> account.cpuBudget.getDelayNanos(nowNanos) == 0)
-        .mapToLong(account -> nowNanos - account.entries.element().enqueueNanos())
+        .mapToLong(account -> getWaitNanos(account, nowNanos))
         .min()
         .orElse(0);
   }
 
   synchronized int size() {
     return size;
+  }
+
+  private long getPauseNanos(Account account, long nowNanos) {
+    return account.key.isWatch() ? 0 : priority.getDelayNanos(account.key.organizationId(), nowNanos);
+  }
+
+  private static long getWaitNanos(Account account, long nowNanos) {
+    return nowNanos - account.entries.element().enqueueNanos();
   }
 
   private PendingRequest startRequest(Account account) {
@@ -146,7 +175,7 @@ final class FairQueue {
 
   private Account getAccount(PendingRequest request) {
     return accounts.computeIfAbsent(
-        request.session().getOrganizationId(),
-        id -> new Account(new TimeBudget(coreLimits.applyAsDouble(id), nanoTime.getAsLong())));
+        new AccountKey(request.session().getOrganizationId(), request.isWatch()),
+        key -> new Account(key, new TimeBudget(coreLimits.applyAsDouble(key.organizationId()), nanoTime.getAsLong())));
   }
 }

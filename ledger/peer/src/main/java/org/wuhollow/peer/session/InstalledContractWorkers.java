@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -26,6 +27,7 @@ final class InstalledContractWorkers implements AutoCloseable {
 
   private final ContractStore store;
   private final ContractRuntime bundledContracts;
+  private final Supplier<ValidationPriority> priorityFactory;
   private final BiFunction<FairQueue, ContractRuntime, Thread> workerStarter;
   private final Map<Integer, FairQueue> queuesByContractId = new HashMap<>();
   private final List<InstalledContract> runtimes = new ArrayList<>();
@@ -35,9 +37,11 @@ final class InstalledContractWorkers implements AutoCloseable {
   InstalledContractWorkers(
       ContractStore store,
       ContractRuntime bundledContracts,
+      Supplier<ValidationPriority> priorityFactory,
       BiFunction<FairQueue, ContractRuntime, Thread> workerStarter) {
     this.store = store;
     this.bundledContracts = bundledContracts;
+    this.priorityFactory = priorityFactory;
     this.workerStarter = workerStarter;
   }
 
@@ -85,7 +89,7 @@ final class InstalledContractWorkers implements AutoCloseable {
   }
 
   private FairQueue startWorkers(int contractId) {
-    FairQueue queue = FairQueue.createUnlimited(WORKERS_PER_CONTRACT);
+    FairQueue queue = FairQueue.createUnlimited(WORKERS_PER_CONTRACT, priorityFactory.get());
     for (int index = 0; index < WORKERS_PER_CONTRACT; index++) {
       InstalledContract runtime = new InstalledContract(contractId, store, bundledContracts);
       runtimes.add(runtime);

@@ -1,7 +1,7 @@
 package org.wuhollow.peer.session;
 
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.wuhollow.core.config.RootWindows;
 import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.CommittedTransaction;
@@ -11,12 +11,16 @@ import org.wuhollow.protocol.LoadReport;
 final class LoadMeter {
   private static final double TIME_CONSTANT_NANOS = 1.5e9;
 
+  /** Under an even load, no organization is this far below an equal share. */
+  private static final int MIN_SMALL_DEFICIT_PERCENT = 5;
+
   private static final class DecayingCount {
     double value;
+    volatile boolean isSmall;
   }
 
   private final int organizationId;
-  private final Map<Integer, DecayingCount> countsByOrganization = new HashMap<>();
+  private final Map<Integer, DecayingCount> countsByOrganization = new ConcurrentHashMap<>();
   private final BundlingAdvisor bundlingAdvisor = new BundlingAdvisor();
   private long lastBlockNanos;
   private volatile LoadReport report = LoadReport.getDefaultInstance();
@@ -28,6 +32,12 @@ final class LoadMeter {
   /** Thread-safe. */
   LoadReport getReport() {
     return report;
+  }
+
+  /** Returns whether the organization has lately committed under an equal share. Thread-safe. */
+  boolean hasSmallShare(int id) {
+    DecayingCount count = countsByOrganization.get(id);
+    return count == null || count.isSmall;
   }
 
   /** Called by the committing thread only. */
@@ -45,9 +55,12 @@ final class LoadMeter {
       totalCount += count.value;
     }
     double equalCount = Math.max(1, totalCount) / block.configuration().getOrganizations().size();
+    for (DecayingCount count : countsByOrganization.values()) {
+      count.isSmall = computeDeficitPercent(count, equalCount) >= MIN_SMALL_DEFICIT_PERCENT;
+    }
     report =
         LoadReport.newBuilder()
-            .setEqualShareDeficitPercent(computeDeficitPercent(equalCount))
+            .setEqualShareDeficitPercent(computeDeficitPercent(getCount(organizationId), equalCount))
             .setSessionCount(sessionCount)
             .setBundlingWindowMs(
                 bundlingAdvisor.computeWindowMs(
@@ -56,8 +69,8 @@ final class LoadMeter {
             .build();
   }
 
-  private int computeDeficitPercent(double referenceCount) {
-    return (int) Math.max(0, 100 * (1 - getCount(organizationId).value / referenceCount));
+  private static int computeDeficitPercent(DecayingCount count, double equalCount) {
+    return (int) Math.max(0, 100 * (1 - count.value / equalCount));
   }
 
   private DecayingCount getCount(int id) {

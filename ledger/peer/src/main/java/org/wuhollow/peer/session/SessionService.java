@@ -51,6 +51,12 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   /** The share of the cores that the requests of one other organization may take. */
   private static final double FOREIGN_CPU_SHARE = 0.25;
 
+  /** With an older backlog, the peer's own clients would get their verdicts too late. */
+  private static final long LATE_VERDICT_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
+  /** Reads add nothing to the backlog, so they pause no longer than at this age. */
+  private static final long MAX_READ_PRIORITY_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final int MAX_REPORTED_HOT_KEYS = 10;
   private static final long MAX_QUEUED_RESPONSE_BYTES = 32 << 20;
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
@@ -71,7 +77,6 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private final KeyClaims claims;
   private final LoadMeter loadMeter;
   private final RootSigner signer;
-  private final ValidationPriority validationPriority;
   private final StatusWatcher watcher;
   private final RequestHandler handler;
   private final FairQueue queue;
@@ -113,23 +118,25 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
               metrics);
         };
     handler = handlerFactory.apply(sources.contracts());
-    validationPriority = new ValidationPriority(ledger::getBacklogAgeNanos);
     installedWorkers =
         new InstalledContractWorkers(
             new ContractStore(context.getDirectory()),
             sources.contracts(),
+            this::createValidationPriority,
             (contractQueue, contract) ->
                 new Worker(
                         contractQueue,
-                        handlerFactory.apply(contract),
-                        validationPriority::computePauseNanos)
+                        handlerFactory.apply(contract))
                     .startThread("contract-worker", context::reportFatalError));
     queue =
         new FairQueue(
             WORKER_COUNT / 2,
             id -> CORE_COUNT * (id == organizationId ? 1 : FOREIGN_CPU_SHARE),
+            createValidationPriority(),
             System::nanoTime);
-    readQueue = FairQueue.createUnlimited(READ_WORKER_COUNT);
+    // Reads yield to endorsements as both yield to validation.
+    readQueue = FairQueue.createUnlimited(READ_WORKER_COUNT, new ValidationPriority(
+        () -> Math.min(MAX_READ_PRIORITY_AGE_NANOS, Math.max(ledger.getBacklogAgeNanos(), queue.getMinWaitNanos())), _ -> false, System.nanoTime()));
     gate = new HeightGate(ledger.getHeight(), timer, this::enqueueRequest, this::refuseAsBehind);
     registerGauges(metrics);
   }
@@ -202,6 +209,15 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     timer.shutdownNow();
   }
 
+  private ValidationPriority createValidationPriority() {
+    return new ValidationPriority(ledger::getBacklogAgeNanos, this::isPreferred, System.nanoTime());
+  }
+
+  private boolean isPreferred(int callerId) {
+    return loadMeter.hasSmallShare(callerId)
+        && (callerId != organizationId || ledger.getBacklogAgeNanos() < LATE_VERDICT_AGE_NANOS);
+  }
+
   private void registerGauges(SessionMetrics metrics) {
     metrics.registerDepth("installed_contracts", installedWorkers::countQueuedRequests);
     metrics.registerDepth("min_height", gate::size);
@@ -214,15 +230,11 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   }
 
   private void startWorkers(NodeContext context) {
-    var endorsing = new Worker(queue, handler, validationPriority::computePauseNanos);
+    var endorsing = new Worker(queue, handler);
     for (int i = 0; i < WORKER_COUNT; i++) {
       workers.add(endorsing.startThread("session-worker-" + i, context::reportFatalError));
     }
-    // Reads yield to endorsements as both yield to validation.
-    var priority =
-        new ValidationPriority(
-            () -> Math.max(ledger.getBacklogAgeNanos(), queue.getMinWaitNanos()));
-    var reading = new Worker(readQueue, handler, priority::computePauseNanos);
+    var reading = new Worker(readQueue, handler);
     for (int i = 0; i < READ_WORKER_COUNT; i++) {
       workers.add(reading.startThread("read-worker-" + i, context::reportFatalError));
     }
@@ -280,9 +292,9 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
         Objects.requireNonNullElse(
             installedWorkers.findQueue(request.message(), ledger.getConfiguration()),
             request.isRead() ? readQueue : queue);
-    if (!target.offer(request)) {
+    for (PendingRequest refused : target.offer(request)) {
       handler.sendFailure(
-          request, Failure.Code.OVERLOADED, "the organization's share of the peer's queue is full");
+          refused, Failure.Code.OVERLOADED, "the organization's share of the peer's queue is full");
     }
   }
 

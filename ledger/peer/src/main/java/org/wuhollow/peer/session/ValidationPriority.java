@@ -1,28 +1,53 @@
 package org.wuhollow.peer.session;
 
 import java.time.Duration;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /**
- * Gives validation the CPU while it is behind: a worker then pauses after each request. Java has no
- * effective thread priorities. The pause is proportional to the request's duration, so requests
- * never starve, and a lightly loaded peer with a slow disk loses nothing. Thread-safe.
+ * Gives validation the CPU while it is behind, since Java has no effective thread priorities. Each
+ * request occupies its queue for a multiple of its duration, which grows with the cube of the
+ * backlog's age. Overload thus queues before ordering, where it can still be refused.
+ *
+ * <p>Preferred organizations pause separately, and less. Guarded by the lock of one queue.
  */
 final class ValidationPriority {
-  private static final long MAX_BACKLOG_AGE_NANOS = Duration.ofMillis(200).toNanos();
-  private static final long MAX_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long BACKLOG_NANOS_PER_FACTOR = Duration.ofMillis(100).toNanos();
-  private static final int MAX_PAUSE_FACTOR = 8;
+  /** At this age, requests get one thread's time. A merge near saturation stays below it. */
+  private static final double ONE_THREAD_AGE_NANOS = 320e6;
+
+  /** Keeps a lightly loaded peer with a slow disk usable. */
+  private static final double MAX_FACTOR = 64;
+
+  private static final double PREFERRED_FACTOR_DIVISOR = 8;
+  private static final long MAX_PAUSE_NANOS = Duration.ofMillis(500).toNanos();
 
   private final LongSupplier backlogAgeNanos;
+  private final IntPredicate isPreferred;
+  private final long[] pauseEndNanosByClass;
 
-  ValidationPriority(LongSupplier backlogAgeNanos) {
+  ValidationPriority(LongSupplier backlogAgeNanos, IntPredicate isPreferred, long nowNanos) {
     this.backlogAgeNanos = backlogAgeNanos;
+    this.isPreferred = isPreferred;
+    this.pauseEndNanosByClass = new long[] {nowNanos, nowNanos};
   }
 
-  long computePauseNanos(long workNanos) {
-    long ageNanos = backlogAgeNanos.getAsLong();
-    long factor = Math.min(MAX_PAUSE_FACTOR, ageNanos / BACKLOG_NANOS_PER_FACTOR);
-    return ageNanos > MAX_BACKLOG_AGE_NANOS ? Math.min(MAX_PAUSE_NANOS, factor * workNanos) : 0;
+  /** Returns how long the organization's next request must wait, or 0. */
+  long getDelayNanos(int organizationId, long nowNanos) {
+    return Math.max(0, pauseEndNanosByClass[getClassIndex(organizationId)] - nowNanos);
+  }
+
+  void recordRequest(int organizationId, long elapsedNanos, long nowNanos) {
+    int index = getClassIndex(organizationId);
+    double factor =
+        Math.min(MAX_FACTOR, Math.pow(backlogAgeNanos.getAsLong() / ONE_THREAD_AGE_NANOS, 3))
+            / (index == 0 ? 1 : PREFERRED_FACTOR_DIVISOR);
+    long pauseNanos =
+        Math.max(pauseEndNanosByClass[index] - nowNanos, -elapsedNanos)
+            + (long) (factor * elapsedNanos);
+    pauseEndNanosByClass[index] = nowNanos + Math.min(MAX_PAUSE_NANOS, pauseNanos);
+  }
+
+  private int getClassIndex(int organizationId) {
+    return isPreferred.test(organizationId) ? 1 : 0;
   }
 }

@@ -2,17 +2,11 @@ package org.wuhollow.peer.session;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
 import org.wuhollow.peer.concurrent.Threads;
 
-/**
- * Serves one queue until it is closed.
- *
- * @param pause maps the duration of a request to the pause after it, both in nanoseconds
- */
-record Worker(FairQueue queue, RequestHandler handler, LongUnaryOperator pause) {
+/** Serves one queue until it is closed. */
+record Worker(FairQueue queue, RequestHandler handler) {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   Thread startThread(String name, Consumer<Throwable> onFatalError) {
@@ -26,7 +20,6 @@ record Worker(FairQueue queue, RequestHandler handler, LongUnaryOperator pause) 
     for (PendingRequest request = queue.take(); request != null; request = queue.take()) {
       long startNanos = System.nanoTime();
       handler.handleRequest(request);
-      TimeUnit.NANOSECONDS.sleep(pause.applyAsLong(System.nanoTime() - startNanos));
       long startCpuNanos = cpuNanos;
       cpuNanos = THREADS.getCurrentThreadCpuTime();
       queue.recordService(request, System.nanoTime() - startNanos, cpuNanos - startCpuNanos);

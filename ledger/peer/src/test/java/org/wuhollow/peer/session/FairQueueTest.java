@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.StatusRequest;
 import org.wuhollow.transport.Budget;
 
 class FairQueueTest {
   private static final long MILLISECOND = 1_000_000;
+  private static final int PREFERRED_ID = 9;
 
   private long nowNanos;
-  private final FairQueue queue = new FairQueue(2, _ -> 0.5, () -> nowNanos);
+  private long backlogAgeNanos;
+  private final ValidationPriority priority = new ValidationPriority(() -> backlogAgeNanos, id -> id == PREFERRED_ID, 0);
+  private final FairQueue queue = new FairQueue(2, _ -> 0.5, priority, () -> nowNanos);
 
   @Test
   void sharesMeasuredTimeEquallyWhateverARequestCosts() throws Exception {
@@ -34,11 +39,12 @@ class FairQueueTest {
   void refusesOnlyTheOrganizationWhoseRequestsHaveWaitedTooLong() {
     queue.offer(createRequest(1));
     nowNanos += 500 * MILLISECOND;
-    assertThat(queue.offer(createRequest(1))).isTrue();
+    assertThat(queue.offer(createRequest(1))).isEmpty();
     nowNanos += MILLISECOND;
-    assertThat(queue.offer(createRequest(1))).isFalse();
-    assertThat(queue.offer(createRequest(2))).isTrue();
-    assertThat(queue.offer(createRequest(2))).isTrue();
+    PendingRequest newest = createRequest(1);
+    assertThat(queue.offer(newest)).containsExactly(newest);
+    assertThat(queue.offer(createRequest(2))).isEmpty();
+    assertThat(queue.offer(createRequest(2))).isEmpty();
   }
 
   @Test
@@ -67,18 +73,52 @@ class FairQueueTest {
     assertThat(queue.size()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 1, 0", "320, 1, 0", "640, 1, 7", "640, 9, 0", "1280, 9, 7", "60000, 1, 63"})
+  void pausesWorkersOnlyWhileValidationIsBehind(long ageMs, int organizationId, long expectedMs) {
+    backlogAgeNanos = ageMs * MILLISECOND;
+    priority.recordRequest(organizationId, MILLISECOND, MILLISECOND);
+    assertThat(priority.getDelayNanos(organizationId, MILLISECOND)).isEqualTo(expectedMs * MILLISECOND);
+  }
+
   @Test
-  void pausesWorkersOnlyWhileValidationIsBehind() {
-    assertThat(new ValidationPriority(() -> 10_000_000).computePauseNanos(1_000)).isZero();
-    assertThat(new ValidationPriority(() -> 200_000_000).computePauseNanos(1_000)).isZero();
-    assertThat(new ValidationPriority(() -> 250_000_000).computePauseNanos(1_000)).isEqualTo(2_000);
-    assertThat(new ValidationPriority(() -> 900_000_000).computePauseNanos(1_000)).isEqualTo(8_000);
+  void refusesTheOldestRequestsDuringAPause() throws Exception {
+    startPause();
+    PendingRequest oldest = createRequest(1);
+    queue.offer(oldest);
+    nowNanos += 250 * MILLISECOND;
+    assertThat(queue.offer(createRequest(1))).isEmpty();
+    nowNanos += MILLISECOND;
+    assertThat(queue.offer(createRequest(1))).containsExactly(oldest);
+    assertThat(queue.size()).isEqualTo(2);
+  }
+
+  @Test
+  void servesWatchesAndPreferredOrganizationsDuringAPause() throws Exception {
+    startPause();
+    PendingRequest paused = createRequest(2);
+    PendingRequest watch = createRequest(1, /* isWatch= */ true);
+    PendingRequest preferred = createRequest(PREFERRED_ID);
+    List.of(paused, watch, preferred).forEach(queue::offer);
+    assertThat(List.of(queue.take(), queue.take())).containsExactlyInAnyOrder(watch, preferred);
+    nowNanos += 500 * MILLISECOND;
+    assertThat(queue.take()).isSameAs(paused);
+  }
+
+  private void startPause() throws InterruptedException {
+    backlogAgeNanos = 1_000 * MILLISECOND;
+    queue.offer(createRequest(1));
+    queue.recordService(queue.take(), 100 * MILLISECOND, 0);
   }
 
   private static PendingRequest createRequest(int organizationId) {
+    return createRequest(organizationId, /* isWatch= */ false);
+  }
+
+  private static PendingRequest createRequest(int organizationId, boolean isWatch) {
     return new PendingRequest(
         new Session(organizationId, null, null, new Budget(1), null),
-        SessionRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()).build(),
+        SessionRequest.newBuilder().setStatus(StatusRequest.newBuilder().setWatch(isWatch)).build(),
         0);
   }
 }

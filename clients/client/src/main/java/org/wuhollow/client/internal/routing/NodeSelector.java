@@ -50,6 +50,7 @@ final class NodeSelector<N extends Node> {
                 : 0);
     long maxCostMs = findMinimum(Node::getCostMs, excludedNodes) + toleranceMs;
     N fallback = null;
+    double shareSum = 0;
     for (int offset = 0; offset < nodes.size(); offset++) {
       N node = nodes.get(Math.floorMod((long) startIndex + offset, nodes.size()));
       if (!isCandidate(node, excludedNodes) || (fallback != null && !node.score.hasSample())) {
@@ -59,7 +60,9 @@ final class NodeSelector<N extends Node> {
       if (!isSlow && (affinity != Affinity.NONE || random.nextDouble() < node.getShare())) {
         return node;
       }
-      if (fallback == null || !isSlow) {
+      // What no node keeps is divided by share, or the last node would get all of it.
+      shareSum += isSlow ? 0 : node.getShare();
+      if (fallback == null || (!isSlow && random.nextDouble() * shareSum <= node.getShare())) {
         fallback = node;
       }
     }

@@ -16,6 +16,9 @@ public final class Peer extends Node {
   private static final Backoff PROBE_BACKOFF = new Backoff(250, 1_000);
   // Each further endorser adds signatures for all peers to verify, so load spreads only above this.
   private static final double SPILLOVER_UTILIZATION_PERCENT = 15;
+  // Validation falls behind before requests queue. An older backlog counts as utilization.
+  private static final long NORMAL_BACKLOG_AGE_MS = 100;
+  private static final long BACKLOG_MS_PER_PERCENT = 3;
 
   /** Observes everything that a peer sends, and the loss of its session. */
   public interface Listener {
@@ -44,7 +47,7 @@ public final class Peer extends Node {
             response -> {
               lastMessageTimeMs = loop.getTimeMs();
               if (response.hasEndorse() || response.hasQuery()) {
-                utilizationPercent = Math.min(100, response.getUtilizationPercent());
+                utilizationPercent = computeUtilizationPercent(response);
               }
               listener.onMessage(this, response);
             },
@@ -120,6 +123,11 @@ public final class Peer extends Node {
   /** Sends the cheapest request that makes the peer wait for {@code minHeight}. */
   void requestHeight(long minHeight, long configurationNumber) {
     connection.send(createHeightRequest(minHeight, configurationNumber), response -> {});
+  }
+
+  private static int computeUtilizationPercent(SessionResponse response) {
+    long excessMs = Math.max(0, response.getBacklogAgeMs() - NORMAL_BACKLOG_AGE_MS);
+    return Math.clamp(response.getUtilizationPercent() + excessMs / BACKLOG_MS_PER_PERCENT, 0, 100);
   }
 
   private static SessionRequest createHeightRequest(long minHeight, long configurationNumber) {

@@ -15,6 +15,7 @@ import org.wuhollow.protocol.SessionResponse;
 public final class PeerCall {
   private static final long MIN_HEDGE_DELAY_MS = 250;
   private static final long MAX_HEDGE_DELAY_MS = 2_000;
+  private static final long OVERLOAD_CHECK_INTERVAL_MS = 125;
   // The first request to a peer takes four round trips. Counts from the start of the call.
   private static final long HANDSHAKE_HEDGE_DELAY_MS = 750;
   // A call of an installed contract is slow by its own doing as long as the peer answers pings.
@@ -37,7 +38,7 @@ public final class PeerCall {
     /** The failure is that of the last peer, and its message names that peer. */
     void onFailure(Failure failure);
 
-    /** A hedge delay has passed without a response. */
+    /** A hedge delay has passed without a response, or a shorter time at an overloaded group. */
     default void onSlow() {}
 
     /**
@@ -88,6 +89,7 @@ public final class PeerCall {
   private final List<Peer> awaitedPeers = new ArrayList<>(2);
   private EventLoop.Timer hedgeTimer = EventLoop.Timer.NONE;
   private long lastSendTimeMs;
+  private long hedgeTimeMs;
   private boolean isDone;
 
   private PeerCall(EventLoop loop, Route route, SessionRequest request, Listener listener) {
@@ -139,10 +141,17 @@ public final class PeerCall {
     peer.sendMeasured(request, handler);
     LatencyEstimator latency = route.latency();
     long delayMs = Math.clamp(latency.getUpperBoundMs(), MIN_HEDGE_DELAY_MS, MAX_HEDGE_DELAY_MS);
-    scheduleHedge(
+    hedgeTimeMs =
         latency.hasSample() && peer.score.hasSample()
-            ? delayMs
-            : Math.max(delayMs, startTimeMs + HANDSHAKE_HEDGE_DELAY_MS - sendTimeMs));
+            ? sendTimeMs + delayMs
+            : Math.max(sendTimeMs + delayMs, startTimeMs + HANDSHAKE_HEDGE_DELAY_MS);
+    scheduleCheck();
+  }
+
+  /** Overload can begin before the hedge is due, and the listener must then learn of the wait. */
+  private void scheduleCheck() {
+    long intervalMs = route.group().isOverloaded() ? OVERLOAD_CHECK_INTERVAL_MS : MIN_HEDGE_DELAY_MS;
+    scheduleHedge(Math.min(intervalMs, hedgeTimeMs - loop.getTimeMs()));
   }
 
   private void scheduleHedge(long delayMs) {
@@ -161,13 +170,21 @@ public final class PeerCall {
       }
       slowPeer.recordFailure();
     }
-    scheduleHedge(MIN_HEDGE_DELAY_MS);
+    if (nowMs < hedgeTimeMs) {
+      scheduleCheck();
+      if (route.group().isOverloaded()) {
+        listener.onSlow();
+      }
+      return;
+    }
+    hedgeTimeMs = nowMs + MIN_HEDGE_DELAY_MS;
+    scheduleCheck();
     // A peer that failed earlier, for example while it was behind, can have recovered by now.
     Peer nextPeer = route.group().selectHedge(awaitedPeers, (nowMs - startTimeMs) / 2);
     if (nextPeer != null) {
       continueAt(nextPeer, addPeerName(slowPeer, createUnavailable("no response yet")));
     }
-    if (!isDone && (nextPeer == null || askedPeers.size() > 2)) {
+    if (!isDone && (nextPeer == null || askedPeers.size() > 2 || route.group().isOverloaded())) {
       listener.onSlow();
     }
   }
@@ -199,13 +216,18 @@ public final class PeerCall {
   }
 
   private void onPeerFailure(Peer peer, Failure failure) {
-    Peer nextPeer;
-    if (failure.getCode() == Failure.Code.OVERLOADED) {
-      // An open breaker would move all load to the other peers, and overload them in turn.
-      nextPeer = route.group().selectHedge(askedPeers, NodeSelector.FULL_QUEUE_MS / 2);
-    } else {
+    PeerGroup group = route.group();
+    boolean isOverload = failure.getCode() == Failure.Code.OVERLOADED;
+    // An open breaker would move all load to the other peers, and overload them in turn.
+    if (!isOverload) {
       peer.recordFailure();
-      nextPeer = route.group().selectFailover(askedPeers);
+    }
+    Peer nextPeer = group.selectFailover(askedPeers);
+    if (isOverload && nextPeer != null && nextPeer.getLatencyMs() >= NodeSelector.FULL_QUEUE_MS) {
+      nextPeer = null;
+    }
+    if (request.hasEndorse() && (isOverload || group.areAllPeersBehind())) {
+      group.recordRefusal(nextPeer != null || !awaitedPeers.isEmpty());
     }
     if (nextPeer != null) {
       continueAt(nextPeer, addPeerName(peer, failure));

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.admission.GradientLimit;
+import org.wuhollow.client.internal.admission.OverloadThrottle;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.rate.DecayingRate;
 import org.wuhollow.protocol.Failure;
@@ -34,6 +35,7 @@ public final class PeerGroup {
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final LatencyEstimator endorsementLatency = new LatencyEstimator();
   private final GradientLimit endorsementLimit = new GradientLimit();
+  private final OverloadThrottle throttle;
   private final DecayingRate proposalRate = new DecayingRate(REFUSAL_MEMORY_MS);
   private final DecayingRate refusalRate = new DecayingRate(REFUSAL_MEMORY_MS);
   // Those whose last answer refused a timestamp.
@@ -56,6 +58,7 @@ public final class PeerGroup {
     // The wait for a root is no sign of a queue.
     this.selector = new NodeSelector<>(peers, Math.max(MIN_TOLERANCE_MS, 2 * rootWindowMs), random);
     this.prober = prober;
+    this.throttle = new OverloadThrottle(random);
     this.requestsBeforeSecondConnection =
         MIN_REQUESTS_BEFORE_SECOND_CONNECTION
             + random.nextLong(MIN_REQUESTS_BEFORE_SECOND_CONNECTION);
@@ -77,6 +80,24 @@ public final class PeerGroup {
   /** Returns the limit on the proposals that a client of another organization has open here. */
   public GradientLimit getEndorsementLimit() {
     return endorsementLimit;
+  }
+
+  /** Returns false if the organization is overloaded, and the next endorsement must be refused. */
+  public boolean tryStartEndorsement() {
+    return throttle.tryAcquire(loop.getTimeMs());
+  }
+
+  public boolean isOverloaded() {
+    return throttle.isOverloaded(loop.getTimeMs());
+  }
+
+  /** Records that a peer has refused an endorsement for load. One such peer is no overload. */
+  void recordRefusal(boolean hasOtherPeer) {
+    if (!hasOtherPeer) {
+      throttle.recordRefusal(loop.getTimeMs());
+    } else if (selector.findMinimum(Node::getLatencyMs, List.of()) > NodeSelector.FULL_QUEUE_MS / 2) {
+      throttle.recordOverload(loop.getTimeMs());
+    }
   }
 
   public void recordEndorsements(int proposalCount, int refusalCount) {
@@ -153,6 +174,9 @@ public final class PeerGroup {
 
   void recordResponse(Peer peer, SessionResponse response) {
     skewedPeers.remove(peer);
+    if (response.hasEndorse()) {
+      throttle.recordAcceptance(loop.getTimeMs());
+    }
     // A later peer holds the claims only while the first one is away.
     if (peer == peers.getFirst() || response.getHasExactReaders()) {
       hasExactReaders = response.getHasExactReaders();

@@ -20,6 +20,7 @@ import org.wuhollow.client.internal.admission.AdmissionQueue;
 import org.wuhollow.client.internal.admission.GradientLimit;
 import org.wuhollow.client.internal.routing.ConfigurationFollower;
 import org.wuhollow.client.internal.routing.HeightWaiter;
+import org.wuhollow.client.internal.routing.PeerGroup;
 import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.client.internal.runtime.TimerWheel;
@@ -38,6 +39,8 @@ import org.wuhollow.transport.BatchingWindow;
  */
 public final class OperationCoordinator {
   private static final long CANCELLATION_WAIT_MS = 3_000;
+  // Leaves time for the next check within the second in which overload must be reported.
+  private static final long OVERLOAD_DEADLINE_MS = 650;
   private static final long UNRESOLVED_TRACKING_MS = 240_000;
   private static final int MAX_PENDING_TRANSACTION_COUNT = 131_072;
   private static final int MAX_WINDOW_SIZE = 1_000;
@@ -163,7 +166,15 @@ public final class OperationCoordinator {
   private void refuseOperation(MutableOperation operation) {
     if (!operation.isDone()) {
       String message = "not settled: the network is overloaded, and the client's limit is reached";
-      reportOutcome(operation, new Outcome.Refused(ErrorCode.OVERLOADED, message, 0));
+      reportOutcome(operation, new Outcome.Refused(ErrorCode.OVERLOADED, message, operation.orderedCount));
+    }
+  }
+
+  private void refuseIfOverdue(MutableOperation operation, PeerGroup awaitedGroup) {
+    long ageMs = loop.getTimeMs() - operation.request.startTimeMs();
+    if (ageMs > OVERLOAD_DEADLINE_MS && awaitedGroup.isOverloaded() && operation.state.findSuccessor(Event.REPORT) != null) {
+      String message = "not settled: organization " + awaitedGroup.getName() + " is overloaded (no endorsement within " + OVERLOAD_DEADLINE_MS + " ms)";
+      reportOutcome(operation, new Outcome.Refused(ErrorCode.OVERLOADED, message, operation.orderedCount));
     }
   }
 
@@ -178,7 +189,11 @@ public final class OperationCoordinator {
         ContractCall.groupByRuntime(open, OpenOperation::getCall, configuration)) {
       for (List<OpenOperation> group :
           ContractCall.groupByBundle(runtimeGroup, OpenOperation::getCall, configuration)) {
-        new ExecutionRound(context, group, peerIndex).start();
+        if (topology.getOwnGroup().tryStartEndorsement()) {
+          new ExecutionRound(context, group, peerIndex).start();
+        } else {
+          group.forEach(operation -> refuseOperation((MutableOperation) operation));
+        }
       }
     }
   }
@@ -300,12 +315,14 @@ public final class OperationCoordinator {
     public void onExecuted(OpenOperation operation) {
       if (!operation.isDone()) {
         applyEvent((MutableOperation) operation, Event.ENDORSE);
+        refuseIfOverdue((MutableOperation) operation, topology.getOwnGroup());
       }
     }
 
     @Override
     public void onDelay(OpenOperation operation, RetryCause cause) {
       ((MutableOperation) operation).lastCause = cause;
+      refuseIfOverdue((MutableOperation) operation, topology.getGroup(cause.organizationId()));
     }
 
     @Override

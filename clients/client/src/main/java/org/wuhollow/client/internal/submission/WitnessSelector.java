@@ -48,6 +48,8 @@ final class WitnessSelector {
   private final NetworkConfiguration configuration;
   private final OrganizationSet organizationsInBundle;
   private final Map<Need, Endorsers> selections = new HashMap<>();
+  // A round sends each organization one request.
+  private final Map<Integer, Boolean> admissionsById = new HashMap<>();
   private List<Integer> rankedIds = List.of();
 
   WitnessSelector(
@@ -81,7 +83,7 @@ final class WitnessSelector {
         endorsers.toList().stream().filter(id -> id != topology.getOrganizationId()).toList();
     for (int id : ids) {
       PeerGroup group = topology.getGroup(id);
-      if (group.getEndorsementLimit().isReached()) {
+      if (group.getEndorsementLimit().isReached() || !admissionsById.computeIfAbsent(id, unused -> group.tryStartEndorsement())) {
         String message =
             "organization "
                 + group.getName()

@@ -1,0 +1,167 @@
+package org.wuhollow.client;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.wuhollow.client.internal.connection.Connector;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.SubmitRequest;
+import org.wuhollow.protocol.SubmitResponse;
+
+/**
+ * The reference setup in simulated time: 14 organizations of four {@link CpuBoundPeer}s at four
+ * sites. Every transaction is valid. journal/sdk-load-control.md has the calibration.
+ */
+final class CpuBoundNetwork {
+  static final int ORGANIZATION_COUNT = 14;
+  static final NetworkConfiguration CONFIGURATION =
+      TestConfigurations.createGenesis(ORGANIZATION_COUNT, 4, 5_000);
+  private static final int SITE_COUNT = 4;
+  private static final long ORDERING_DELAY_MS = 120;
+  private static final long BLOCK_INTERVAL_MS = 50;
+
+  /** Counts are in operations of the real network; {@code counts} is by organization ID. */
+  record Block(long height, int[] counts, int totalCount, int bundleCount, int bareHashCount) {}
+
+  static final class Transaction {
+    final int organizationId;
+    final List<Runnable> orderingCallbacks = new ArrayList<>(1);
+    long height;
+
+    Transaction(int organizationId) {
+      this.organizationId = organizationId;
+    }
+  }
+
+  final SimulatedEventLoop loop = new SimulatedEventLoop();
+  final Map<Integer, CpuBoundPeer> peers = new TreeMap<>();
+  final Map<ByteString, Transaction> transactionsById = new HashMap<>();
+  final Map<ByteString, Hash> sessionDigestsByLeafHash = new HashMap<>();
+
+  /** The number of real operations that one simulated operation stands for. */
+  final int operationWeight;
+
+  int maxBlockTransactionCount = 8_000;
+
+  private final Queue<ByteString> orderedBundles = new ArrayDeque<>();
+  private long height;
+
+  /** The fastest processor has 1.5 times the speed of the slowest. */
+  CpuBoundNetwork(int operationWeight, SplittableRandom random) {
+    this.operationWeight = operationWeight;
+    for (NodeDefinition node : CONFIGURATION.getMessage().getPeersList()) {
+      peers.put(
+          node.getId(), new CpuBoundPeer(this, node, random.nextDouble(0.8, 1.2), random.split()));
+    }
+    runPeers();
+    cutBlocks();
+  }
+
+  Connector createConnector(int organizationId) {
+    return new SiteConnector(organizationId);
+  }
+
+  private void runPeers() {
+    peers.values().forEach(CpuBoundPeer::runMillisecond);
+    loop.schedule(1, this::runPeers);
+  }
+
+  private void cutBlocks() {
+    loop.schedule(BLOCK_INTERVAL_MS, this::cutBlocks);
+    int[] counts = new int[ORGANIZATION_COUNT + 1];
+    int totalCount = 0;
+    int bundleCount = 0;
+    int bareHashCount = 0;
+    for (; !orderedBundles.isEmpty() && totalCount < maxBlockTransactionCount; bundleCount++) {
+      for (BundleEntry entry : Bundle.decode(orderedBundles.remove()).entries()) {
+        if (entry instanceof BundleEntry.Transaction content) {
+          Transaction transaction =
+              transactionsById.get(content.computeId(CONFIGURATION.getNetworkId()).toByteString());
+          if (transaction.height == 0) {
+            transaction.height = height + 1;
+            transaction.orderingCallbacks.forEach(Runnable::run);
+            transaction.orderingCallbacks.clear();
+          }
+          counts[transaction.organizationId] += operationWeight;
+          totalCount += operationWeight;
+        } else {
+          bareHashCount += operationWeight;
+        }
+      }
+    }
+    if (bundleCount > 0) {
+      Block block = new Block(++height, counts, totalCount, bundleCount, bareHashCount);
+      peers.values().forEach(peer -> peer.deliverBlock(block));
+    }
+  }
+
+  private final class SiteConnector implements Connector {
+    private final int organizationId;
+
+    SiteConnector(int organizationId) {
+      this.organizationId = organizationId;
+    }
+
+    @Override
+    public RequestStream<SessionRequest> openSession(
+        NodeDefinition peer, StreamListener<SessionResponse> listener) {
+      int distance = Math.abs(organizationId % SITE_COUNT - peer.getOrganizationId() % SITE_COUNT);
+      return peers
+          .get(peer.getId())
+          .openSession(organizationId, Math.max(1, 10L * distance), listener);
+    }
+
+    @Override
+    public RequestStream<SessionRequest> openQuerySession(
+        NodeDefinition peer, StreamListener<SessionResponse> listener) {
+      throw new UnsupportedOperationException("the model has no queries");
+    }
+
+    @Override
+    public RequestStream<SubmitRequest> openSubmitStream(
+        NodeDefinition orderer, StreamListener<SubmitResponse> listener) {
+      return new RequestStream<>() {
+        @Override
+        public boolean trySend(SubmitRequest request) {
+          SubmitResponse response =
+              SubmitResponse.newBuilder()
+                  .setRequestId(request.getRequestId())
+                  .setStatus(SubmitResponse.Status.ACCEPTED)
+                  .build();
+          loop.schedule(5, () -> listener.onResponse(response));
+          loop.schedule(ORDERING_DELAY_MS, () -> orderedBundles.add(request.getBundle()));
+          return true;
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+
+    @Override
+    public CompletableFuture<Long> submitConfigurationUpdate(
+        NodeDefinition orderer, SignedConfigurationUpdate update, long timeoutMs) {
+      throw new UnsupportedOperationException("the model has one configuration");
+    }
+
+    @Override
+    public void updateConfiguration(NetworkConfiguration configuration) {}
+
+    @Override
+    public void close() {}
+  }
+}
