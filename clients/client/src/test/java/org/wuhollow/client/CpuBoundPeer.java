@@ -1,6 +1,5 @@
 package org.wuhollow.client;
 
-import static org.wuhollow.client.CpuBoundNetwork.CONFIGURATION;
 import static org.wuhollow.client.CpuBoundNetwork.ORGANIZATION_COUNT;
 
 import com.google.protobuf.ByteString;
@@ -100,7 +99,8 @@ final class CpuBoundPeer {
   private int ownSessionCount;
   private int queuedCount;
 
-  CpuBoundPeer(CpuBoundNetwork network, NodeDefinition node, double speed, SplittableRandom random) {
+  CpuBoundPeer(
+      CpuBoundNetwork network, NodeDefinition node, double speed, SplittableRandom random) {
     this.network = network;
     this.loop = network.loop;
     this.organizationId = node.getOrganizationId();
@@ -183,14 +183,18 @@ final class CpuBoundPeer {
     if (account != watchAccount) {
       long nowMs = loop.getTimeMs();
       int index = getClassIndex(account);
-      double factor = Math.min(64, Math.pow(getBacklogAgeMs() / ONE_THREAD_AGE_MS, 3)) / (index == 0 ? 1 : 8);
+      double factor =
+          Math.min(64, Math.pow(getBacklogAgeMs() / ONE_THREAD_AGE_MS, 3)) / (index == 0 ? 1 : 8);
       pauseEndMsByClass[index] =
-          Math.min(nowMs + 500.0, Math.max(pauseEndMsByClass[index], nowMs - elapsedMs) + factor * elapsedMs);
+          Math.min(
+              nowMs + 500.0,
+              Math.max(pauseEndMsByClass[index], nowMs - elapsedMs) + factor * elapsedMs);
     }
   }
 
   private int getClassIndex(Account account) {
-    boolean isLate = account == accounts.get(organizationId) && getBacklogAgeMs() >= LATE_VERDICT_AGE_MS;
+    boolean isLate =
+        account == accounts.get(organizationId) && getBacklogAgeMs() >= LATE_VERDICT_AGE_MS;
     return account.deficitPercent >= 5 && !isLate ? 1 : 0;
   }
 
@@ -232,7 +236,8 @@ final class CpuBoundPeer {
       return;
     }
     long nowMs = loop.getTimeMs();
-    Account account = request.message().hasStatus() ? watchAccount : accounts.get(request.session().callerId);
+    Account account =
+        request.message().hasStatus() ? watchAccount : accounts.get(request.session().callerId);
     if (account.requests.isEmpty()) {
       account.virtualTimeMs = Math.max(account.virtualTimeMs, virtualTimeMs);
     }
@@ -243,7 +248,8 @@ final class CpuBoundPeer {
         queuedCount--;
         refuseRequest(account.requests.remove().request(), Failure.Code.OVERLOADED);
       }
-    } else if (account != watchAccount && nowMs - account.requests.element().enqueueTimeMs() > MAX_WAIT_MS) {
+    } else if (account != watchAccount
+        && nowMs - account.requests.element().enqueueTimeMs() > MAX_WAIT_MS) {
       queuedCount--;
       refuseRequest(account.requests.removeLast().request(), Failure.Code.OVERLOADED);
     }
@@ -339,13 +345,15 @@ final class CpuBoundPeer {
     for (int id = 1; id <= ORGANIZATION_COUNT; id++) {
       Account account = accounts.get(id);
       account.commitRate.add(block.counts()[id], nowMs);
-      account.deficitPercent = (int) Math.max(0, 100 * (1 - account.commitRate.getPerSecond(nowMs) / equalRate));
+      account.deficitPercent =
+          (int) Math.max(0, 100 * (1 - account.commitRate.getPerSecond(nowMs) / equalRate));
     }
     loadReport =
         LoadReport.newBuilder()
             .setEqualShareDeficitPercent(accounts.get(organizationId).deficitPercent)
             .setSessionCount(ownSessionCount)
-            .setBundlingWindowMs((int) Math.clamp((bundleRate.getPerSecond(nowMs) - 800) / 4, 0, 276))
+            .setBundlingWindowMs(
+                (int) Math.clamp((bundleRate.getPerSecond(nowMs) - 800) / 4, 0, 276))
             .build();
     serveGatedRequests();
     Map<Session, StatusResponse.Builder> notifications = notificationsByHeight.remove(height);
@@ -385,7 +393,11 @@ final class CpuBoundPeer {
         builder.setLoad(loadReport);
       }
       SessionResponse response =
-          builder.setHeight(height).setUtilizationPercent(utilizationPercent).setBacklogAgeMs((int) getBacklogAgeMs()).build();
+          builder
+              .setHeight(height)
+              .setUtilizationPercent(utilizationPercent)
+              .setBacklogAgeMs((int) getBacklogAgeMs())
+              .build();
       loop.schedule(latencyMs, () -> listener.onResponse(response));
     }
   }

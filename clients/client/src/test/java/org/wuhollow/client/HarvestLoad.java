@@ -104,7 +104,8 @@ final class HarvestLoad {
     var _ =
         clients
             .get((id - 1) * clientsPerOrganization + random.nextInt(clientsPerOrganization))
-            .submit(FakeNetwork.createIncrement(Long.toString(operationCount++)).withListener(listener))
+            .submit(
+                FakeNetwork.createIncrement(Long.toString(operationCount++)).withListener(listener))
             .thenAccept(
                 outcome -> {
                   openCount--;

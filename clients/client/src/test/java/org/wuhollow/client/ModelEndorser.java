@@ -69,19 +69,29 @@ final class ModelEndorser {
 
   private void signRoot() {
     rootTimeMs = network.loop.getTimeMs();
-    MerkleTree tree = new MerkleTree(pendingResponses.stream().map(PendingResponse::digest).toList());
+    MerkleTree tree =
+        new MerkleTree(pendingResponses.stream().map(PendingResponse::digest).toList());
     ByteString signature = key.sign(SignatureDomain.ENDORSEMENT_ROOT, NETWORK_ID, tree.getRoot());
     for (int index = 0; index < pendingResponses.size(); index++) {
       PendingResponse pending = pendingResponses.get(index);
-      pending.response().getRootSignatureBuilder().setPeerId(peerId).setLeafIndex(index)
-          .setLeafCount(pendingResponses.size()).setPath(tree.createProof(index).path()).setSignature(signature);
+      pending
+          .response()
+          .getRootSignatureBuilder()
+          .setPeerId(peerId)
+          .setLeafIndex(index)
+          .setLeafCount(pendingResponses.size())
+          .setPath(tree.createProof(index).path())
+          .setSignature(signature);
       pending.callback().accept(pending.response());
     }
     pendingResponses.clear();
   }
 
   private void executeProposals(
-      EndorseRequest request, long height, EndorseResponse.Builder response, List<Hash> leafHashes) {
+      EndorseRequest request,
+      long height,
+      EndorseResponse.Builder response,
+      List<Hash> leafHashes) {
     List<Hash> delegatedIds = new ArrayList<>();
     for (SignedProposal signed : request.getProposalsList()) {
       Proposal proposal = Proposal.decode(signed.getProposal());

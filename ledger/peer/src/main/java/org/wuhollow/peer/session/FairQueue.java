@@ -53,7 +53,11 @@ final class FairQueue {
   private boolean isClosed;
 
   /** {@code coreLimits} maps an organization ID to the CPU that it may use even of an idle peer. */
-  FairQueue(int maxWorkersPerOrganization, IntToDoubleFunction coreLimits, ValidationPriority priority, LongSupplier nanoTime) {
+  FairQueue(
+      int maxWorkersPerOrganization,
+      IntToDoubleFunction coreLimits,
+      ValidationPriority priority,
+      LongSupplier nanoTime) {
     this.maxWorkersPerOrganization = maxWorkersPerOrganization;
     this.coreLimits = coreLimits;
     this.priority = priority;
@@ -97,7 +101,8 @@ final class FairQueue {
       long waitNanos = Long.MAX_VALUE;
       Account next = null;
       for (Account account : backlogged) {
-        long delayNanos = Math.max(account.cpuBudget.getDelayNanos(nowNanos), getPauseNanos(account, nowNanos));
+        long delayNanos =
+            Math.max(account.cpuBudget.getDelayNanos(nowNanos), getPauseNanos(account, nowNanos));
         if (delayNanos > 0) {
           waitNanos = Math.min(waitNanos, delayNanos);
         } else if (account.runningCount < maxWorkersPerOrganization
@@ -155,7 +160,9 @@ final class FairQueue {
   }
 
   private long getPauseNanos(Account account, long nowNanos) {
-    return account.key.isWatch() ? 0 : priority.getDelayNanos(account.key.organizationId(), nowNanos);
+    return account.key.isWatch()
+        ? 0
+        : priority.getDelayNanos(account.key.organizationId(), nowNanos);
   }
 
   private static long getWaitNanos(Account account, long nowNanos) {
@@ -176,6 +183,10 @@ final class FairQueue {
   private Account getAccount(PendingRequest request) {
     return accounts.computeIfAbsent(
         new AccountKey(request.session().getOrganizationId(), request.isWatch()),
-        key -> new Account(key, new TimeBudget(coreLimits.applyAsDouble(key.organizationId()), nanoTime.getAsLong())));
+        key ->
+            new Account(
+                key,
+                new TimeBudget(
+                    coreLimits.applyAsDouble(key.organizationId()), nanoTime.getAsLong())));
   }
 }

@@ -60,7 +60,8 @@ final class LoadMeter {
     }
     report =
         LoadReport.newBuilder()
-            .setEqualShareDeficitPercent(computeDeficitPercent(getCount(organizationId), equalCount))
+            .setEqualShareDeficitPercent(
+                computeDeficitPercent(getCount(organizationId), equalCount))
             .setSessionCount(sessionCount)
             .setBundlingWindowMs(
                 bundlingAdvisor.computeWindowMs(

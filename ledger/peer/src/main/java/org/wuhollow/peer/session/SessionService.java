@@ -124,9 +124,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
             sources.contracts(),
             this::createValidationPriority,
             (contractQueue, contract) ->
-                new Worker(
-                        contractQueue,
-                        handlerFactory.apply(contract))
+                new Worker(contractQueue, handlerFactory.apply(contract))
                     .startThread("contract-worker", context::reportFatalError));
     queue =
         new FairQueue(
@@ -135,8 +133,16 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
             createValidationPriority(),
             System::nanoTime);
     // Reads yield to endorsements as both yield to validation.
-    readQueue = FairQueue.createUnlimited(READ_WORKER_COUNT, new ValidationPriority(
-        () -> Math.min(MAX_READ_PRIORITY_AGE_NANOS, Math.max(ledger.getBacklogAgeNanos(), queue.getMinWaitNanos())), _ -> false, System.nanoTime()));
+    readQueue =
+        FairQueue.createUnlimited(
+            READ_WORKER_COUNT,
+            new ValidationPriority(
+                () ->
+                    Math.min(
+                        MAX_READ_PRIORITY_AGE_NANOS,
+                        Math.max(ledger.getBacklogAgeNanos(), queue.getMinWaitNanos())),
+                _ -> false,
+                System.nanoTime()));
     gate = new HeightGate(ledger.getHeight(), timer, this::enqueueRequest, this::refuseAsBehind);
     registerGauges(metrics);
   }

@@ -16,7 +16,8 @@ class FairQueueTest {
 
   private long nowNanos;
   private long backlogAgeNanos;
-  private final ValidationPriority priority = new ValidationPriority(() -> backlogAgeNanos, id -> id == PREFERRED_ID, 0);
+  private final ValidationPriority priority =
+      new ValidationPriority(() -> backlogAgeNanos, id -> id == PREFERRED_ID, 0);
   private final FairQueue queue = new FairQueue(2, _ -> 0.5, priority, () -> nowNanos);
 
   @Test
@@ -78,7 +79,8 @@ class FairQueueTest {
   void pausesWorkersOnlyWhileValidationIsBehind(long ageMs, int organizationId, long expectedMs) {
     backlogAgeNanos = ageMs * MILLISECOND;
     priority.recordRequest(organizationId, MILLISECOND, MILLISECOND);
-    assertThat(priority.getDelayNanos(organizationId, MILLISECOND)).isEqualTo(expectedMs * MILLISECOND);
+    assertThat(priority.getDelayNanos(organizationId, MILLISECOND))
+        .isEqualTo(expectedMs * MILLISECOND);
   }
 
   @Test

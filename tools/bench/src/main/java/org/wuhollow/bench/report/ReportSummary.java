@@ -3,6 +3,7 @@ package org.wuhollow.bench.report;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.bench.report.RunStatistics.Counter;
@@ -10,6 +11,8 @@ import org.wuhollow.bench.report.RunStatistics.Series;
 
 /** Derives the figures of the JSON report from a run's statistics. */
 public final class ReportSummary {
+  private static final int OVERLOAD_WINDOW_S = 5;
+
   private ReportSummary() {}
 
   public static ObjectNode summarize(Report report) {
@@ -42,8 +45,7 @@ public final class ReportSummary {
     json.set("stages", statistics.getStages().summarize());
     json.set("failure_reasons", Report.MAPPER.valueToTree(statistics.getReasons()));
     json.set("run", Report.MAPPER.valueToTree(report.run()));
-    ArrayNode phases = json.putArray("phases");
-    statistics.getPhases().forEach(phase -> putPhase(phases.addObject(), phase));
+    putPhases(json.putArray("phases"), report);
     putWindows(json.putArray("windows"), statistics);
     return json;
   }
@@ -139,6 +141,54 @@ public final class ReportSummary {
 
   private static @Nullable Double getPerTransaction(double amount, PeerUsage total) {
     return total.transactions() == 0 ? null : round(amount / total.transactions());
+  }
+
+  private static void putPhases(ArrayNode json, Report report) {
+    List<RunStatistics.Window> windows = report.statistics().getWindows();
+    double endS = 0;
+    for (PhaseStatistics phase : report.statistics().getPhases()) {
+      int startIndex = Math.min(windows.size(), (int) Math.round(endS));
+      endS += phase.durationS;
+      int endIndex = Math.min(windows.size(), (int) Math.round(endS));
+      ObjectNode phaseJson = json.addObject();
+      putPhase(phaseJson, phase);
+      phaseJson
+          .put(
+              "worst_admitted_p99_ms",
+              findWorstAdmittedP99Ms(windows.subList(startIndex, endIndex)))
+          .put(
+              "small_organization_commit_ratio",
+              findMinSmallCommitRatio(phase, report.run().networkOrganizations()));
+    }
+  }
+
+  /** Returns null if the percentile of any period is infinite. */
+  private static @Nullable Double findWorstAdmittedP99Ms(List<RunStatistics.Window> windows) {
+    double worstMs = 0;
+    for (int start = 0; start < windows.size(); start += OVERLOAD_WINDOW_S) {
+      Tally period = new Tally();
+      windows
+          .subList(start, Math.min(windows.size(), start + OVERLOAD_WINDOW_S))
+          .forEach(window -> period.addTally(window.arrivals));
+      Double p99Ms = period.getAdmittedPercentileMs(99);
+      if (p99Ms == null) {
+        return null;
+      }
+      worstMs = Math.max(worstMs, p99Ms);
+    }
+    return worstMs;
+  }
+
+  /** Returns null if no organization offered less than an equal share of the phase's commits. */
+  private static @Nullable Double findMinSmallCommitRatio(
+      PhaseStatistics phase, int organizationCount) {
+    long committedCount = phase.arrivals.getCount(Outcome.COMMITTED);
+    return phase.organizations.values().stream()
+        .filter(tally -> tally.getOfferedCount() > 0)
+        .filter(tally -> tally.getOfferedCount() * organizationCount < committedCount)
+        .map(tally -> divide(tally.getCount(Outcome.COMMITTED), tally.getOfferedCount()))
+        .min(Double::compare)
+        .orElse(null);
   }
 
   private static void putPhase(ObjectNode json, PhaseStatistics phase) {

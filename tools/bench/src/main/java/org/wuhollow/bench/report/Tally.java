@@ -101,6 +101,19 @@ public final class Tally {
     return null;
   }
 
+  void addTally(Tally other) {
+    offeredCount += other.offeredCount;
+    attemptCount += other.attemptCount;
+    Arrays.setAll(outcomeCounts, index -> outcomeCounts[index] + other.outcomeCounts[index]);
+    addLatencies(other.histogramSupplier.get());
+  }
+
+  private void addLatencies(Histogram latencyMicros) {
+    for (HistogramIterationValue bucket : latencyMicros.recordedValues()) {
+      recorder.recordValue(bucket.getValueIteratedTo(), bucket.getCountAtValueIteratedTo());
+    }
+  }
+
   ObjectNode toJson() {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     json.put("offered", offeredCount).put("attempts", attemptCount);
@@ -121,9 +134,7 @@ public final class Tally {
     }
     try {
       ByteBuffer encoded = ByteBuffer.wrap(json.required("latency_us").binaryValue());
-      for (var bucket : Histogram.decodeFromCompressedByteBuffer(encoded, 0).recordedValues()) {
-        recorder.recordValue(bucket.getValueIteratedTo(), bucket.getCountAtValueIteratedTo());
-      }
+      addLatencies(Histogram.decodeFromCompressedByteBuffer(encoded, 0));
     } catch (DataFormatException e) {
       throw new IOException("latency_us is not a compressed HdrHistogram", e);
     }

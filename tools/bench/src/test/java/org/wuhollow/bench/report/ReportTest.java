@@ -93,6 +93,29 @@ class ReportTest {
   }
 
   @Test
+  void reportsTheWorstFiveSecondsAndTheWorstSmallOrganizationOfEachPhase() {
+    Report report = createReport("a", 0);
+    RunStatistics statistics = report.statistics();
+    statistics.getPhase(0).durationS = 1;
+    recordWrites(report, Outcome.COMMITTED, 1, 9_000);
+    PhaseStatistics phase = statistics.getPhase(1);
+    phase.durationS = 10;
+    for (int index = 0; index < 1_000; index++) {
+      long latencyMs = index < 4 ? 3_000 : index >= 994 ? 700 : 100;
+      Outcome outcome = index == 100 ? Outcome.REFUSED : Outcome.COMMITTED;
+      Tally organization = phase.getOrganizationTally(index % 100 == 0 ? "small" : "large");
+      for (Tally tally :
+          List.of(phase.arrivals, organization, statistics.getWindow(1 + index / 100).arrivals)) {
+        tally.recordOffer();
+        tally.recordOutcome(outcome, latencyMs * 1_000_000, 1);
+      }
+    }
+    JsonNode json = report.toJson().at("/phases/1");
+    assertThat(json.get("worst_admitted_p99_ms").asDouble()).isCloseTo(700, within(1.0));
+    assertThat(json.get("small_organization_commit_ratio").asDouble()).isEqualTo(0.9);
+  }
+
+  @Test
   void mergesPhasesByIndex() throws IOException {
     List<Report> parts = List.of(createReport("a", 0), createReport("b", 0));
     for (Report part : parts) {

@@ -150,7 +150,8 @@ public final class PeerCall {
 
   /** Overload can begin before the hedge is due, and the listener must then learn of the wait. */
   private void scheduleCheck() {
-    long intervalMs = route.group().isOverloaded() ? OVERLOAD_CHECK_INTERVAL_MS : MIN_HEDGE_DELAY_MS;
+    long intervalMs =
+        route.group().isOverloaded() ? OVERLOAD_CHECK_INTERVAL_MS : MIN_HEDGE_DELAY_MS;
     scheduleHedge(Math.min(intervalMs, hedgeTimeMs - loop.getTimeMs()));
   }
 

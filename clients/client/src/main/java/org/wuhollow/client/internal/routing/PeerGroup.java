@@ -95,7 +95,8 @@ public final class PeerGroup {
   void recordRefusal(boolean hasOtherPeer) {
     if (!hasOtherPeer) {
       throttle.recordRefusal(loop.getTimeMs());
-    } else if (selector.findMinimum(Node::getLatencyMs, List.of()) > NodeSelector.FULL_QUEUE_MS / 2) {
+    } else if (selector.findMinimum(Node::getLatencyMs, List.of())
+        > NodeSelector.FULL_QUEUE_MS / 2) {
       throttle.recordOverload(loop.getTimeMs());
     }
   }

@@ -166,15 +166,24 @@ public final class OperationCoordinator {
   private void refuseOperation(MutableOperation operation) {
     if (!operation.isDone()) {
       String message = "not settled: the network is overloaded, and the client's limit is reached";
-      reportOutcome(operation, new Outcome.Refused(ErrorCode.OVERLOADED, message, operation.orderedCount));
+      reportOutcome(
+          operation, new Outcome.Refused(ErrorCode.OVERLOADED, message, operation.orderedCount));
     }
   }
 
   private void refuseIfOverdue(MutableOperation operation, PeerGroup awaitedGroup) {
     long ageMs = loop.getTimeMs() - operation.request.startTimeMs();
-    if (ageMs > OVERLOAD_DEADLINE_MS && awaitedGroup.isOverloaded() && operation.state.findSuccessor(Event.REPORT) != null) {
-      String message = "not settled: organization " + awaitedGroup.getName() + " is overloaded (no endorsement within " + OVERLOAD_DEADLINE_MS + " ms)";
-      reportOutcome(operation, new Outcome.Refused(ErrorCode.OVERLOADED, message, operation.orderedCount));
+    if (ageMs > OVERLOAD_DEADLINE_MS
+        && awaitedGroup.isOverloaded()
+        && operation.state.findSuccessor(Event.REPORT) != null) {
+      String message =
+          "not settled: organization "
+              + awaitedGroup.getName()
+              + " is overloaded (no endorsement within "
+              + OVERLOAD_DEADLINE_MS
+              + " ms)";
+      reportOutcome(
+          operation, new Outcome.Refused(ErrorCode.OVERLOADED, message, operation.orderedCount));
     }
   }
 

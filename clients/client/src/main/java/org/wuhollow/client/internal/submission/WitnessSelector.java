@@ -83,7 +83,8 @@ final class WitnessSelector {
         endorsers.toList().stream().filter(id -> id != topology.getOrganizationId()).toList();
     for (int id : ids) {
       PeerGroup group = topology.getGroup(id);
-      if (group.getEndorsementLimit().isReached() || !admissionsById.computeIfAbsent(id, unused -> group.tryStartEndorsement())) {
+      if (group.getEndorsementLimit().isReached()
+          || !admissionsById.computeIfAbsent(id, unused -> group.tryStartEndorsement())) {
         String message =
             "organization "
                 + group.getName()
