@@ -35,6 +35,7 @@ final class CpuBoundNetwork {
   private static final long BLOCK_INTERVAL_MS = 50;
 
   /** Counts are in operations of the real network; {@code counts} is by organization ID. */
+  @SuppressWarnings("ArrayRecordComponent") // Blocks are never compared.
   record Block(long height, int[] counts, int totalCount, int bundleCount, int bareHashCount) {}
 
   static final class Transaction {
