@@ -46,11 +46,22 @@ public final class Arguments {
   }
 
   private @Nullable String findValue(String name) {
-    int index = parameterNames.indexOf(name);
+    int index = findIndex(name);
     if (index < 0) {
       throw new IllegalArgumentException(name + " is not among the parameters " + parameterNames);
     }
     return index < values.size() ? values.get(index) : null;
+  }
+
+  // Names are nearly always literals, which need no comparison of their characters.
+  @SuppressWarnings("ReferenceEquality")
+  private int findIndex(String name) {
+    for (int index = 0; index < parameterNames.size(); index++) {
+      if (parameterNames.get(index) == name) {
+        return index;
+      }
+    }
+    return parameterNames.indexOf(name);
   }
 
   public String getText(String name) {
