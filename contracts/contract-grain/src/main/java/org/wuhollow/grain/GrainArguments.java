@@ -298,9 +298,13 @@ final class GrainArguments {
     return new GrainArguments(context, new Arguments(List.of(name), List.of(value)));
   }
 
+  static boolean isOrganizationId(String text) {
+    return consistsOf(text, 1, MAX_ID_DIGITS, GrainArguments::isDigit);
+  }
+
   private Organization getOrganization(String name) {
     String text = arguments.getText(name, MAX_TEXT_BYTES);
-    return (consistsOf(text, 1, MAX_ID_DIGITS, GrainArguments::isDigit)
+    return (isOrganizationId(text)
             ? context.findOrganization(Integer.parseInt(text))
             : context.findOrganization(text))
         .orElseThrow(() -> rejectValue(name, "the name or ID of an organization of the network"));

@@ -4,18 +4,24 @@ import static org.wuhollow.grain.Request.defineQuery;
 import static org.wuhollow.grain.Request.defineTransaction;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.Arguments;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.GuardRule;
+import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.RecordFormatter;
 import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.report.Report;
+import org.wuhollow.contract.spi.KeyPredictor;
+import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.grain.model.GrainKeys;
 
 /** The definition of the grain contract. docs/grain.md describes its functions. */
-public final class GrainContract implements Contract {
+public final class GrainContract implements Contract, KeyPredictor {
   public static final String NAME = "grain";
 
   private static final List<GuardRule> GUARD_RULES =
@@ -348,6 +354,21 @@ public final class GrainContract implements Contract {
   @Override
   public ContractDescriptor getDescriptor() {
     return DESCRIPTOR;
+  }
+
+  /** Receipts are nearly all of the state, so their reads miss the caches. */
+  @Override
+  public @Nullable String predictKey(Arguments arguments, OrganizationDirectory organizations) {
+    List<String> names = arguments.getParameterNames();
+    if (names.size() < 2 || !names.get(0).equals("warehouse") || !names.get(1).equals("serial")) {
+      return null;
+    }
+    String warehouse = arguments.getText("warehouse");
+    return GrainKeys.buildReceiptKey(
+        GrainArguments.isOrganizationId(warehouse)
+            ? Integer.parseInt(warehouse)
+            : organizations.findByName(warehouse).map(Organization::id).orElse(0),
+        arguments.getLong("serial", 0, GrainKeys.MAX_SERIAL));
   }
 
   @Override

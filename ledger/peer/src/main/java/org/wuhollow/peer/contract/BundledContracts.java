@@ -1,11 +1,16 @@
 package org.wuhollow.peer.contract;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.Arguments;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.spi.Invocation;
+import org.wuhollow.contract.spi.KeyPredictor;
+import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
@@ -14,6 +19,7 @@ import org.wuhollow.protocol.ContractDefinition;
 /** Runs the contracts that ship with the peer, inside its process. */
 public final class BundledContracts implements ContractRuntime {
   private final Map<String, ContractDescriptor> descriptorsByName = new HashMap<>();
+  private final Map<String, KeyPredictor> predictorsByName = new HashMap<>();
 
   /** Adds the identity contract to {@code contracts}. */
   public BundledContracts(Iterable<Contract> contracts) {
@@ -24,6 +30,24 @@ public final class BundledContracts implements ContractRuntime {
   @Override
   public SimulationResult runFunction(
       ContractDefinition definition, int functionId, Invocation invocation, StateReader state) {
+    return Simulation.run(resolveFunction(definition, functionId), invocation, state);
+  }
+
+  @Override
+  public @Nullable String predictKey(
+      ContractDefinition definition,
+      int functionId,
+      List<? extends @Nullable String> arguments,
+      OrganizationDirectory organizations) {
+    KeyPredictor predictor = predictorsByName.get(definition.getName());
+    return predictor == null
+        ? null
+        : predictor.predictKey(
+            new Arguments(resolveFunction(definition, functionId).parameterNames(), arguments),
+            organizations);
+  }
+
+  private ContractFunction resolveFunction(ContractDefinition definition, int functionId) {
     if (!definition.getCodeHash().isEmpty()) {
       throw new ContractUnavailableException(
           "contract "
@@ -52,11 +76,14 @@ public final class BundledContracts implements ContractRuntime {
               + descriptor.version()
               + "; approve the update of 'wuhollow config propose upgrade'");
     }
-    return Simulation.run(function, invocation, state);
+    return function;
   }
 
   private void addContract(Contract contract) {
     ContractDescriptor descriptor = contract.getDescriptor();
     descriptorsByName.put(descriptor.name(), descriptor);
+    if (contract instanceof KeyPredictor predictor) {
+      predictorsByName.put(descriptor.name(), predictor);
+    }
   }
 }

@@ -1,6 +1,9 @@
 package org.wuhollow.peer.contract;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.spi.Invocation;
+import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.protocol.ContractDefinition;
@@ -15,4 +18,13 @@ public interface ContractRuntime {
    */
   SimulationResult runFunction(
       ContractDefinition definition, int functionId, Invocation invocation, StateReader state);
+
+  /** Returns a key that the call will probably read, or null. Throws as {@link #runFunction}. */
+  default @Nullable String predictKey(
+      ContractDefinition definition,
+      int functionId,
+      List<? extends @Nullable String> arguments,
+      OrganizationDirectory organizations) {
+    return null;
+  }
 }

@@ -88,6 +88,7 @@ public final class Endorser {
     private final NetworkConfiguration configuration;
     private final Requester requester;
     private final List<SignedProposal> proposals;
+    private final CallBatch calls;
     private final List<Hash> ids;
     private final List<Hash> leafHashes;
     private final Authenticator.@Nullable VerifiedSession session;
@@ -97,6 +98,7 @@ public final class Endorser {
       this.requester = requester;
       configuration = snapshot.getConfiguration();
       proposals = request.getProposalsList();
+      calls = new CallBatch(runner, snapshot, proposals);
       ids = new ArrayList<>(proposals.size());
       leafHashes = new ArrayList<>(proposals.size());
       List<Hash> delegatedIds = new ArrayList<>(proposals.size());
@@ -125,7 +127,7 @@ public final class Endorser {
             throw new RequestFailure(Failure.Code.OVERLOADED, "the response is full");
           }
           RequestFailure.checkDeadline(deadlineNanos);
-          outcomes.add(decideProposal(proposals.get(i), ids.get(i)));
+          outcomes.add(decideProposal(proposals.get(i), calls.loadCall(i), ids.get(i)));
         } catch (RequestFailure e) {
           outcomes.add(ProposalOutcome.newBuilder().setFailure(e.getFailure()).build());
         }
@@ -137,8 +139,8 @@ public final class Endorser {
           leafHashes.isEmpty() ? null : Endorsement.computeSubsetDigest(sessionDigest, leafHashes));
     }
 
-    private ProposalOutcome decideProposal(SignedProposal signed, Hash id) {
-      Proposal proposal = FunctionRunner.decodeProposal(signed.getProposal(), configuration);
+    private ProposalOutcome decideProposal(SignedProposal signed, CallBatch.Call call, Hash id) {
+      Proposal proposal = call.proposal();
       Authenticator.checkConnection(proposal, requester.getOrganizationId(), configuration);
       Authorization authorization = decodeAuthorization(signed);
       if (signed.getIsCancellation()) {
@@ -159,7 +161,7 @@ public final class Endorser {
                   id.toByteString(),
                   signed.getSignature());
       checkReference(proposal);
-      EncodedResult encoded = computeResult(signed, proposal, id, creator);
+      EncodedResult encoded = computeResult(signed, call, id, creator);
       if (!signed.getIsSimulation()) {
         Hash leafHash = BundleEntry.computeLeafHash(id, authorization, encoded.bytes());
         checkExpectation(signed.getExpectedLeafHash(), leafHash, encoded.result());
@@ -181,7 +183,8 @@ public final class Endorser {
     }
 
     private EncodedResult computeResult(
-        SignedProposal signed, Proposal proposal, Hash id, Credential creator) {
+        SignedProposal signed, CallBatch.Call call, Hash id, Credential creator) {
+      Proposal proposal = call.proposal();
       if (proposal.isReferenceCall()) {
         Authenticator.checkConnection(proposal, organizationId, configuration);
         return createRecord(ResultKind.REFERENCE_CANCELLATION, creator, "");
@@ -189,7 +192,7 @@ public final class Endorser {
       int maxResultBytes =
           configuration.getLimits().getMaxTransactionBytes() - signed.getProposal().size();
       try {
-        return requireFit(runContract(proposal, id, creator), signed, Failure.Code.REJECTED);
+        return requireFit(runContract(call, id, creator), signed, Failure.Code.REJECTED);
       } catch (RequestFailure e) {
         claims.withdrawOperation(proposal);
         if (e.getFailure().getCode() != Failure.Code.REJECTED
@@ -211,7 +214,8 @@ public final class Endorser {
       }
     }
 
-    private EncodedResult runContract(Proposal proposal, Hash id, Credential creator) {
+    private EncodedResult runContract(CallBatch.Call call, Hash id, Credential creator) {
+      Proposal proposal = call.proposal();
       ContractDefinition contract = FunctionRunner.resolveContract(proposal, false, configuration);
       if (!configuration.mayTransact(proposal.organizationId(), contract.getId())) {
         throw new RequestFailure(
@@ -219,7 +223,8 @@ public final class Endorser {
             configuration.getOrganizationName(proposal.organizationId()) + " is suspended");
       }
       SimulationResult simulation =
-          runner.runFunction(snapshot, contract, proposal, creator.roles(), id.toByteArray());
+          runner.runFunction(
+              call.snapshot(), contract, proposal, creator.roles(), id.toByteArray());
       TransactionResult result =
           ResultConverter.convertResult(
               simulation, contract, creator.identityVersion(), configuration);

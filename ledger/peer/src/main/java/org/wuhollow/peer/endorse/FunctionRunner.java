@@ -1,5 +1,6 @@
 package org.wuhollow.peer.endorse;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ReadBudget;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.contract.ContractFailedException;
 import org.wuhollow.peer.contract.ContractRuntime;
 import org.wuhollow.peer.contract.ContractUnavailableException;
@@ -88,6 +90,25 @@ public final class FunctionRunner {
     return contract;
   }
 
+  /** Returns a key that the proposal will probably read, or null. */
+  @Nullable ByteString predictStateKey(Proposal proposal, NetworkConfiguration configuration) {
+    ContractDefinition contract = configuration.findContract(proposal.contractId());
+    if (contract == null || proposal.isReferenceCall()) {
+      return null;
+    }
+    try {
+      String key =
+          runtime.predictKey(
+              contract,
+              proposal.functionId(),
+              createArgumentView(proposal),
+              getDirectory(configuration));
+      return key == null ? null : StateKeys.create(contract.getId(), key);
+    } catch (ContractRejection | ContractUnavailableException reportedByRunFunction) {
+      return null;
+    }
+  }
+
   SimulationResult runFunction(
       LedgerSnapshot snapshot,
       ContractDefinition contract,
@@ -151,9 +172,19 @@ public final class FunctionRunner {
         throw new RequestFailure(
             Failure.Code.INVALID_REQUEST, "argument " + arguments.size() + " is not UTF-8");
       }
-      arguments.add(argument.map(ByteString::toStringUtf8).orElse(null));
+      arguments.add(decodeArgument(argument));
     }
     return arguments;
+  }
+
+  /** Decodes only the arguments that are read. */
+  @SuppressWarnings("NullAway") // Guava's function may return null.
+  private static List<@Nullable String> createArgumentView(Proposal proposal) {
+    return Lists.transform(proposal.arguments(), FunctionRunner::decodeArgument);
+  }
+
+  private static @Nullable String decodeArgument(Optional<ByteString> argument) {
+    return argument.isPresent() ? argument.get().toStringUtf8() : null;
   }
 
   private OrganizationDirectory getDirectory(NetworkConfiguration configuration) {

@@ -18,6 +18,11 @@ public interface LedgerSnapshot extends RowScanner, AutoCloseable {
   /** Returns null for an absent key. */
   @Nullable StateEntry get(ByteString stateKey);
 
+  /** Reads non-empty keys as one batch. The result has null for an absent key. */
+  default @Nullable StateEntry[] getAll(List<ByteString> stateKeys) {
+    return stateKeys.stream().map(this::get).toArray(StateEntry[]::new);
+  }
+
   /**
    * Returns the first {@code rowLimit} rows from {@code startKey} up to but excluding {@code
    * endKey}, in ascending unsigned order. Both bounds are state keys.
