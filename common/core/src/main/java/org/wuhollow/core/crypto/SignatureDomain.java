@@ -6,7 +6,6 @@ import org.wuhollow.core.codec.ByteWriter;
 /** First byte of every signed message. */
 public enum SignatureDomain {
   PROPOSAL(0x40),
-  QUERY(0x41),
   ENDORSEMENT_ROOT(0x42),
   BLOCK_HEADER(0x43),
   CONFIGURATION_APPROVAL(0x44),

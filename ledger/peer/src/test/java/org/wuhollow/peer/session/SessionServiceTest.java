@@ -428,7 +428,9 @@ class SessionServiceTest {
                             .setQuery(query)
                             .setSignature(
                                 CLERK_KEY.sign(
-                                    SignatureDomain.QUERY, configuration.getNetworkId(), query))));
+                                    SignatureDomain.READER,
+                                    configuration.getNetworkId(),
+                                    ByteString.copyFromUtf8("clerk")))));
     assertThat(sendRequest(request).getFailure().getCode()).isEqualTo(Failure.Code.BEHIND);
     ledger.commitBlock();
     SessionResponse response = sendRequest(request);
