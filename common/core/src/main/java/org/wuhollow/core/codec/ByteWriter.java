@@ -100,6 +100,11 @@ public final class ByteWriter {
     return ByteString.copyFrom(buffer, 0, size);
   }
 
+  /** Returns the backing array, which is valid until the next write. */
+  public byte[] getArray() {
+    return buffer;
+  }
+
   /** Returns a view that is valid until the next write or clear. */
   public ByteBuffer asByteBuffer() {
     return ByteBuffer.wrap(buffer, 0, size);

@@ -1,5 +1,6 @@
 package org.wuhollow.core.config;
 
+import java.util.Objects;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -8,39 +9,32 @@ import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
 
-/** An immutable set of organization IDs in ascending order. */
+/** An immutable set of organization IDs in ascending order. IDs below 64 are bits of one word. */
 public final class OrganizationSet {
-  public static final OrganizationSet EMPTY = new OrganizationSet(new int[0]);
+  static final int[] NO_IDS = new int[0];
 
-  private final int[] ids;
+  public static final OrganizationSet EMPTY = new OrganizationSet(0, NO_IDS);
 
-  private OrganizationSet(int[] ids) {
-    this.ids = ids;
+  final long smallIdBits;
+  final int[] largeIds;
+
+  OrganizationSet(long smallIdBits, int[] largeIds) {
+    this.smallIdBits = smallIdBits;
+    this.largeIds = largeIds;
   }
 
   /** Accepts any order and duplicates. */
   public static OrganizationSet of(int... ids) {
-    return ofFirst(ids, ids.length);
-  }
-
-  /** Like {@link #of}, for the first {@code length} of {@code ids}. */
-  public static OrganizationSet ofFirst(int[] ids, int length) {
-    int[] sorted = Arrays.copyOf(ids, length);
-    for (int i = 1; i < length; i++) {
-      if (sorted[i - 1] > sorted[i]) {
-        Arrays.sort(sorted);
-      }
-    }
-    int count = 0;
-    for (int id : sorted) {
+    long smallIdBits = 0;
+    boolean hasLargeIds = false;
+    for (int id : ids) {
       if (id < 1) {
         throw new IllegalArgumentException("organization ID is below 1: " + id);
       }
-      if (count == 0 || sorted[count - 1] != id) {
-        sorted[count++] = id;
-      }
+      smallIdBits |= isSmall(id) ? 1L << id : 0;
+      hasLargeIds |= !isSmall(id);
     }
-    return new OrganizationSet(count == sorted.length ? sorted : Arrays.copyOf(sorted, count));
+    return new OrganizationSet(smallIdBits, hasLargeIds ? selectLargeIds(ids.clone()) : NO_IDS);
   }
 
   public static OrganizationSet copyOf(Collection<Integer> ids) {
@@ -53,41 +47,52 @@ public final class OrganizationSet {
   }
 
   public static OrganizationSet decode(ByteReader reader) {
-    int count = reader.readCount();
-    if (count == 0) {
-      return EMPTY;
-    }
-    int[] ids = new int[count];
-    for (int i = 0; i < count; i++) {
-      ids[i] = reader.readInt();
-      if (ids[i] <= (i == 0 ? 0 : ids[i - 1])) {
-        throw new MalformedDataException("organization ID " + ids[i] + " is 0 or out of order");
+    long smallIdBits = 0;
+    int[] largeIds = NO_IDS;
+    int id = 0;
+    for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+      int previousId = id;
+      id = reader.readInt();
+      if (id <= previousId) {
+        throw new MalformedDataException("organization ID " + id + " is 0 or out of order");
+      }
+      if (isSmall(id)) {
+        smallIdBits |= 1L << id;
+      } else {
+        largeIds = largeIds.length == 0 ? new int[remainingCount] : largeIds;
+        largeIds[largeIds.length - remainingCount] = id;
       }
     }
-    return new OrganizationSet(ids);
+    return new OrganizationSet(smallIdBits, largeIds);
   }
 
   public void encode(ByteWriter writer) {
-    writer.writeUvarint(ids.length);
-    for (int id : ids) {
+    writer.writeUvarint(size());
+    for (long bits = smallIdBits; bits != 0; bits &= bits - 1) {
+      writer.writeByte(Long.numberOfTrailingZeros(bits));
+    }
+    for (int id : largeIds) {
       writer.writeUvarint(id);
     }
   }
 
   public int size() {
-    return ids.length;
+    return Long.bitCount(smallIdBits) + largeIds.length;
   }
 
   public boolean isEmpty() {
-    return ids.length == 0;
+    return size() == 0;
   }
 
   public int get(int index) {
-    return ids[index];
+    int smallIdCount = Long.bitCount(smallIdBits);
+    return Objects.checkIndex(index, size()) < smallIdCount
+        ? Long.numberOfTrailingZeros(Long.expand(1L << index, smallIdBits))
+        : largeIds[index - smallIdCount];
   }
 
   public boolean contains(int id) {
-    return Arrays.binarySearch(ids, id) >= 0;
+    return isSmall(id) ? (smallIdBits & (1L << id)) != 0 : Arrays.binarySearch(largeIds, id) >= 0;
   }
 
   public boolean containsAll(OrganizationSet other) {
@@ -96,8 +101,12 @@ public final class OrganizationSet {
 
   /** Returns the lowest ID of {@code required} that this set lacks, or 0. */
   public int findMissing(OrganizationSet required) {
-    for (int id : required.ids) {
-      if (!contains(id)) {
+    long missingBits = required.smallIdBits & ~smallIdBits;
+    if (missingBits != 0) {
+      return Long.numberOfTrailingZeros(missingBits);
+    }
+    for (int id : required.largeIds) {
+      if (Arrays.binarySearch(largeIds, id) < 0) {
         return id;
       }
     }
@@ -112,35 +121,63 @@ public final class OrganizationSet {
     if (containsAll(other)) {
       return this;
     }
-    int[] joined = Arrays.copyOf(ids, ids.length + other.ids.length);
-    System.arraycopy(other.ids, 0, joined, ids.length, other.ids.length);
-    return of(joined);
+    int[] joined = largeIds;
+    if (other.largeIds.length > 0) {
+      joined = Arrays.copyOf(largeIds, largeIds.length + other.largeIds.length);
+      System.arraycopy(other.largeIds, 0, joined, largeIds.length, other.largeIds.length);
+      joined = selectLargeIds(joined);
+    }
+    return new OrganizationSet(smallIdBits | other.smallIdBits, joined);
   }
 
   public int[] toArray() {
-    return ids.clone();
+    int[] ids = new int[size()];
+    int count = 0;
+    for (long bits = smallIdBits; bits != 0; bits &= bits - 1) {
+      ids[count++] = Long.numberOfTrailingZeros(bits);
+    }
+    System.arraycopy(largeIds, 0, ids, count, largeIds.length);
+    return ids;
   }
 
   public List<Integer> toList() {
-    Integer[] boxedIds = new Integer[ids.length];
-    for (int i = 0; i < ids.length; i++) {
-      boxedIds[i] = ids[i];
+    Integer[] boxedIds = new Integer[size()];
+    for (int i = 0; i < boxedIds.length; i++) {
+      boxedIds[i] = get(i);
     }
     return List.of(boxedIds);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof OrganizationSet set && Arrays.equals(ids, set.ids);
+    return other instanceof OrganizationSet set
+        && smallIdBits == set.smallIdBits
+        && Arrays.equals(largeIds, set.largeIds);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(ids);
+    return Arrays.hashCode(toArray());
   }
 
   @Override
   public String toString() {
-    return Arrays.toString(ids);
+    return Arrays.toString(toArray());
+  }
+
+  static boolean isSmall(int id) {
+    return id > 0 && id < Long.SIZE;
+  }
+
+  /** Returns the distinct large IDs in ascending order, and overwrites {@code ids}. */
+  private static int[] selectLargeIds(int[] ids) {
+    Arrays.sort(ids);
+    int count = 0;
+    for (int id : ids) {
+      if (!isSmall(id) && (count == 0 || ids[count - 1] != id)) {
+        ids[count++] = id;
+      }
+    }
+    return count == ids.length ? ids : Arrays.copyOf(ids, count);
   }
 }

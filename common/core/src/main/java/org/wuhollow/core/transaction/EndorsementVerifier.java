@@ -18,7 +18,11 @@ public final class EndorsementVerifier {
   private static final int CACHE_SLOTS = 1 << 14;
 
   /** Holds everything that the outcome depends on, so a warm and a cold cache always agree. */
-  private record VerifiedRoot(Hash networkId, VerifyingKey key, Hash root, ByteString signature) {}
+  private record VerifiedRoot(Hash networkId, VerifyingKey key, Hash root, ByteString signature) {
+    boolean isEqualTo(Hash otherNetworkId, VerifyingKey otherKey, Hash otherRoot, ByteString otherSignature) {
+      return root.equals(otherRoot) && networkId.equals(otherNetworkId) && key.equals(otherKey) && signature.equals(otherSignature);
+    }
+  }
 
   private final AtomicReferenceArray<@Nullable VerifiedRoot> cache =
       new AtomicReferenceArray<>(CACHE_SLOTS);
@@ -43,23 +47,23 @@ public final class EndorsementVerifier {
       return false;
     }
     VerifyingKey key = configuration.getNodeKey(peerId);
-    // A copy, since the signature can be a view of a whole block.
-    VerifiedRoot candidate =
-        new VerifiedRoot(
-            configuration.getNetworkId(),
-            key,
-            root,
-            UnsafeByteOperations.unsafeWrap(signature.toByteArray()));
+    Hash networkId = configuration.getNetworkId();
     // Honest peers sign equal roots when they endorse equal subsets.
-    int slot = ((int) root.word0() + peerId) & (CACHE_SLOTS - 1);
-    if (candidate.equals(cache.get(slot))) {
-      return true;
+    int slot = (2 * ((int) root.word0() + peerId)) & (CACHE_SLOTS - 1);
+    for (int way = 0; way < 2; way++) {
+      VerifiedRoot cached = cache.get(slot ^ way);
+      if (cached != null && cached.isEqualTo(networkId, key, root, signature)) {
+        return true;
+      }
     }
     verificationCount.increment();
     boolean isValid =
-        key.verify(SignatureDomain.ENDORSEMENT_ROOT, configuration.getNetworkId(), root, signature);
+        key.verify(SignatureDomain.ENDORSEMENT_ROOT, networkId, root, signature);
     if (isValid) {
-      cache.set(slot, candidate);
+      // A copy, since the signature can be a view of a whole block.
+      ByteString signatureCopy = UnsafeByteOperations.unsafeWrap(signature.toByteArray());
+      // Two roots that are in use at the same time must not evict each other.
+      cache.set(slot ^ 1, cache.getAndSet(slot, new VerifiedRoot(networkId, key, root, signatureCopy)));
     }
     return isValid;
   }

@@ -193,7 +193,7 @@ final class BlockValidator {
       encodedChanges.writeLong(changes.getInteger(changeIndex));
     } else {
       encodedChanges.writeRaw(
-          changes.getValueBuffer(changeIndex), changes.getValueOffset(changeIndex), valueLength);
+          changes.getValueBuffer(), changes.getValueOffset(changeIndex), valueLength);
     }
   }
 }

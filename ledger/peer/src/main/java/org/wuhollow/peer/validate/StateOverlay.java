@@ -1,5 +1,7 @@
 package org.wuhollow.peer.validate;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayDeque;
@@ -35,7 +37,7 @@ final class StateOverlay {
   private static final KeyedHash KEYED_HASH = KeyedHash.createRandom();
 
   /** The change at index i of {@code batch} has the sequence number {@code firstSequence + i}. */
-  private record BlockChanges(long firstSequence, ChangeBatch batch) {
+  private record BlockChanges(int number, long firstSequence, ChangeBatch batch) {
     int getIndex(long sequence) {
       return (int) (sequence - firstSequence);
     }
@@ -47,9 +49,11 @@ final class StateOverlay {
 
   private record FinishedBlock(long height, BlockChanges changes) {}
 
-  private final Deque<FinishedBlock> finishedBlocks = new ArrayDeque<>();
+  /** Oldest first, with consecutive numbers that may wrap around. */
+  private final List<FinishedBlock> finishedBlocks = new ArrayList<>();
+
   private final Deque<ChangeBatch> freeBatches = new ArrayDeque<>();
-  private BlockChanges current = new BlockChanges(NO_CHANGE + 1, new ChangeBatch());
+  private BlockChanges current = new BlockChanges(0, NO_CHANGE + 1, new ChangeBatch());
   private long floorSequence = current.firstSequence;
 
   /** Indexed by hash code. The other arrays are rings of the same length, indexed by sequence. */
@@ -58,7 +62,8 @@ final class StateOverlay {
   /** A change's hash code, above the distance to the next older change of its chain. */
   private long[] links = new long[INITIAL_CAPACITY];
 
-  private BlockChanges[] owners = new BlockChanges[INITIAL_CAPACITY];
+  /** The {@link BlockChanges#number} of each change. A reference would need a write barrier. */
+  private int[] ownerNumbers = new int[INITIAL_CAPACITY];
 
   /** The sequence numbers in key order. Kept only while blocks have range reads. */
   private @Nullable NavigableMap<StateKey, Long> sequenceByKey;
@@ -82,7 +87,7 @@ final class StateOverlay {
   void refreshKey(ProbeBatch keys, int keyIndex, int hash) {
     long sequence = findChange(keys, keyIndex, hash);
     if (sequence != NO_CHANGE) {
-      BlockChanges owner = owners[getSlot(sequence)];
+      BlockChanges owner = getOwner(sequence);
       ChangeBatch batch = owner.batch;
       int index = owner.getIndex(sequence);
       if (batch.isDeleted(index)) {
@@ -115,7 +120,7 @@ final class StateOverlay {
     if (current.getEndSequence() - floorSequence == links.length / 2) {
       growArrays();
     }
-    linkChange(current.getEndSequence(), hash, current);
+    linkChange(current.getEndSequence(), hash, current.number);
     return current.batch.addKey(keys, keyIndex);
   }
 
@@ -135,7 +140,7 @@ final class StateOverlay {
     finishedBlocks.addLast(new FinishedBlock(height, finished));
     current =
         new BlockChanges(
-            finished.getEndSequence(),
+            finished.number + 1, finished.getEndSequence(),
             freeBatches.isEmpty() ? new ChangeBatch() : freeBatches.pop());
     if (rangeCache == null) {
       sequenceByKey = null;
@@ -146,13 +151,14 @@ final class StateOverlay {
 
   void raiseFloor(long floorHeight) {
     while (!finishedBlocks.isEmpty() && finishedBlocks.getFirst().height <= floorHeight) {
-      BlockChanges changes = finishedBlocks.removeFirst().changes;
+      BlockChanges changes = finishedBlocks.getFirst().changes;
       floorSequence = changes.getEndSequence();
       if (sequenceByKey != null) {
         for (long sequence = changes.firstSequence; sequence < floorSequence; sequence++) {
           sequenceByKey.remove(copyKey(sequence), sequence);
         }
       }
+      finishedBlocks.removeFirst();
       changes.batch.clear();
       if (freeBatches.size() < MAX_REUSED_BATCHES) {
         freeBatches.push(changes.batch);
@@ -164,35 +170,41 @@ final class StateOverlay {
     for (long sequence = chainHeads[getSlot(hash)];
         sequence >= floorSequence;
         sequence -= (int) links[getSlot(sequence)]) {
-      int slot = getSlot(sequence);
-      if (getHash(links[slot]) == hash
-          && areKeysEqual(keys, keyIndex, owners[slot].batch, owners[slot].getIndex(sequence))) {
-        return sequence;
+      if (getHash(links[getSlot(sequence)]) == hash) {
+        BlockChanges owner = getOwner(sequence);
+        if (areKeysEqual(keys, keyIndex, owner.batch, owner.getIndex(sequence))) {
+          return sequence;
+        }
       }
     }
     return NO_CHANGE;
   }
 
-  private void linkChange(long sequence, int hash, BlockChanges owner) {
+  private void linkChange(long sequence, int hash, int ownerNumber) {
     int slot = getSlot(sequence);
     long distance = Math.min(sequence - chainHeads[getSlot(hash)], Integer.MAX_VALUE);
     links[slot] = ((long) hash << Integer.SIZE) | distance;
-    owners[slot] = owner;
+    ownerNumbers[slot] = ownerNumber;
 
     chainHeads[getSlot(hash)] = sequence;
   }
 
   private void growArrays() {
     long[] oldLinks = links;
-    BlockChanges[] oldOwners = owners;
+    int[] oldOwnerNumbers = ownerNumbers;
     int capacity = 2 * oldLinks.length;
     chainHeads = new long[capacity];
     links = new long[capacity];
-    owners = new BlockChanges[capacity];
+    ownerNumbers = new int[capacity];
     for (long sequence = floorSequence; sequence < current.getEndSequence(); sequence++) {
       int oldSlot = (int) sequence & (oldLinks.length - 1);
-      linkChange(sequence, getHash(oldLinks[oldSlot]), oldOwners[oldSlot]);
+      linkChange(sequence, getHash(oldLinks[oldSlot]), oldOwnerNumbers[oldSlot]);
     }
+  }
+
+  private BlockChanges getOwner(long sequence) {
+    int age = current.number - ownerNumbers[getSlot(sequence)];
+    return age == 0 ? current : finishedBlocks.get(finishedBlocks.size() - age).changes;
   }
 
   private int getSlot(long number) {
@@ -200,7 +212,7 @@ final class StateOverlay {
   }
 
   private StateKey copyKey(long sequence) {
-    BlockChanges owner = owners[getSlot(sequence)];
+    BlockChanges owner = getOwner(sequence);
     return new StateKey(owner.batch.copyKey(owner.getIndex(sequence)));
   }
 
@@ -288,7 +300,7 @@ final class StateOverlay {
         .values()
         .forEach(
             sequence -> {
-              BlockChanges owner = owners[getSlot(sequence)];
+              BlockChanges owner = getOwner(sequence);
               cache.putRow(owner.batch, owner.getIndex(sequence));
             });
     return pageEndKey;

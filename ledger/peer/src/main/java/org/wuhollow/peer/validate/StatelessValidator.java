@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -244,7 +245,7 @@ final class StatelessValidator {
           scratchIds[count++] = organizationIds[i];
         }
       }
-      return OrganizationSet.ofFirst(scratchIds, count);
+      return OrganizationSet.of(Arrays.copyOf(scratchIds, count));
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.state;
 
+import org.wuhollow.core.codec.ByteWriter;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,12 +14,13 @@ import org.wuhollow.core.transaction.Versions;
 
 /**
  * Changes in the order in which they apply. A key may occur repeatedly, and its last change wins.
- * Keys are whole state keys and are copied. Values are not copied: their arrays must stay unchanged
- * until the batch has been applied.
+ * Keys are whole state keys and are copied, as are values.
  */
 public final class ChangeBatch extends KeyBatch {
 
-  private byte[] @Nullable [] valueBuffers = new byte[INITIAL_CAPACITY][];
+  private static final int MAX_SPARE_VALUE_BYTES = 1 << 20;
+
+  private ByteWriter values = new ByteWriter();
   private int[] valueOffsets = new int[INITIAL_CAPACITY];
 
   public static ChangeBatch copyOf(List<StateChange> changes) {
@@ -62,8 +64,8 @@ public final class ChangeBatch extends KeyBatch {
       int index, long version, OrganizationSet guards, byte[] buffer, int offset, int length) {
     long integer = length == Long.BYTES ? ByteArrays.readLong(buffer, offset) : 0;
     setMetadata(index, version, guards, length, integer);
-    valueBuffers[index] = buffer;
-    valueOffsets[index] = offset;
+    valueOffsets[index] = values.size();
+    values.writeRaw(buffer, offset, length);
   }
 
   public void setInteger(int index, long version, OrganizationSet guards, long value) {
@@ -78,11 +80,12 @@ public final class ChangeBatch extends KeyBatch {
     return getVersion(index) == Versions.ABSENT;
   }
 
-  /** Applies only to a change that is neither a deletion nor an integer. */
-  public byte[] getValueBuffer(int index) {
-    return Objects.requireNonNull(valueBuffers[index]);
+  /** Returns the buffer of all values, which is valid until the next one is set. */
+  public byte[] getValueBuffer() {
+    return values.getArray();
   }
 
+  /** Applies only to a change that is neither a deletion nor an integer. */
   public int getValueOffset(int index) {
     return valueOffsets[index];
   }
@@ -98,14 +101,16 @@ public final class ChangeBatch extends KeyBatch {
 
   @Override
   public void clear() {
-    Arrays.fill(valueBuffers, 0, size(), null);
+    if (values.getArray().length > 4L * values.size() + MAX_SPARE_VALUE_BYTES) {
+      values = new ByteWriter();
+    }
+    values.clear();
     super.clear();
   }
 
   @Override
   void growArrays(int capacity) {
     super.growArrays(capacity);
-    valueBuffers = Arrays.copyOf(valueBuffers, capacity);
     valueOffsets = Arrays.copyOf(valueOffsets, capacity);
   }
 
@@ -114,7 +119,7 @@ public final class ChangeBatch extends KeyBatch {
         isInteger(index)
             ? IntegerValues.encode(getInteger(index))
             : ByteString.copyFrom(
-                getValueBuffer(index), valueOffsets[index], getValueLength(index));
+                getValueBuffer(), valueOffsets[index], getValueLength(index));
     return new StateEntry(getVersion(index), getGuards(index), value);
   }
 }

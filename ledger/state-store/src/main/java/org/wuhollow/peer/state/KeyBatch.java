@@ -1,5 +1,6 @@
 package org.wuhollow.peer.state;
 
+import org.wuhollow.core.config.OrganizationSetArray;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.Objects;
@@ -25,10 +26,7 @@ public abstract sealed class KeyBatch permits ProbeBatch, ChangeBatch {
   private long[] versions = new long[INITIAL_CAPACITY];
   private long[] integers = new long[INITIAL_CAPACITY];
   private int[] valueLengths = new int[INITIAL_CAPACITY];
-
-  /** Null stands for the empty set, which saves the garbage collector's write barrier. */
-  private @Nullable OrganizationSet[] guardSets = new OrganizationSet[INITIAL_CAPACITY];
-
+  private OrganizationSetArray guardSets = new OrganizationSetArray(INITIAL_CAPACITY);
   private int size;
 
   public final int size() {
@@ -62,7 +60,7 @@ public abstract sealed class KeyBatch permits ProbeBatch, ChangeBatch {
   }
 
   public final OrganizationSet getGuards(int index) {
-    return Objects.requireNonNullElse(guardSets[index], OrganizationSet.EMPTY);
+    return guardSets.get(index);
   }
 
   /** Returns 0 for an absent or deleted key. */
@@ -97,7 +95,7 @@ public abstract sealed class KeyBatch permits ProbeBatch, ChangeBatch {
   final void setMetadata(
       int index, long version, OrganizationSet guards, int valueLength, long integer) {
     versions[index] = version;
-    guardSets[index] = guards.isEmpty() ? null : guards;
+    guardSets.set(index, guards);
     valueLengths[index] = valueLength;
     integers[index] = integer;
   }
@@ -107,6 +105,6 @@ public abstract sealed class KeyBatch permits ProbeBatch, ChangeBatch {
     versions = Arrays.copyOf(versions, capacity);
     integers = Arrays.copyOf(integers, capacity);
     valueLengths = Arrays.copyOf(valueLengths, capacity);
-    guardSets = Arrays.copyOf(guardSets, capacity);
+    guardSets = guardSets.copyWithLength(capacity);
   }
 }

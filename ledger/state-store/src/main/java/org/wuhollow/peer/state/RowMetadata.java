@@ -8,14 +8,6 @@ import org.wuhollow.core.config.OrganizationSet;
 
 /** Encodes and decodes the version and the stored guards of an {@link EncodedRow}. */
 public final class RowMetadata {
-  private static final int INTERNED_SLOT_BITS = 13;
-
-  private record InternedGuards(long encoding, OrganizationSet guards) {}
-
-  /** Needs no synchronization: the elements are immutable, and a lost update only causes a miss. */
-  private static final @Nullable InternedGuards[] INTERNED_GUARDS =
-      new InternedGuards[1 << INTERNED_SLOT_BITS];
-
   private RowMetadata() {}
 
   public static int getMaxBytes(OrganizationSet guards) {
@@ -52,28 +44,10 @@ public final class RowMetadata {
     return start;
   }
 
-  /** Allocates only for a set that is new or takes more than 8 bytes. */
   static OrganizationSet decodeGuards(byte[] buffer, int offset, int length) {
-    int end = offset + length;
-    int start = findGuardsOffset(buffer, offset, length);
-    if (start >= end || end - start > Long.BYTES) {
-      return parseGuards(buffer, start, end);
-    }
-    long encoding = ByteArrays.readPaddedLong(buffer, start, end - start);
-    int slot =
-        (Long.hashCode(Long.reverseBytes(encoding)) * 0x9e3779b9)
-            >>> (Integer.SIZE - INTERNED_SLOT_BITS);
-    InternedGuards interned = INTERNED_GUARDS[slot];
-    if (interned == null || interned.encoding() != encoding) {
-      interned = new InternedGuards(encoding, parseGuards(buffer, start, end));
-      INTERNED_GUARDS[slot] = interned;
-    }
-    return interned.guards();
-  }
-
-  private static OrganizationSet parseGuards(byte[] buffer, int start, int end) {
     try {
-      return OrganizationSet.decode(new ByteReader(Arrays.copyOfRange(buffer, start, end)));
+      return OrganizationSet.decode(
+          new ByteReader(buffer, findGuardsOffset(buffer, offset, length), offset + length));
     } catch (MalformedDataException e) {
       throw new StateDamagedException("the state store holds malformed guards", e);
     }

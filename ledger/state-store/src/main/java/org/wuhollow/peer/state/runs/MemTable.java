@@ -228,7 +228,7 @@ final class MemTable {
       ByteArrays.writeLong(arena, end, changes.getInteger(index));
     } else if (valueLength > 0) {
       System.arraycopy(
-          changes.getValueBuffer(index), changes.getValueOffset(index), arena, end, valueLength);
+          changes.getValueBuffer(), changes.getValueOffset(index), arena, end, valueLength);
     }
     sizeBytes = end + valueLength;
   }
