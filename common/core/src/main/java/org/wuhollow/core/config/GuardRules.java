@@ -12,6 +12,9 @@ public final class GuardRules {
   private static final byte SEPARATOR = '/';
   private static final int MAX_ID_DIGITS = 10;
 
+  /** How a set of organizations relates to the derived guards of a key. */
+  public enum Coverage { COMPLETE, GUARD_MISSING, UNWRITABLE }
+
   @SuppressWarnings("ArrayRecordComponent")
   private record Rule(byte[] keyType, int[] segments, @Nullable Rule next) {}
 
@@ -32,11 +35,9 @@ public final class GuardRules {
   /** Returns the derived guards of a state key, or null if it matches no rule and is unwritable. */
   public @Nullable OrganizationSet deriveGuards(ByteString stateKey) {
     ArrayView key = ArrayView.of(stateKey);
-    return deriveGuards(key.getArray(), key.getStart() + 1, key.getEnd());
-  }
-
-  /** Does the same for a key without its contract ID, from {@code start} up to {@code end}. */
-  public @Nullable OrganizationSet deriveGuards(byte[] bytes, int start, int end) {
+    byte[] bytes = key.getArray();
+    int start = key.getStart() + 1;
+    int end = key.getEnd();
     int[] segments = findSegments(bytes, start, end);
     if (segments == null) {
       return null;
@@ -49,6 +50,23 @@ public final class GuardRules {
       }
     }
     return OrganizationSet.of(ids);
+  }
+
+  /** Checks the derived guards of a key without its contract ID, from {@code start} up to {@code end}. */
+  public Coverage checkGuards(byte[] bytes, int start, int end, OrganizationSet organizations) {
+    int[] segments = findSegments(bytes, start, end);
+    if (segments == null) {
+      return Coverage.UNWRITABLE;
+    }
+    boolean isCovered = true;
+    for (int segment : segments) {
+      int id = parseOrganizationId(bytes, start, end, segment);
+      if (id == 0) {
+        return Coverage.UNWRITABLE;
+      }
+      isCovered &= organizations.contains(id);
+    }
+    return isCovered ? Coverage.COMPLETE : Coverage.GUARD_MISSING;
   }
 
   /**

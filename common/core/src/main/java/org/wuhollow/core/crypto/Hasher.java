@@ -98,20 +98,25 @@ public final class Hasher {
   }
 
   public Hash finish() {
+    byte[] buffer = getEngine().buffer;
+    finishInto(buffer, 0);
+    return Hash.fromRange(buffer, 0, Hash.BYTES);
+  }
+
+  /** Like {@link #finish}, but writes the hash to {@code target}. */
+  public void finishInto(byte[] target, int offset) {
     Engine released = getEngine();
     released.flushBuffer();
     try {
-      released.digest.digest(released.buffer, 0, Hash.BYTES);
+      released.digest.digest(target, offset, Hash.BYTES);
     } catch (DigestException e) {
       throw new IllegalStateException("SHA-256 did not produce " + Hash.BYTES + " bytes", e);
     }
-    Hash hash = Hash.fromRange(released.buffer, 0, Hash.BYTES);
     engine = null;
     // An engine that another thread finishes is not reused, since nothing would publish its state.
     if (released.ownerThreadId == Thread.currentThread().threadId()) {
       released.isInUse = false;
     }
-    return hash;
   }
 
   private Engine getEngine() {

@@ -20,7 +20,7 @@ import org.wuhollow.core.crypto.Hash;
 public record Bundle(
     List<BundleEntry> entries, List<Endorsement> endorsements, @Nullable SessionSignature session) {
   public static final int MAX_TRANSACTIONS = 65_535;
-  private static final int BARE_HASH = 0;
+  static final int BARE_HASH = 0;
 
   /** Creates a bundle without a session. */
   public Bundle(List<BundleEntry> entries, List<Endorsement> endorsements) {
@@ -32,36 +32,15 @@ public record Bundle(
     return readTransactionCount(new ByteReader(bytes));
   }
 
-  private static int readTransactionCount(ByteReader reader) {
+  static int readTransactionCount(ByteReader reader) {
     return reader.readInt("transaction_count", 1, MAX_TRANSACTIONS);
   }
 
   /** Decodes the framing but no proposal or result. Throws {@link MalformedDataException}. */
   public static Bundle decode(ByteString bytes) {
-    ByteReader reader = new ByteReader(bytes);
-    int declaredCount = readTransactionCount(reader);
-    List<BundleEntry> entries = reader.readList(Bundle::decodeEntry);
-    List<Endorsement> endorsements =
-        reader.readList(item -> Endorsement.decode(entries.size(), item));
-    int delegatedCount = listDelegatedEntries(entries).size();
-    SessionSignature session =
-        delegatedCount == 0 && reader.getRemaining() == 0
-            ? null
-            : SessionSignature.decode(delegatedCount, reader.readRaw(reader.getRemaining()));
-    for (int i = 1; i < endorsements.size(); i++) {
-      if (endorsements.get(i - 1).peerId() >= endorsements.get(i).peerId()) {
-        throw new MalformedDataException("endorsement " + i + " is out of order");
-      }
-    }
-    Bundle bundle = new Bundle(entries, endorsements, session);
-    if (bundle.countTransactions() != declaredCount) {
-      throw new MalformedDataException(
-          "transaction_count is "
-              + declaredCount
-              + ", but the bundle holds "
-              + bundle.countTransactions());
-    }
-    return bundle;
+    var view = new BundleView();
+    view.readBundle(bytes);
+    return view.toBundle();
   }
 
   public ByteString encode() {
@@ -104,17 +83,6 @@ public record Bundle(
       }
     }
     return delegated;
-  }
-
-  private static BundleEntry decodeEntry(ByteReader reader) {
-    int kind = reader.readByte();
-    return kind == BARE_HASH
-        ? new BundleEntry.BareHash(Hash.decode(reader))
-        : new BundleEntry.Transaction(
-            reader.readRaw(Proposal.SALT_BYTES),
-            reader.readBytes(),
-            Authorization.decodeFields(kind, reader),
-            reader.readBytes());
   }
 
   private static void encodeEntry(BundleEntry entry, ByteWriter writer) {

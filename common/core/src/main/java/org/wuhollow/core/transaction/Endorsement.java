@@ -42,10 +42,7 @@ public record Endorsement(int peerId, BitSet subset, MerkleProof proof, ByteStri
 
   public static Hash computeSubsetDigest(
       @Nullable Hash sessionDigest, List<Hash> subsetLeafHashes) {
-    Hasher hasher =
-        sessionDigest == null
-            ? new Hasher(HashDomain.SUBSET)
-            : new Hasher(HashDomain.SESSION_SUBSET).update(sessionDigest);
+    Hasher hasher = startSubsetDigest(sessionDigest);
     subsetLeafHashes.forEach(hasher::update);
     return hasher.finish();
   }
@@ -57,6 +54,21 @@ public record Endorsement(int peerId, BitSet subset, MerkleProof proof, ByteStri
       covered.add(leafHashes.get(i));
     }
     return proof.computeRoot(computeSubsetDigest(sessionDigest, covered));
+  }
+
+  /** Does the same for concatenated leaf hashes. */
+  Hash computeRoot(@Nullable Hash sessionDigest, byte[] leafHashes) {
+    Hasher hasher = startSubsetDigest(sessionDigest);
+    for (int i = subset.nextSetBit(0); i >= 0; i = subset.nextSetBit(i + 1)) {
+      hasher.update(leafHashes, Hash.BYTES * i, Hash.BYTES);
+    }
+    return proof.computeRoot(hasher.finish());
+  }
+
+  private static Hasher startSubsetDigest(@Nullable Hash sessionDigest) {
+    return sessionDigest == null
+        ? new Hasher(HashDomain.SUBSET)
+        : new Hasher(HashDomain.SESSION_SUBSET).update(sessionDigest);
   }
 
   static Endorsement decode(int entryCount, ByteReader reader) {

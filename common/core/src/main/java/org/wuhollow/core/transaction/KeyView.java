@@ -11,17 +11,22 @@ import org.wuhollow.core.config.OrganizationSet;
 
 /** A row of the key table of a {@link ResultView}, as offsets into the result's array. */
 public final class KeyView {
-  private final int keyOffset;
-  private final int keyLength;
-  private final int changeKind;
-  private final long readVersion;
+  private int keyOffset;
+  private int keyLength;
+  private int changeKind;
+  private long readVersion;
   private byte[] valueBytes;
   private int valueOffset;
   private int valueLength;
   private @Nullable OrganizationSet newGuards;
   private List<Delta> deltas = List.of();
 
-  KeyView(ByteReader reader, ArgumentPointers pointers) {
+  KeyView(byte[] bytes) {
+    valueBytes = bytes;
+  }
+
+  /** Replaces this row by the next one of {@code reader}. */
+  void readRow(ByteReader reader, ResultView result) {
     keyLength = reader.readInt("key length", 1, StateKeys.MAX_KEY_BYTES);
     keyOffset = reader.skipRaw(keyLength);
     int operation = reader.readByte();
@@ -31,7 +36,11 @@ public final class KeyView {
     readVersion = (operation & KeyEntry.READ_BIT) != 0 ? reader.readUvarint() : KeyEntry.NOT_READ;
     changeKind = operation & ~KeyEntry.READ_BIT;
     valueBytes = reader.getArray();
-    readChange(reader, pointers);
+    valueOffset = 0;
+ valueLength = 0;
+ newGuards = null;
+ deltas = List.of();
+ readChange(reader, result);
   }
 
   /** Returns the offset of the key, without its contract ID, in {@link ResultView#bytes}. */
@@ -43,8 +52,9 @@ public final class KeyView {
     return keyLength;
   }
 
-  public boolean conflictsWith(long currentVersion) {
-    return readVersion != KeyEntry.NOT_READ && readVersion != currentVersion;
+  /** Returns {@link KeyEntry#NOT_READ} for a key that is only changed. */
+  public long getReadVersion() {
+    return readVersion;
   }
 
   public boolean isChanged() {
@@ -105,7 +115,7 @@ public final class KeyView {
     return new KeyEntry(StateKeys.create(contractId, key), readVersion, change);
   }
 
-  private void readChange(ByteReader reader, ArgumentPointers pointers) {
+  private void readChange(ByteReader reader, ResultView result) {
     if (changeKind == KeyEntry.WRITE_WITH_GUARDS
         || changeKind == KeyEntry.WRITE_WITH_GUARDS + KeyEntry.POINTER) {
       newGuards = OrganizationSet.decode(reader);
@@ -117,7 +127,7 @@ public final class KeyView {
         valueOffset = reader.skipRaw(valueLength);
       }
       case KeyEntry.WRITE + KeyEntry.POINTER, KeyEntry.WRITE_WITH_GUARDS + KeyEntry.POINTER -> {
-        valueBytes = pointers.decodeValue(reader);
+        valueBytes = result.getArgumentPointers().decodeValue(reader);
         valueLength = valueBytes.length;
       }
       case KeyEntry.ADD -> {

@@ -1,5 +1,6 @@
 package org.wuhollow.core.transaction;
 
+import org.jspecify.annotations.Nullable;
 import static org.wuhollow.core.transaction.TransactionResult.CANCELLATION_TRAILER;
 import static org.wuhollow.core.transaction.TransactionResult.NOT_AFTER_BIT;
 import static org.wuhollow.core.transaction.TransactionResult.NOT_BEFORE_BIT;
@@ -16,20 +17,32 @@ import org.wuhollow.core.config.OrganizationSet;
 /**
  * A well-formed result as offsets into {@code bytes}, which it keeps reachable. This is the only
  * decoder of a {@link TransactionResult}. It copies only the values that point to an argument.
- *
- * @param eventsOffset where the events start; the return value follows them
+ * An instance can be reused for the next result, together with its {@link KeyView}s.
  */
-@SuppressWarnings("ArrayRecordComponent")
-public record ResultView(
-    byte[] bytes,
-    int contractVersion,
-    long identityVersion,
-    OrganizationSet requiredOrganizations,
-    KeyView[] keys,
-    List<RangeRead> ranges,
-    int eventsOffset,
-    ResultKind kind,
-    TimeBounds timeBounds) {
+public final class ResultView {
+  private static final byte[] NO_BYTES = new byte[0];
+
+  /** Only the first {@code keyCount} belong to the current result. */
+  private final List<KeyView> keys = new ArrayList<>();
+
+  private int keyCount;
+  private byte[] bytes = NO_BYTES;
+  private int contractVersion;
+  private long identityVersion;
+  private OrganizationSet requiredOrganizations = OrganizationSet.EMPTY;
+  private List<RangeRead> ranges = List.of();
+
+  /** Where the events start; the return value follows them. */
+  private int eventsOffset;
+
+  private ResultKind kind = ResultKind.EXECUTION;
+  private TimeBounds timeBounds = TimeBounds.UNBOUNDED;
+
+  /** Null under rules version 1, which has no pointers. */
+  private @Nullable ProposalFields argumentSource;
+
+  /** Null until a value points to an argument. */
+  private @Nullable ArgumentPointers argumentPointers;
 
   /** Throws {@link MalformedDataException} unless it is well formed under {@code rulesVersion}. */
   public static ResultView parse(ProposalView proposal, ByteString encoded, int rulesVersion) {
@@ -37,14 +50,73 @@ public record ResultView(
   }
 
   static ResultView parseFields(ProposalFields proposal, ByteString encoded, int rulesVersion) {
-    ByteReader reader = new ByteReader(encoded);
-    int contractVersion = reader.readInt();
-    long identityVersion = reader.readUvarint();
-    OrganizationSet required = OrganizationSet.decode(reader);
-    KeyView[] keys =
-        readKeys(reader, new ArgumentPointers(rulesVersion == 1 ? List::of : proposal::arguments));
-    List<RangeRead> ranges = reader.readList(RangeRead::decode);
-    int eventsOffset = reader.getArrayOffset();
+    var view = new ResultView();
+    view.readFields(proposal, new ByteReader(encoded), rulesVersion);
+    return view;
+  }
+
+  /** Like {@link #parse}, but replaces this view's result. */
+  public void readResult(ProposalView proposal, ByteReader reader, int rulesVersion) {
+    readFields(proposal, reader, rulesVersion);
+  }
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int contractVersion() {
+    return contractVersion;
+  }
+
+  public long identityVersion() {
+    return identityVersion;
+  }
+
+  public OrganizationSet requiredOrganizations() {
+    return requiredOrganizations;
+  }
+
+  public List<RangeRead> ranges() {
+    return ranges;
+  }
+
+  public ResultKind kind() {
+    return kind;
+  }
+
+  public TimeBounds timeBounds() {
+    return timeBounds;
+  }
+
+  public int keyCount() {
+    return keyCount;
+  }
+
+  public KeyView getKey(int index) {
+    return keys.get(index);
+  }
+
+  public List<KeyView> keys() {
+    return keys.subList(0, keyCount);
+  }
+
+  ArgumentPointers getArgumentPointers() {
+    if (argumentPointers == null) {
+      argumentPointers = new ArgumentPointers(argumentSource == null ? List::of : argumentSource::arguments);
+    }
+    return argumentPointers;
+  }
+
+  private void readFields(ProposalFields proposal, ByteReader reader, int rulesVersion) {
+    bytes = reader.getArray();
+    argumentSource = rulesVersion == 1 ? null : proposal;
+    argumentPointers = null;
+    contractVersion = reader.readInt();
+    identityVersion = reader.readUvarint();
+    requiredOrganizations = OrganizationSet.decode(reader);
+    readKeys(reader);
+    ranges = reader.readList(RangeRead::decode);
+    eventsOffset = reader.getArrayOffset();
     int eventCount = reader.readCount();
     // Each event has a name and a payload, and the return value follows.
     for (long i = 2L * eventCount + 1; i > 0; i--) {
@@ -54,32 +126,22 @@ public record ResultView(
         rulesVersion == 1 || reader.getRemaining() == 0
             ? NO_TRAILER
             : reader.readInt("trailer", 1, CANCELLATION_TRAILER);
-    ResultKind kind = decodeKind(trailer);
-    TimeBounds timeBounds = decodeTimeBounds(trailer, reader);
+    kind = decodeKind(trailer);
+    timeBounds = decodeTimeBounds(trailer, reader);
     reader.requireEnd();
     if (kind != ResultKind.EXECUTION
         && (!proposal.hasReference()
-            || keys.length + ranges.size() + eventCount > 0
+            || keyCount + ranges.size() + eventCount > 0
             || (kind == ResultKind.REFERENCE_CANCELLATION)
                 != ProposalFields.isReferenceCall(proposal))) {
       throw new MalformedDataException(
           "a result of kind " + kind + " has effects or does not fit its proposal");
     }
-    return new ResultView(
-        reader.getArray(),
-        contractVersion,
-        identityVersion,
-        required,
-        keys,
-        ranges,
-        eventsOffset,
-        kind,
-        timeBounds);
   }
 
   public TransactionResult toResult(int contractId) {
-    List<KeyEntry> entries = new ArrayList<>(keys.length);
-    for (KeyView key : keys) {
+    List<KeyEntry> entries = new ArrayList<>(keyCount);
+    for (KeyView key : keys()) {
       entries.add(key.toEntry(contractId, bytes));
     }
     ByteReader reader = new ByteReader(bytes, eventsOffset, bytes.length);
@@ -95,15 +157,17 @@ public record ResultView(
         timeBounds);
   }
 
-  private static KeyView[] readKeys(ByteReader reader, ArgumentPointers pointers) {
-    KeyView[] keys = new KeyView[reader.readCount()];
-    for (int i = 0; i < keys.length; i++) {
-      keys[i] = new KeyView(reader, pointers);
-      if (i > 0 && keys[i - 1].compareKeys(reader.getArray(), keys[i]) >= 0) {
+  private void readKeys(ByteReader reader) {
+    keyCount = reader.readCount();
+    for (int i = 0; i < keyCount; i++) {
+      if (i == keys.size()) {
+        keys.add(new KeyView(bytes));
+      }
+      keys.get(i).readRow(reader, this);
+      if (i > 0 && keys.get(i - 1).compareKeys(bytes, keys.get(i)) >= 0) {
         throw new MalformedDataException("key " + i + " of the key table is out of order");
       }
     }
-    return keys;
   }
 
   private static ResultKind decodeKind(int trailer) {

@@ -1,5 +1,7 @@
 package org.wuhollow.peer.ledger;
 
+import com.google.protobuf.ByteString;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Proposal;
@@ -13,7 +15,7 @@ import org.wuhollow.protocol.ValidityFlag;
  * the verdict of its ID.
  *
  * @param subject 0 if the flag has none
- * @param resultView null for a cancellation
+ * @param encodedResult null for a cancellation
  */
 public record CommittedTransaction(
     Hash id,
@@ -21,7 +23,7 @@ public record CommittedTransaction(
     ValidityFlag flag,
     int subject,
     ProposalView proposalView,
-    @Nullable ResultView resultView) {
+    @Nullable ByteString encodedResult) {
   public int organizationId() {
     return proposalView.organizationId();
   }
@@ -38,6 +40,6 @@ public record CommittedTransaction(
 
   /** Decodes the result on each call. Returns null for a cancellation. */
   public @Nullable TransactionResult result() {
-    return resultView == null ? null : resultView.toResult(proposalView.contractId());
+    return encodedResult == null ? null : ResultView.parse(proposalView, encodedResult, NetworkConfiguration.RULES_VERSION).toResult(proposalView.contractId());
   }
 }

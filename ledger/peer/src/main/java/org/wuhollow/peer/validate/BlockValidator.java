@@ -1,5 +1,7 @@
 package org.wuhollow.peer.validate;
 
+import com.google.protobuf.ByteString;
+import org.wuhollow.core.config.NetworkConfiguration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -52,21 +54,22 @@ final class BlockValidator {
     overlay.raiseFloor(floorHeight);
     encodedChanges.clear();
     var validator = new StatefulValidator(overlay, snapshot, block, duplicateIndex);
-    byte[] flags = new byte[slices.stream().mapToInt(slice -> slice.getOutcomes().size()).sum()];
+    byte[] flags = new byte[slices.stream().mapToInt(Slice::size).sum()];
     List<CommittedTransaction> transactions = new ArrayList<>(flags.length);
     StoredBlock.Builder stored = StoredBlock.newBuilder().setBlock(block.block());
     IntStream.Builder rootSignerIds = IntStream.builder();
     int index = 0;
     for (Slice slice : slices) {
       slice.prefetchCandidates();
-      duplicateIndex.prefetchSlots(slice.getOutcomes());
+      duplicateIndex.prefetchSlots(slice);
       overlay.prefetchChains(slice);
-      for (StatelessOutcome outcome : slice.getOutcomes()) {
+      for (int i = 0; i < slice.size(); i++) {
+ Candidate candidate = slice.getCandidate(i);
         Verdict verdict =
-            outcome instanceof Candidate candidate
+            candidate.failure == null
                 ? commitCandidate(
                     candidate, slice, validator, Versions.of(block.height(), index), transactions)
-                : (Verdict) outcome;
+                : candidate.failure;
         if (ValidityFlags.hasSubject(verdict.flag())) {
           stored.addFlagSubjects(
               FlagSubject.newBuilder().setTransactionIndex(index).setSubject(verdict.subject()));
@@ -103,73 +106,72 @@ final class BlockValidator {
       List<CommittedTransaction> transactions) {
     Verdict verdict = validator.validateTransaction(candidate, slice);
     ValidityFlag flag = verdict.flag();
-    ProposalView proposal = candidate.proposal();
+    Hash id = slice.getId(candidate);
     int index = Versions.getTransactionIndex(version);
     if (ValidityFlags.isFinal(flag)) {
-      ReferenceId takenReference = proposal.takesReference(flag) ? candidate.reference() : null;
+      ReferenceId takenReference = candidate.hasReferenceId() && ValidityFlags.takesReference(flag, NetworkConfiguration.RULES_VERSION) ? candidate.createReferenceId() : null;
       duplicateIndex.add(
           new Decision(
-              candidate.id(),
+              id,
               Versions.getHeight(version),
               index,
               flag,
               verdict.subject(),
               takenReference),
-          proposal.expiryHeight());
+          candidate.expiryHeight);
     }
     if (flag == ValidityFlag.VALID) {
       applyChanges(candidate, slice, version);
     }
     if (flag != ValidityFlag.READ_BUDGET_EXCEEDED) {
-      transactions.add(
-          new CommittedTransaction(
-              candidate.id(), index, flag, verdict.subject(), proposal, candidate.result()));
+      ProposalView proposal = slice.getProposal(candidate);
+      ByteString result = candidate.isCancellation() ? null : UnsafeByteOperations.unsafeWrap(proposal.bytes(), candidate.resultOffset, candidate.resultLength);
+      transactions.add(new CommittedTransaction(id, index, flag, verdict.subject(), proposal, result));
     }
     return verdict;
   }
 
   private void applyChanges(Candidate candidate, Slice slice, long version) {
-    int keyIndex = candidate.firstKeyIndex();
-    for (KeyView key : requireNonNull(candidate.result()).keys()) {
-      if (key.isChanged()) {
-        applyChange(key, slice, keyIndex, version);
+    for (int i = candidate.firstKeyIndex; i < candidate.getIdentityKeyIndex(); i++) {
+      if (slice.getOperations().isChanged(i)) {
+        applyChange(slice, i, version);
       }
-      keyIndex++;
     }
-    if (candidate.hasReferenceKey()) {
-      int changeIndex =
-          overlay.startChange(slice.getKeys(), keyIndex + 1, slice.getKeyHash(keyIndex + 1));
+    if (candidate.hasReferenceKey) {
+      int keyIndex = candidate.getIdentityKeyIndex() + 1;
+      int changeIndex = overlay.startChange(slice.getKeys(), keyIndex, slice.getKeyHash(keyIndex));
       overlay
           .getChanges()
           .setValue(
               changeIndex,
               version,
               OrganizationSet.EMPTY,
-              candidate.id().toByteArray(),
+              slice.getId(candidate).toByteArray(),
               0,
               Hash.BYTES);
       finishChange(changeIndex, version);
     }
   }
 
-  private void applyChange(KeyView key, Slice slice, int keyIndex, long version) {
+  private void applyChange(Slice slice, int keyIndex, long version) {
+ KeyOperations operations = slice.getOperations();
     ProbeBatch keys = slice.getKeys();
     ChangeBatch changes = overlay.getChanges();
     int changeIndex = overlay.startChange(keys, keyIndex, slice.getKeyHash(keyIndex));
     OrganizationSet guards =
-        Objects.requireNonNullElse(key.getNewGuards(), keys.getGuards(keyIndex));
-    if (key.isDeleted()) {
+        operations.hasNewGuards(keyIndex) ? operations.getNewGuards(keyIndex) : keys.getGuards(keyIndex);
+    if (operations.isDeleted(keyIndex)) {
       changes.setDeleted(changeIndex);
-    } else if (key.hasDeltas()) {
+    } else if (operations.hasDeltas(keyIndex)) {
       changes.setInteger(changeIndex, version, guards, keys.getInteger(keyIndex));
     } else {
       changes.setValue(
           changeIndex,
           version,
           guards,
-          key.getValueBytes(),
-          key.getValueOffset(),
-          key.getValueLength());
+          operations.getValueBuffer(),
+          operations.getValueOffset(keyIndex),
+          operations.getValueLength(keyIndex));
     }
     finishChange(changeIndex, version);
   }

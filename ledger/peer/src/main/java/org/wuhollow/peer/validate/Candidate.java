@@ -1,30 +1,72 @@
 package org.wuhollow.peer.validate;
 
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.core.transaction.ProposalView;
-import org.wuhollow.core.transaction.ResultView;
 
 /**
- * A transaction that passed stage 1.
- *
- * @param result null for the cancellation of the ID
- * @param missingGuardIndex the first changed key with a derived or new guard that is not among the
- *     required organizations, or {@link #NO_MISSING_GUARD}
- * @param firstKeyIndex where its keys start in those of its {@link Slice}: the result's key table,
- *     the identity's key and, under rules version 1, the reference's key
+ * What stage 2 needs of one transaction. Its {@link Slice} reuses it. A valid transaction stores no
+ * reference here, since each would cost a write barrier and a cache miss.
  */
-record Candidate(
-    Hash id,
-    ProposalView proposal,
-    @Nullable ResultView result,
-    @Nullable ReferenceId reference,
-    int missingGuardIndex,
-    int firstKeyIndex)
-    implements StatelessOutcome {
+final class Candidate {
   static final int NO_MISSING_GUARD = Integer.MAX_VALUE;
+  static final int NO_RANGES = -1;
 
-  boolean hasReferenceKey() {
-    return reference == null && proposal.hasReference();
+  /** The position in the slice. */
+  final int index;
+
+  /** The verdict if stage 1 failed. No field below is set then. */
+  @Nullable Verdict failure;
+
+  int organizationId;
+  long expiryHeight;
+
+  /** The result's range in the proposal's array. It is empty for the cancellation of the ID. */
+  int resultOffset;
+
+  int resultLength;
+
+  /** The fields of the {@link ReferenceId}; the scope is 0 without one. */
+  int referenceScope;
+
+  long referenceHigh;
+  long referenceLow;
+  long checkedHeight;
+
+  /** Whether the reference is a state key, as under rules version 1. */
+  boolean hasReferenceKey;
+
+  long identityVersion;
+
+  /** The number of the flag that the result's kind and time bounds give, or of {@code VALID}. */
+  int resultFlagNumber;
+
+  /** The slice's keys from here on are the key table, the identity's key and the reference's. */
+  int firstKeyIndex;
+
+  /** The size of the key table. */
+  int keyCount;
+
+  /** The first changed key with a derived or new guard that the required organizations lack. */
+  int missingGuardIndex;
+
+  int rangeListIndex;
+
+  Candidate(int index) {
+    this.index = index;
+  }
+
+  boolean isCancellation() {
+    return resultLength == 0;
+  }
+
+  boolean hasReferenceId() {
+    return referenceScope != 0;
+  }
+
+  ReferenceId createReferenceId() {
+    return new ReferenceId(referenceScope, referenceHigh, referenceLow);
+  }
+
+  int getIdentityKeyIndex() {
+    return firstKeyIndex + keyCount;
   }
 }

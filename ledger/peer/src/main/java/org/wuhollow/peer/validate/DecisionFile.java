@@ -41,6 +41,7 @@ final class DecisionFile {
     var decisions = new DecisionFile(fileSystem, path);
     decisions.file = fileSystem.openForReading(path);
     decisions.writtenCount = entryCount;
+ decisions.lastPage = ByteBuffer.allocate(0);
     if (decisions.file.getSize() != (long) entryCount * ENTRY_BYTES) {
       decisions.close();
       throw decisions.describeDamage(entryCount - 1);
@@ -93,6 +94,10 @@ final class DecisionFile {
     writePage();
     lastPage = ByteBuffer.allocate(0);
   }
+
+  boolean isSealed() {
+ return lastPage.capacity() == 0;
+ }
 
   /** Makes a sealed file durable. */
   void sync() throws IOException {

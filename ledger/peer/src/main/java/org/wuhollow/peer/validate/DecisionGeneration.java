@@ -117,9 +117,24 @@ final class DecisionGeneration {
     return byReference.find(reference, hashReference(reference));
   }
 
-  int prefetchSlots(Hash transactionId, @Nullable ReferenceId reference) {
-    return byId.prefetchSlot(hashId(transactionId))
-        ^ (reference == null ? 0 : byReference.prefetchSlot(hashReference(reference)));
+  /** Returns the sum of the first slots that the candidates will probe. Overwrites {@code hashes}. */
+  int prefetchSlots(Slice slice, int[] hashes) {
+    int count = 0;
+    for (int i = 0; i < slice.size(); i++) {
+      Candidate candidate = slice.getCandidate(i);
+      if (candidate.failure == null && (!decisions.isSealed() || candidate.expiryHeight <= maxExpiryHeight)) {
+        hashes[count++] = hashId(slice.getId(candidate));
+      }
+    }
+    int sum = byId.prefetchSlots(hashes, count);
+    count = 0;
+    for (int i = 0; i < slice.size(); i++) {
+      Candidate candidate = slice.getCandidate(i);
+      if (candidate.failure == null && candidate.hasReferenceId() && candidate.checkedHeight < getLastHeight()) {
+        hashes[count++] = hashReference(candidate.createReferenceId());
+      }
+    }
+    return sum + byReference.prefetchSlots(hashes, count);
   }
 
   /** Writes the {@link Summary}, and then the tables. */

@@ -46,9 +46,13 @@ final class DecisionTable<K> {
     return slot == 0 ? null : readDecision(slot);
   }
 
-  /** Loads the first slot of {@code hash} into the processor's cache, and returns its content. */
-  int prefetchSlot(int hash) {
-    return slots.getAtIndex(SLOT, hash & slotMask);
+  /** Returns the sum of the first slots of {@code count} hashes, whose cache misses overlap. */
+  int prefetchSlots(int[] hashes, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += slots.getAtIndex(SLOT, hashes[i] & slotMask);
+    }
+    return sum;
   }
 
   /** Returns the slots' memory, for saving and restoring it. */

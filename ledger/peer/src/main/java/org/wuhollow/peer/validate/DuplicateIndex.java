@@ -25,6 +25,8 @@ import org.wuhollow.storage.FileSystem;
  * saved in the background, and old ones are dropped whole.
  */
 public final class DuplicateIndex implements AutoCloseable {
+  private static final int PREFETCHED_GENERATIONS = 3;
+
   private final GenerationStore store;
   private final Consumer<Throwable> onFatalError;
   private final ExecutorService writer = Threads.createPool("duplicate-index-writer", 1);
@@ -42,6 +44,7 @@ public final class DuplicateIndex implements AutoCloseable {
 
   private long incompleteThroughHeight;
   private boolean isClosed;
+  private int[] prefetchHashes = new int[0];
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
   private int prefetchedSum;
@@ -124,18 +127,14 @@ public final class DuplicateIndex implements AutoCloseable {
   }
 
   /** Loads the slots that the candidates will probe first, so that their cache misses overlap. */
-  synchronized void prefetchSlots(List<StatelessOutcome> outcomes) {
+  synchronized void prefetchSlots(Slice slice) {
     requireOpen();
-    int sum = 0;
-    for (int i = Math.max(0, generations.size() - 2); i < generations.size(); i++) {
-      DecisionGeneration generation = generations.get(i);
-      for (StatelessOutcome outcome : outcomes) {
-        if (outcome instanceof Candidate candidate) {
-          sum += generation.prefetchSlots(candidate.id(), candidate.reference());
-        }
-      }
+    if (prefetchHashes.length < slice.size()) {
+      prefetchHashes = new int[slice.size()];
     }
-    prefetchedSum = sum;
+    for (int i = Math.max(0, generations.size() - PREFETCHED_GENERATIONS); i < generations.size(); i++) {
+      prefetchedSum += generations.get(i).prefetchSlots(slice, prefetchHashes);
+    }
   }
 
   /** Returns whether the index holds, and has always held, all decisions of this expiry height. */

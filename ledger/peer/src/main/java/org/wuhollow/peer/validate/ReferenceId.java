@@ -1,5 +1,6 @@
 package org.wuhollow.peer.validate;
 
+import org.wuhollow.peer.state.ByteArrays;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
@@ -19,15 +20,15 @@ public record ReferenceId(int scope, long high, long low) {
     if (!proposal.hasCheckedHeight()) {
       return null;
     }
-    ByteBuffer reference =
-        ByteBuffer.wrap(proposal.bytes(), proposal.referenceOffset(), proposal.referenceLength());
+    byte[] bytes = proposal.bytes();
+    int offset = proposal.referenceOffset();
     if (proposal.isReferencePacked()) {
-      return new ReferenceId(proposal.organizationId(), reference.getLong(), reference.getLong());
+      return new ReferenceId(proposal.organizationId(), ByteArrays.readLong(bytes, offset), ByteArrays.readLong(bytes, offset + Long.BYTES));
     }
     Hash hash =
         new Hasher(HashDomain.REFERENCE)
             .update(new Hash(proposal.organizationId(), 0, 0, 0))
-            .update(reference)
+            .update(bytes, offset, proposal.referenceLength())
             .finish();
     return new ReferenceId((int) hash.word0() | Integer.MIN_VALUE, hash.word1(), hash.word2());
   }

@@ -1,5 +1,8 @@
 package org.wuhollow.peer.validate;
 
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.config.OrganizationSetArray;
+import org.wuhollow.core.transaction.RangeRead;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,9 +26,23 @@ final class Slice {
 
   private static final int MAX_REUSED_KEY_BYTES = 64 << 10;
 
-  private final List<StatelessOutcome> outcomes = new ArrayList<>();
+  private static final int MAX_REUSED_VALUE_BYTES = 256 << 10;
+  private static final int MAX_REUSED_CANDIDATES = 1024;
+
+  /** The first {@code size} are in use. */
+  private Candidate[] candidates = new Candidate[0];
+
+  private int size;
+  private OrganizationSetArray requiredOrganizations = new OrganizationSetArray(0);
+
+  /** Allocated for each use, since storing a reference in a young array needs no barrier. */
+  private Hash[] ids = new Hash[0];
+
+  private ProposalView[] proposals = new ProposalView[0];
+  private final List<List<RangeRead>> rangeLists = new ArrayList<>();
   private final List<Integer> rootSignerIds = new ArrayList<>();
   private final ProbeBatch keys = new ProbeBatch();
+  private final KeyOperations operations = new KeyOperations();
   private int[] keyHashes = new int[0];
   private int prefetchedKeyCount;
 
@@ -37,8 +54,33 @@ final class Slice {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
   private long prefetchedSum;
 
-  List<StatelessOutcome> getOutcomes() {
-    return outcomes;
+  int size() {
+    return size;
+  }
+
+  Candidate getCandidate(int index) {
+    return candidates[index];
+  }
+
+  Hash getId(Candidate candidate) {
+    return ids[candidate.index];
+  }
+
+  ProposalView getProposal(Candidate candidate) {
+    return proposals[candidate.index];
+  }
+
+  OrganizationSet getRequiredOrganizations(Candidate candidate) {
+    return requiredOrganizations.get(candidate.index);
+  }
+
+  /** Does not apply to a candidate with {@link Candidate#NO_RANGES}. */
+  List<RangeRead> getRanges(Candidate candidate) {
+    return rangeLists.get(candidate.rangeListIndex);
+  }
+
+  KeyOperations getOperations() {
+    return operations;
   }
 
   /** Returns the peer IDs of the verified endorsements that are the first leaf of their root. */
@@ -50,28 +92,65 @@ final class Slice {
     return keys;
   }
 
-  /** Adds the candidate's keys. The caller adds the candidate to the outcomes. */
-  Candidate createCandidate(
-      Hash id, ProposalView proposal, @Nullable ResultView result, int missingGuardIndex) {
-    var candidate =
-        new Candidate(
-            id, proposal, result, ReferenceId.of(proposal), missingGuardIndex, keys.size());
-    if (result != null) {
-      for (KeyView key : result.keys()) {
-        keys.addKey(proposal.contractId(), result.bytes(), key.getKeyOffset(), key.getKeyLength());
-      }
-      addIdentityKey(proposal);
-      if (candidate.hasReferenceKey()) {
-        byte[] referenceKey = proposal.toProposal().createReferenceKey().toByteArray();
-        keys.addStateKey(referenceKey, 0, referenceKey.length);
-      }
+  /** Adds a transaction that failed stage 1. */
+  void addFailure(Verdict failure) {
+    appendCandidate().failure = failure;
+  }
+
+  /** Adds a transaction that passed stage 1, as a cancellation until {@link #setResult}. */
+  Candidate addCandidate(Hash id, ProposalView proposal) {
+    Candidate candidate = appendCandidate();
+    if (size > ids.length) {
+      ids = Arrays.copyOf(ids, candidates.length);
+      proposals = Arrays.copyOf(proposals, candidates.length);
+    }
+    ids[candidate.index] = id;
+    proposals[candidate.index] = proposal;
+    candidate.failure = null;
+    candidate.organizationId = proposal.organizationId();
+    candidate.expiryHeight = proposal.expiryHeight();
+    candidate.checkedHeight = proposal.checkedHeight();
+    candidate.hasReferenceKey = proposal.hasReference() && !proposal.hasCheckedHeight();
+    candidate.resultLength = 0;
+    candidate.referenceScope = 0;
+    ReferenceId reference = ReferenceId.of(proposal);
+    if (reference != null) {
+      candidate.referenceScope = reference.scope();
+      candidate.referenceHigh = reference.high();
+      candidate.referenceLow = reference.low();
     }
     return candidate;
   }
 
+  /** Copies the result of the last candidate, which has this range of its proposal's array. */
+  void setResult(Candidate candidate, ResultView result, int offset, int length) {
+    ProposalView proposal = getProposal(candidate);
+    candidate.resultOffset = offset;
+    candidate.resultLength = length;
+    candidate.identityVersion = result.identityVersion();
+    candidate.firstKeyIndex = keys.size();
+    candidate.keyCount = result.keyCount();
+    candidate.rangeListIndex = Candidate.NO_RANGES;
+    if (!result.ranges().isEmpty()) {
+      candidate.rangeListIndex = rangeLists.size();
+      rangeLists.add(result.ranges());
+    }
+    requiredOrganizations.set(candidate.index, result.requiredOrganizations());
+    for (int i = 0; i < result.keyCount(); i++) {
+      KeyView key = result.getKey(i);
+      operations.setOperation(
+          keys.addKey(proposal.contractId(), result.bytes(), key.getKeyOffset(), key.getKeyLength()), key);
+    }
+    addIdentityKey(proposal);
+    if (candidate.hasReferenceKey) {
+      byte[] referenceKey = proposal.toProposal().createReferenceKey().toByteArray();
+      keys.addStateKey(referenceKey, 0, referenceKey.length);
+    }
+  }
+
   /** Probes the keys as one batch, so that the store can overlap their cache misses. */
   void prefetchKeys(StateSnapshot snapshot) {
-    prefetchedKeyCount = Math.min(keys.size(), PREFETCHED_KEYS_PER_TRANSACTION * outcomes.size());
+    prefetchedKeyCount = Math.min(keys.size(), PREFETCHED_KEYS_PER_TRANSACTION * size);
     snapshot.probe(keys, 0, prefetchedKeyCount);
     if (keyHashes.length < keys.size()) {
       keyHashes = new int[2 * keys.size()];
@@ -89,15 +168,10 @@ final class Slice {
   /** Loads what stage 2 reads of the candidates, which another core has written. */
   void prefetchCandidates() {
     long sum = 0;
-    for (StatelessOutcome outcome : outcomes) {
-      if (outcome instanceof Candidate candidate && candidate.result() != null) {
-        sum += candidate.proposal().expiryHeight();
-        for (KeyView key : candidate.result().keys()) {
-          if (key.getValueLength() > 0) {
-            sum += key.getValueBytes()[key.getValueOffset()];
-            sum += key.getValueBytes()[key.getValueOffset() + key.getValueLength() - 1];
-          }
-        }
+    for (int i = 0; i < size; i++) {
+      Candidate candidate = candidates[i];
+      if (candidate.failure == null) {
+        sum += candidate.index + ids[i].word0() + ids[i].word3() + proposals[i].bytes().length;
       }
     }
     prefetchedSum = sum;
@@ -112,10 +186,27 @@ final class Slice {
 
   /** Empties the slice, and returns whether its buffers are small enough to keep. */
   boolean clearForReuse() {
-    outcomes.clear();
+    size = 0;
+ ids = new Hash[0];
+ proposals = new ProposalView[0];
+ rangeLists.clear();
+ operations.clear();
     rootSignerIds.clear();
     keys.clear();
-    return keys.getKeyBuffer().length <= MAX_REUSED_KEY_BYTES;
+    return keys.getKeyBuffer().length <= MAX_REUSED_KEY_BYTES
+        && operations.getValueBuffer().length <= MAX_REUSED_VALUE_BYTES
+        && candidates.length <= MAX_REUSED_CANDIDATES;
+  }
+
+  private Candidate appendCandidate() {
+    if (size == candidates.length) {
+      candidates = Arrays.copyOf(candidates, size + size / 2 + 16);
+      for (int i = size; i < candidates.length; i++) {
+        candidates[i] = new Candidate(i);
+      }
+      requiredOrganizations = requiredOrganizations.copyWithLength(candidates.length);
+    }
+    return candidates[size++];
   }
 
   private void addIdentityKey(ProposalView proposal) {

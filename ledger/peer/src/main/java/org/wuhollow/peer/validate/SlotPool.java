@@ -1,5 +1,6 @@
 package org.wuhollow.peer.validate;
 
+import org.wuhollow.storage.HugePages;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -11,6 +12,8 @@ import java.util.Deque;
  * memory pauses every thread; the pool thus keeps its peak size until it is closed.
  */
 final class SlotPool implements AutoCloseable {
+  private static final int MAX_ARRAYS_PER_ALLOCATION = 4;
+
   @SuppressWarnings("MustBeClosedChecker") // The pool closes it.
   private final Arena arena = Arena.ofShared();
 
@@ -26,8 +29,15 @@ final class SlotPool implements AutoCloseable {
   }
 
   MemorySegment acquireArray() {
-    MemorySegment array = freeArrays.poll();
-    return array == null ? arena.allocate(ValueLayout.JAVA_INT, slotCount) : array.fill((byte) 0);
+    if (freeArrays.isEmpty()) {
+      long arrayBytes = (long) Integer.BYTES * slotCount;
+      int arrayCount = Math.clamp(HugePages.PAGE_BYTES / arrayBytes, 1, MAX_ARRAYS_PER_ALLOCATION);
+      MemorySegment memory = HugePages.allocateMemory(arena, arrayCount * arrayBytes);
+      for (int i = 0; i < arrayCount; i++) {
+        freeArrays.add(memory.asSlice(i * arrayBytes, arrayBytes));
+      }
+    }
+    return freeArrays.pop().fill((byte) 0);
   }
 
   void releaseArray(MemorySegment array) {

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.validate;
 
+import java.util.List;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,6 @@ final class StatefulValidator {
   private final DuplicateIndex duplicateIndex;
   private final Limits limits;
   private final boolean isVersion1;
-  private final long timeMs;
   private final Map<Integer, ReadBudget> budgetByOrganizationId = new HashMap<>();
   private int lastOrganizationId;
   private @Nullable ReadBudget lastBudget;
@@ -39,7 +39,6 @@ final class StatefulValidator {
     this.duplicateIndex = duplicateIndex;
     limits = block.configuration().getLimits();
     isVersion1 = block.configuration().getRulesVersion() == 1;
-    timeMs = block.timeMs();
   }
 
   /**
@@ -47,36 +46,35 @@ final class StatefulValidator {
    * with deltas their sums.
    */
   Verdict validateTransaction(Candidate candidate, Slice slice) {
-    if (duplicateIndex.find(candidate.id(), candidate.proposal().expiryHeight()) != null) {
+    if (duplicateIndex.find(slice.getId(candidate), candidate.expiryHeight) != null) {
       return Verdict.of(ValidityFlag.DUPLICATE);
     }
-    ResultView result = candidate.result();
-    if (result == null) {
+    if (candidate.isCancellation()) {
       return Verdict.of(ValidityFlag.CANCELLED);
     }
-    ReadBudget budget = selectBudget(candidate.proposal().organizationId());
+    ReadBudget budget = selectBudget(candidate.organizationId);
     if (budget.isExhausted()) {
       return Verdict.of(ValidityFlag.READ_BUDGET_EXCEEDED);
     }
     ReadBudget allowance = isVersion1 ? budget.copyRemainder() : ReadBudget.forBlock(limits);
-    int identityIndex = candidate.firstKeyIndex() + result.keys().length;
+    int identityIndex = candidate.getIdentityKeyIndex();
     readKeys(
-        slice, candidate.firstKeyIndex(), identityIndex + (candidate.hasReferenceKey() ? 2 : 1));
+        slice, candidate.firstKeyIndex, identityIndex + (candidate.hasReferenceKey ? 2 : 1));
     ProbeBatch keys = slice.getKeys();
-    for (int i = candidate.firstKeyIndex(); i <= identityIndex; i++) {
+    for (int i = candidate.firstKeyIndex; i <= identityIndex; i++) {
       allowance.chargeKey(keys.getValueLength(i));
     }
-    Verdict rangeFailure = checkRanges(candidate, result, allowance);
+    Verdict rangeFailure = candidate.rangeListIndex == Candidate.NO_RANGES ? null : checkRanges(candidate, slice, allowance);
     budget.chargeUsageOf(allowance);
     if (allowance.isExceeded()) {
       return Verdict.of(
           isVersion1 ? ValidityFlag.READ_BUDGET_EXCEEDED : ValidityFlag.READ_LIMIT_EXCEEDED);
     }
-    Verdict failure = checkRequest(candidate, result, keys, identityIndex);
-    failure = failure != null ? failure : checkReads(candidate, result, keys);
+    Verdict failure = checkRequest(candidate, keys);
+    failure = failure != null ? failure : checkReads(candidate, slice);
     failure = failure != null ? failure : rangeFailure;
-    failure = failure != null ? failure : checkGuards(candidate, result, keys);
-    failure = failure != null ? failure : sumDeltas(candidate, result, keys);
+    failure = failure != null ? failure : checkGuards(candidate, slice);
+    failure = failure != null ? failure : sumDeltas(candidate, slice);
     return failure != null ? failure : Verdict.VALID;
   }
 
@@ -96,31 +94,25 @@ final class StatefulValidator {
     }
   }
 
-  private @Nullable Verdict checkRequest(
-      Candidate candidate, ResultView result, ProbeBatch keys, int identityIndex) {
-    if (keys.getVersion(identityIndex) != result.identityVersion()) {
+  private @Nullable Verdict checkRequest(Candidate candidate, ProbeBatch keys) {
+    int identityIndex = candidate.getIdentityKeyIndex();
+    if (keys.getVersion(identityIndex) != candidate.identityVersion) {
       return Verdict.of(ValidityFlag.IDENTITY_CHANGED);
     }
-    ReferenceId reference = candidate.reference();
-    if (reference != null
-        ? duplicateIndex.isTakenAbove(reference, candidate.proposal().checkedHeight())
-        : candidate.hasReferenceKey() && keys.getVersion(identityIndex + 1) != Versions.ABSENT) {
+    if (candidate.hasReferenceId()
+        ? duplicateIndex.isTakenAbove(candidate.createReferenceId(), candidate.checkedHeight)
+        : candidate.hasReferenceKey && keys.getVersion(identityIndex + 1) != Versions.ABSENT) {
       return Verdict.of(ValidityFlag.REFERENCE_USED);
     }
-    return switch (result.kind()) {
-      case REJECTION -> Verdict.of(ValidityFlag.REJECTED);
-      case REFERENCE_CANCELLATION -> Verdict.of(ValidityFlag.REFERENCE_CANCELLED);
-      case EXECUTION ->
-          result.timeBounds().contains(timeMs)
-              ? null
-              : Verdict.of(ValidityFlag.OUTSIDE_TIME_BOUNDS);
-    };
+    return candidate.resultFlagNumber == ValidityFlag.VALID_VALUE
+        ? null
+        : Verdict.of(ValidityFlag.forNumber(candidate.resultFlagNumber));
   }
 
-  private static @Nullable Verdict checkReads(
-      Candidate candidate, ResultView result, ProbeBatch keys) {
-    for (int i = 0; i < result.keys().length; i++) {
-      if (result.keys()[i].conflictsWith(keys.getVersion(candidate.firstKeyIndex() + i))) {
+  private static @Nullable Verdict checkReads(Candidate candidate, Slice slice) {
+    for (int i = 0; i < candidate.keyCount; i++) {
+      int keyIndex = candidate.firstKeyIndex + i;
+      if (slice.getOperations().conflictsWith(keyIndex, slice.getKeys().getVersion(keyIndex))) {
         return new Verdict(ValidityFlag.READ_CONFLICT, i);
       }
     }
@@ -128,11 +120,12 @@ final class StatefulValidator {
   }
 
   /** Continues after a conflict, because every range is charged. */
-  private @Nullable Verdict checkRanges(Candidate candidate, ResultView result, ReadBudget budget) {
-    int contractId = candidate.proposal().contractId();
+  private @Nullable Verdict checkRanges(Candidate candidate, Slice slice, ReadBudget budget) {
+    int contractId = slice.getProposal(candidate).contractId();
+    List<RangeRead> ranges = slice.getRanges(candidate);
     Verdict failure = null;
-    for (int i = 0; i < result.ranges().size() && !budget.isExceeded(); i++) {
-      RangeRead range = result.ranges().get(i);
+    for (int i = 0; i < ranges.size() && !budget.isExceeded(); i++) {
+      RangeRead range = ranges.get(i);
       Hash digest =
           overlay.hashRange(
               snapshot,
@@ -147,13 +140,12 @@ final class StatefulValidator {
     return failure;
   }
 
-  private static @Nullable Verdict checkGuards(
-      Candidate candidate, ResultView result, ProbeBatch keys) {
-    for (int i = 0; i < result.keys().length; i++) {
-      OrganizationSet storedGuards = keys.getGuards(candidate.firstKeyIndex() + i);
-      if (i == candidate.missingGuardIndex()
-          || (result.keys()[i].isChanged()
-              && !result.requiredOrganizations().containsAll(storedGuards))) {
+  private static @Nullable Verdict checkGuards(Candidate candidate, Slice slice) {
+    OrganizationSet required = slice.getRequiredOrganizations(candidate);
+    for (int i = 0; i < candidate.keyCount; i++) {
+      int keyIndex = candidate.firstKeyIndex + i;
+      if (i == candidate.missingGuardIndex
+          || (slice.getOperations().isChanged(keyIndex) && !required.containsAll(slice.getKeys().getGuards(keyIndex)))) {
         return new Verdict(ValidityFlag.GUARD_MISSING, i);
       }
     }
@@ -161,18 +153,20 @@ final class StatefulValidator {
   }
 
   /** Replaces the integer of each key with deltas by its sum. No other transaction reads it. */
-  private static @Nullable Verdict sumDeltas(
-      Candidate candidate, ResultView result, ProbeBatch keys) {
-    for (int i = 0; i < result.keys().length; i++) {
-      if (!result.keys()[i].hasDeltas()) {
+  private static @Nullable Verdict sumDeltas(Candidate candidate, Slice slice) {
+    ProbeBatch keys = slice.getKeys();
+    KeyOperations operations = slice.getOperations();
+    for (int i = 0; i < candidate.keyCount; i++) {
+      int keyIndex = candidate.firstKeyIndex + i;
+      if (!operations.hasDeltas(keyIndex)) {
         continue;
       }
-      int keyIndex = candidate.firstKeyIndex() + i;
       if (!keys.isInteger(keyIndex)) {
         return new Verdict(ValidityFlag.DELTA_NOT_INTEGER, i);
       }
       long sum = keys.getInteger(keyIndex);
-      for (Delta delta : result.keys()[i].getDeltas()) {
+      for (int deltaIndex = 0; deltaIndex < operations.getDeltaCount(keyIndex); deltaIndex++) {
+ Delta delta = operations.getDelta(keyIndex, deltaIndex);
         if (!delta.isWithinBounds(sum)) {
           return new Verdict(ValidityFlag.DELTA_OUT_OF_BOUNDS, i);
         }

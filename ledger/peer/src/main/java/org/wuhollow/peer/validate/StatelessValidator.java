@@ -1,5 +1,8 @@
 package org.wuhollow.peer.validate;
 
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.config.OrganizationSetArray;
+import org.wuhollow.core.transaction.BundleView;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -32,6 +35,8 @@ import org.wuhollow.protocol.ValidityFlag;
 final class StatelessValidator {
   private static final long MAX_TIMESTAMP_DISTANCE_MS = 360_000;
 
+  private static final ThreadLocal<BundleView> BUNDLE_VIEWS = ThreadLocal.withInitial(BundleView::new);
+
   private final NetworkConfiguration configuration;
   private final Limits limits;
   private final long height;
@@ -50,112 +55,143 @@ final class StatelessValidator {
 
   /** Adds to {@code slice} one outcome for each transaction that the bundle declares. */
   void validateBundle(ByteString bytes, Slice slice) {
-    Bundle bundle = decodeBundle(bytes);
-    if (bundle == null) {
+    BundleView bundle = BUNDLE_VIEWS.get();
+    if (!readBundle(bytes, bundle)) {
       rejectBundle(bytes, ValidityFlag.MALFORMED, slice);
       return;
     }
-    List<BundleEntry> entries = bundle.entries();
-    Hash[] ids = new Hash[entries.size()];
-    if (!verifyEndorsements(bundle, ids)) {
+    List<Hash> ids = bundle.hashEntries(configuration.getNetworkId());
+    if (!verifyEndorsements(bundle)) {
       rejectBundle(bytes, ValidityFlag.BAD_ENDORSEMENT, slice);
       return;
     }
-    for (Endorsement endorsement : bundle.endorsements()) {
+    for (Endorsement endorsement : bundle.getEndorsements()) {
       if (endorsement.proof().leafIndex() == 0) {
         slice.getRootSignerIds().add(endorsement.peerId());
       }
     }
-    Endorsers endorsers = new Endorsers(bundle.endorsements());
-    for (int i = 0; i < ids.length; i++) {
-      if (entries.get(i) instanceof BundleEntry.Transaction entry) {
-        slice
-            .getOutcomes()
-            .add(validateTransaction(ids[i], entry, endorsers.getOrganizations(i), slice));
+    OrganizationSetArray endorsers = collectEndorsers(bundle);
+    var result = new ResultView();
+    for (int i = 0, idIndex = 0; i < bundle.getEntryCount(); i++) {
+      if (bundle.isTransaction(i)) {
+        Verdict failure = validateTransaction(ids.get(idIndex++), bundle, i, endorsers.get(i), result, slice);
+        if (failure != null) {
+          slice.addFailure(failure);
+        }
       }
     }
   }
 
-  /** Also stores the ID of each transaction in {@code ids}, at the index of its entry. */
-  private boolean verifyEndorsements(Bundle bundle, Hash[] ids) {
-    List<Hash> leafHashes = new ArrayList<>(ids.length);
-    List<Hash> delegatedIds = new ArrayList<>(ids.length);
-    for (int i = 0; i < ids.length; i++) {
-      switch (bundle.entries().get(i)) {
-        case BundleEntry.Transaction entry -> {
-          ids[i] = entry.computeId(configuration.getNetworkId());
-          leafHashes.add(
-              BundleEntry.computeLeafHash(ids[i], entry.authorization(), entry.result()));
-          if (entry.authorization().isDelegated()) {
-            delegatedIds.add(ids[i]);
-          }
-        }
-        case BundleEntry.BareHash(Hash leafHash) -> leafHashes.add(leafHash);
-      }
+  /** Returns whether the bundle is well formed. */
+  private boolean readBundle(ByteString bytes, BundleView bundle) {
+    if (bytes.size() > limits.getMaxBundleBytes()) {
+      return false;
     }
-    SessionSignature session = bundle.session();
-    Hash sessionDigest =
-        session == null
-            ? null
-            : session.computeSessionDigest(session.computeIdsDigest(delegatedIds));
-    for (Endorsement endorsement : bundle.endorsements()) {
-      if (!endorsementVerifier.verify(configuration, endorsement, sessionDigest, leafHashes)) {
+    try {
+      bundle.readBundle(bytes);
+    } catch (MalformedDataException e) {
+      return false;
+    }
+    return bundle.getEntryCount() <= limits.getMaxBundleTransactions()
+        && (!bundle.hasSession() || configuration.getRulesVersion() > 1);
+  }
+
+  private boolean verifyEndorsements(BundleView bundle) {
+    for (Endorsement endorsement : bundle.getEndorsements()) {
+      if (!endorsementVerifier.verifyRoot(
+          configuration, endorsement.peerId(), bundle.computeRoot(endorsement), endorsement.signature())) {
         return false;
       }
     }
     return true;
   }
 
-  private @Nullable Bundle decodeBundle(ByteString bytes) {
-    if (bytes.size() > limits.getMaxBundleBytes()) {
-      return null;
+  /** Returns the organizations behind the verified endorsements of each entry. */
+  private OrganizationSetArray collectEndorsers(BundleView bundle) {
+    var endorsers = new OrganizationSetArray(bundle.getEntryCount());
+    for (Endorsement endorsement : bundle.getEndorsements()) {
+      int organizationId = requireNonNull(configuration.findPeer(endorsement.peerId())).getOrganizationId();
+      BitSet subset = endorsement.subset();
+      for (int i = subset.nextSetBit(0); i >= 0; i = subset.nextSetBit(i + 1)) {
+        endorsers.addId(i, organizationId);
+      }
     }
-    try {
-      Bundle bundle = Bundle.decode(bytes);
-      return bundle.entries().size() > limits.getMaxBundleTransactions()
-              || (bundle.session() != null && configuration.getRulesVersion() == 1)
-          ? null
-          : bundle;
-    } catch (MalformedDataException e) {
-      return null;
-    }
+    return endorsers;
   }
 
   private static void rejectBundle(ByteString bytes, ValidityFlag flag, Slice slice) {
-    slice
-        .getOutcomes()
-        .addAll(Collections.nCopies(Bundle.readTransactionCount(bytes), Verdict.of(flag)));
+    Verdict failure = Verdict.of(flag);
+    for (int i = Bundle.readTransactionCount(bytes); i > 0; i--) {
+      slice.addFailure(failure);
+    }
   }
 
-  private StatelessOutcome validateTransaction(
-      Hash id, BundleEntry.Transaction entry, OrganizationSet endorsers, Slice slice) {
-    if (entry.proposal().size() + entry.result().size() > limits.getMaxTransactionBytes()) {
+  /** Returns the failure, or adds a candidate and returns null. Overwrites {@code result}. */
+  private @Nullable Verdict validateTransaction(
+      Hash id, BundleView bundle, int entryIndex, OrganizationSet endorsers, ResultView result, Slice slice) {
+    ByteReader proposalReader = bundle.createProposalReader(entryIndex);
+    ByteReader resultReader = bundle.createResultReader(entryIndex);
+    int resultOffset = resultReader.getArrayOffset();
+    int resultLength = resultReader.getRemaining();
+    if (proposalReader.getRemaining() + resultLength > limits.getMaxTransactionBytes()) {
       return Verdict.of(ValidityFlag.MALFORMED);
     }
     ProposalView proposal;
-    ResultView result;
     try {
-      proposal = ProposalView.parse(entry.proposal(), configuration.getRulesVersion());
-      result =
-          entry.isCancellation()
-              ? null
-              : ResultView.parse(proposal, entry.result(), configuration.getRulesVersion());
+      proposal = ProposalView.parse(proposalReader, configuration.getRulesVersion());
+      if (resultLength == 0) {
+        return validateCancellation(id, proposal, endorsers, slice);
+      }
+      result.readResult(proposal, resultReader, configuration.getRulesVersion());
     } catch (MalformedDataException e) {
       return Verdict.of(ValidityFlag.MALFORMED);
     }
-    if (result != null && RangeRead.sumRowLimits(result.ranges()) > limits.getMaxRangeRows()) {
+    Verdict failure = checkResult(proposal, result, endorsers);
+    if (failure != null && failure.flag() != ValidityFlag.GUARD_MISSING) {
+      return failure;
+    }
+    Candidate candidate = slice.addCandidate(id, proposal);
+    slice.setResult(candidate, result, resultOffset, resultLength);
+    // These two need no state, but rank among the checks of stage 2.
+    candidate.missingGuardIndex = failure == null ? Candidate.NO_MISSING_GUARD : failure.subject();
+    candidate.resultFlagNumber = selectResultFlag(result).getNumber();
+    return null;
+  }
+
+  private @Nullable Verdict validateCancellation(Hash id, ProposalView proposal, OrganizationSet endorsers, Slice slice) {
+    Verdict failure = checkAge(proposal, /* isCancellation= */ true);
+    failure = failure != null ? failure : checkCreator(proposal, endorsers);
+    if (failure == null) {
+      slice.addCandidate(id, proposal);
+    }
+    return failure;
+  }
+
+  private @Nullable Verdict checkResult(ProposalView proposal, ResultView result, OrganizationSet endorsers) {
+    if (!result.ranges().isEmpty() && RangeRead.sumRowLimits(result.ranges()) > limits.getMaxRangeRows()) {
       return Verdict.of(ValidityFlag.MALFORMED);
     }
-    Verdict failure = checkAge(proposal, /* isCancellation= */ result == null);
+    Verdict failure = checkAge(proposal, /* isCancellation= */ false);
     if (failure != null) {
       return failure;
     }
-    if (result != null && result.kind() == ResultKind.EXECUTION) {
-      return validateExecution(id, proposal, result, endorsers, slice);
-    }
+    return result.kind() == ResultKind.EXECUTION
+        ? checkExecution(proposal, result, endorsers)
+        : checkCreator(proposal, endorsers);
+  }
+
+  private static @Nullable Verdict checkCreator(ProposalView proposal, OrganizationSet endorsers) {
     return endorsers.contains(proposal.organizationId())
-        ? slice.createCandidate(id, proposal, result, Candidate.NO_MISSING_GUARD)
+        ? null
         : new Verdict(ValidityFlag.ENDORSEMENT_MISSING, proposal.organizationId());
+  }
+
+  private ValidityFlag selectResultFlag(ResultView result) {
+    return switch (result.kind()) {
+      case REJECTION -> ValidityFlag.REJECTED;
+      case REFERENCE_CANCELLATION -> ValidityFlag.REFERENCE_CANCELLED;
+      case EXECUTION -> result.timeBounds().contains(timeMs) ? ValidityFlag.VALID : ValidityFlag.OUTSIDE_TIME_BOUNDS;
+    };
   }
 
   private @Nullable Verdict checkAge(ProposalView proposal, boolean isCancellation) {
@@ -174,8 +210,7 @@ final class StatelessValidator {
         : null;
   }
 
-  private StatelessOutcome validateExecution(
-      Hash id, ProposalView proposal, ResultView result, OrganizationSet endorsers, Slice slice) {
+  private @Nullable Verdict checkExecution(ProposalView proposal, ResultView result, OrganizationSet endorsers) {
     ContractDefinition contract = configuration.findContract(proposal.contractId());
     if (contract == null || contract.getVersion() != result.contractVersion()) {
       return Verdict.of(ValidityFlag.CONTRACT_MISMATCH);
@@ -191,61 +226,30 @@ final class StatelessValidator {
         || !configuration.mayTransact(proposal.organizationId(), contract.getId())) {
       return Verdict.of(ValidityFlag.POLICY_UNSATISFIED);
     }
-    return validateChangedKeys(id, proposal, result, slice);
+    return checkChangedKeys(proposal, result);
   }
 
-  /** Also does the part of the guard check that needs no state, to shorten the sequential stage. */
-  private StatelessOutcome validateChangedKeys(
-      Hash id, ProposalView proposal, ResultView result, Slice slice) {
+  private @Nullable Verdict checkChangedKeys(ProposalView proposal, ResultView result) {
     GuardRules rules = configuration.getGuardRules(proposal.contractId());
     OrganizationSet required = result.requiredOrganizations();
-    int missingGuardIndex = Candidate.NO_MISSING_GUARD;
-    for (int i = 0; i < result.keys().length; i++) {
-      KeyView key = result.keys()[i];
+    Verdict failure = null;
+    for (int i = 0; i < result.keyCount(); i++) {
+      KeyView key = result.getKey(i);
       if (!key.isChanged()) {
         continue;
       }
-      OrganizationSet derivedGuards =
-          rules.deriveGuards(
-              result.bytes(), key.getKeyOffset(), key.getKeyOffset() + key.getKeyLength());
-      if (derivedGuards == null) {
+      GuardRules.Coverage coverage =
+          rules.checkGuards(result.bytes(), key.getKeyOffset(), key.getKeyOffset() + key.getKeyLength(), required);
+      if (coverage == GuardRules.Coverage.UNWRITABLE) {
         return new Verdict(ValidityFlag.KEY_UNWRITABLE, i);
       }
       OrganizationSet newGuards = key.getNewGuards();
-      if (!required.containsAll(derivedGuards)
-          || (newGuards != null && !required.containsAll(newGuards))) {
-        missingGuardIndex = Math.min(missingGuardIndex, i);
+      if (failure == null
+          && (coverage == GuardRules.Coverage.GUARD_MISSING
+              || (newGuards != null && !required.containsAll(newGuards)))) {
+        failure = new Verdict(ValidityFlag.GUARD_MISSING, i);
       }
     }
-    return slice.createCandidate(id, proposal, result, missingGuardIndex);
-  }
-
-  /** The organizations behind a bundle's verified endorsements. */
-  private final class Endorsers {
-    private final BitSet[] subsets;
-    private final int[] organizationIds;
-    private final int[] scratchIds;
-
-    Endorsers(List<Endorsement> endorsements) {
-      subsets = new BitSet[endorsements.size()];
-      organizationIds = new int[subsets.length];
-      scratchIds = new int[subsets.length];
-      for (int i = 0; i < subsets.length; i++) {
-        Endorsement endorsement = endorsements.get(i);
-        subsets[i] = endorsement.subset();
-        organizationIds[i] =
-            requireNonNull(configuration.findPeer(endorsement.peerId())).getOrganizationId();
-      }
-    }
-
-    OrganizationSet getOrganizations(int entryIndex) {
-      int count = 0;
-      for (int i = 0; i < subsets.length; i++) {
-        if (subsets[i].get(entryIndex)) {
-          scratchIds[count++] = organizationIds[i];
-        }
-      }
-      return OrganizationSet.of(Arrays.copyOf(scratchIds, count));
-    }
+    return failure;
   }
 }

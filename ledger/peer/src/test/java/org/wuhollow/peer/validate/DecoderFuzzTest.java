@@ -189,7 +189,7 @@ class DecoderFuzzTest {
               var validator = new StatelessValidator(verified, 0, new EndorsementVerifier());
               var slice = new Slice();
               validator.validateBundle(updated.endorse(List.of(transaction)).encode(), slice);
-              assertThat(slice.getOutcomes()).hasSize(1);
+              assertThat(slice.size()).isEqualTo(1);
             },
             InvalidProtocolBufferException.class,
             ConfigurationException.class,

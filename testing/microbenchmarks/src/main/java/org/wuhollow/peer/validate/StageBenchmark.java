@@ -137,7 +137,7 @@ public class StageBenchmark {
     try (var reader = new LogReader(LocalFileSystem.INSTANCE, blockDirectory, 1)) {
       for (int count = 0;
           count < TRANSACTION_COUNT;
-          count += inputs.getLast().slice().getOutcomes().size()) {
+          count += inputs.getLast().slice().size()) {
         byte[] record = reader.readNext();
         if (record == null) {
           throw new IOException(
