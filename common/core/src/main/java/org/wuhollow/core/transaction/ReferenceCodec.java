@@ -2,13 +2,22 @@ package org.wuhollow.core.transaction;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between a reference that is a lowercase UUID and its 16 bytes. */
 public final class ReferenceCodec {
   public static final int PACKED_BYTES = 16;
   private static final int TEXT_BYTES = 36;
-  private static final long HYPHEN_OFFSETS = 1L << 8 | 1L << 13 | 1L << 18 | 1L << 23;
+  private static final byte[] HYPHEN_OFFSETS = {8, 13, 18, 23};
+
+  /** The offset of each packed byte's two digits. */
+  private static final byte[] DIGIT_OFFSETS = {
+    0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34
+  };
+
+  // A table, since a branch on a random digit is often mispredicted.
+  private static final byte[] DIGITS = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
 
   private ReferenceCodec() {}
 
@@ -18,35 +27,31 @@ public final class ReferenceCodec {
       return null;
     }
     byte[] packed = new byte[PACKED_BYTES];
-    int digitCount = 0;
-    for (int i = 0; i < TEXT_BYTES; i++) {
-      byte c = reference.byteAt(i);
-      if (isHyphenOffset(i) ? c != '-' : !((c >= '0' && c <= '9') || (c >= 'a' && c <= 'f'))) {
-        return null;
-      }
-      if (c != '-') {
-        int index = digitCount++ / 2;
-        packed[index] = (byte) (packed[index] * 16 + Character.digit(c, 16));
-      }
+    for (int i = 0; i < PACKED_BYTES; i++) {
+      int offset = DIGIT_OFFSETS[i];
+      packed[i] =
+          (byte)
+              (decodeDigit(reference.byteAt(offset)) << 4
+                  | decodeDigit(reference.byteAt(offset + 1)));
     }
-    return packed;
+    return unpackUuid(UnsafeByteOperations.unsafeWrap(packed)).equals(reference) ? packed : null;
   }
 
   static ByteString unpackUuid(ByteString packed) {
     byte[] text = new byte[TEXT_BYTES];
-    int digitCount = 0;
-    for (int i = 0; i < TEXT_BYTES; i++) {
-      if (isHyphenOffset(i)) {
-        text[i] = '-';
-      } else {
-        int pair = packed.byteAt(digitCount / 2);
-        text[i] = (byte) Character.forDigit((digitCount++ % 2 == 0 ? pair >> 4 : pair) & 15, 16);
-      }
+    for (int offset : HYPHEN_OFFSETS) {
+      text[offset] = '-';
+    }
+    for (int i = 0; i < PACKED_BYTES; i++) {
+      int pair = packed.byteAt(i);
+      text[DIGIT_OFFSETS[i]] = DIGITS[(pair >> 4) & 15];
+      text[DIGIT_OFFSETS[i] + 1] = DIGITS[pair & 15];
     }
     return UnsafeByteOperations.unsafeWrap(text);
   }
 
-  private static boolean isHyphenOffset(int offset) {
-    return ((HYPHEN_OFFSETS >>> offset) & 1) != 0;
+  /** Returns an arbitrary value unless {@code character} is a hexadecimal digit. */
+  private static int decodeDigit(byte character) {
+    return (character + 9 * (character >> 6)) & 15;
   }
 }
