@@ -125,6 +125,15 @@ final class PublishedState {
     }
 
     @Override
+    public @Nullable StateEntry[] getAll(List<ByteString> stateKeys) {
+      try {
+        return getSnapshot().getAll(stateKeys);
+      } catch (UncheckedIOException e) {
+        throw reportError(e);
+      }
+    }
+
+    @Override
     public void probe(ProbeBatch batch, int startIndex, int endIndex) {
       try {
         getSnapshot().probe(batch, startIndex, endIndex);

@@ -19,6 +19,15 @@ public interface StateSnapshot extends RowScanner, AutoCloseable {
   /** Returns null for an absent key. */
   @Nullable StateEntry get(StateKey key);
 
+  /** Returns what {@link #get} would for each key, in less time than separate calls. */
+  default @Nullable StateEntry[] getAll(List<ByteString> stateKeys) {
+    @Nullable StateEntry[] entries = new StateEntry[stateKeys.size()];
+    for (int i = 0; i < entries.length; i++) {
+      entries[i] = get(new StateKey(stateKeys.get(i)));
+    }
+    return entries;
+  }
+
   /**
    * Returns the first {@code rowLimit} rows from {@code startKey}, which must not be empty, up to
    * but excluding {@code endKey}.

@@ -124,6 +124,7 @@ public final class StateModel {
       assertThat(snapshot.get(new StateKey(key))).isEqualTo(rows.get(key));
       batch.addStateKey(key.toByteArray(), 0, key.size());
     }
+    assertThat(snapshot.getAll(keys)).isEqualTo(keys.stream().map(rows::get).toArray());
     snapshot.probe(batch, 0, batch.size());
     assertMetadata(batch, keys);
   }

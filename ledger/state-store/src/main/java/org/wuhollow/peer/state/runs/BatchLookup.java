@@ -1,6 +1,10 @@
 package org.wuhollow.peer.state.runs;
 
+import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.ArrayView;
 import org.wuhollow.peer.state.EncodedRow;
 import org.wuhollow.peer.state.ProbeBatch;
 
@@ -13,7 +17,11 @@ final class BatchLookup {
   private static final int CACHE_LINE_BYTES = 64;
   private static final int MAX_PREFETCHED_BLOCK_BYTES = 512;
 
-  private final ProbeBatch seekKey = new ProbeBatch();
+  private interface VersionConsumer {
+    void acceptVersion(int batchIndex, int versionOffset);
+  }
+
+  private final ProbeBatch ownKeys = new ProbeBatch();
   private final RunCache cache = new RunCache();
   private final BlockCursor blockRow = new BlockCursor();
 
@@ -51,9 +59,54 @@ final class BatchLookup {
   }
 
   void searchMemTable(ProbeBatch batch, MemTableView view) {
+    EncodedRow row = new EncodedRow();
+    searchMemTable(
+        batch,
+        view,
+        (index, versionOffset) -> {
+          view.table().readVersion(versionOffset, row);
+          row.copyMetadataTo(batch, index);
+        });
+  }
+
+  /**
+   * Returns the newest row, or null, of each of at most {@link #MAX_KEYS} keys, and prefetches
+   * their values.
+   */
+  @Nullable EncodedRow[] findRows(
+      List<ByteString> keys, KeyHasher hasher, MemTableView[] memTables, Run[] runs) {
+    ownKeys.clear();
+    for (ByteString key : keys) {
+      ArrayView view = ArrayView.of(key);
+      ownKeys.addStateKey(view.getArray(), view.getStart(), key.size());
+    }
+    selectKeys(ownKeys, 0, keys.size(), hasher);
+    @Nullable EncodedRow[] rows = new EncodedRow[keys.size()];
+    for (MemTableView view : memTables) {
+      searchMemTable(
+          ownKeys,
+          view,
+          (index, versionOffset) -> {
+            EncodedRow row = new EncodedRow();
+            view.table().readVersion(versionOffset, row);
+            rows[index] = row;
+          });
+    }
+    while (pendingCount > 0) {
+      selectRuns(ownKeys, runs);
+      openRows(findBlocks(ownKeys, runs), rows);
+    }
+    int loadedSum = 0;
+    for (EncodedRow row : rows) {
+      loadedSum += row instanceof BlockCursor cursor ? cursor.touchValue() : 0;
+    }
+    Prefetch.keepLoads(loadedSum);
+    return rows;
+  }
+
+  private void searchMemTable(ProbeBatch batch, MemTableView view, VersionConsumer consumer) {
     MemTable table = view.table();
     table.prefetchKeys(hashes, pendingCount);
-    EncodedRow row = new EncodedRow();
     int count = takePendingKeys();
     for (int i = 0; i < count; i++) {
       int index = batchIndexes[i];
@@ -67,8 +120,7 @@ final class BatchLookup {
       if (versionOffset == MemTable.NO_OFFSET) {
         keepPending(i, 0);
       } else {
-        table.readVersion(versionOffset, row);
-        row.copyMetadataTo(batch, index);
+        consumer.acceptVersion(index, versionOffset);
       }
     }
   }
@@ -116,14 +168,14 @@ final class BatchLookup {
 
   /** Overlaps the cache misses of the seeks that a scan from {@code key} makes in all runs. */
   void prefetchSeeks(byte[] key, Run[] runs) {
-    seekKey.clear();
-    int index = seekKey.addStateKey(key, 0, key.length);
+    ownKeys.clear();
+    int index = ownKeys.addStateKey(key, 0, key.length);
     pendingCount = Math.min(runs.length, MAX_KEYS);
     for (int i = 0; i < pendingCount; i++) {
       batchIndexes[i] = index;
       firstRunIndexes[i] = i;
     }
-    findBlocks(seekKey, runs);
+    findBlocks(ownKeys, runs);
   }
 
   /** Finds and prefetches each key's block in its first run, and returns the blocks' tables. */
@@ -247,6 +299,21 @@ final class BatchLookup {
           batch.getKeyLength(index))) {
         blockRow.copyMetadataTo(batch, index);
         cache.offerResult(batch, index, hashes[i]);
+      } else {
+        keepPending(i, firstRunIndexes[i] + 1);
+      }
+    }
+  }
+
+  private void openRows(Table[] tables, @Nullable EncodedRow[] rows) {
+    int count = takePendingKeys();
+    for (int i = 0; i < count; i++) {
+      int index = batchIndexes[i];
+      var cursor = new BlockCursor();
+      cursor.openBlock(tables[i], searches[i].getBlock());
+      if (cursor.moveToKey(
+          ownKeys.getKeyBuffer(), ownKeys.getKeyOffset(index), ownKeys.getKeyLength(index))) {
+        rows[index] = cursor;
       } else {
         keepPending(i, firstRunIndexes[i] + 1);
       }

@@ -9,6 +9,8 @@ import org.wuhollow.peer.state.ValueCodec;
 
 /** Reads the rows of one block at a time, and their values on demand. */
 class BlockCursor extends Cursor {
+  private static final int MAX_TOUCHED_GROUP_BYTES = 256;
+
   private @Nullable MappedFile valueFile;
   private int groupCount;
   private int rowsEnd;
@@ -49,8 +51,8 @@ class BlockCursor extends Cursor {
   }
 
   /** Moves to the row of {@code target} in a block just opened, without setting the key. */
-  final boolean moveToKey(byte[] target) {
-    int rowOffset = findRowOffset(target, 0, target.length);
+  final boolean moveToKey(byte[] target, int offset, int length) {
+    int rowOffset = findRowOffset(target, offset, length);
     while (position <= rowOffset) {
       readRow();
     }
@@ -81,6 +83,23 @@ class BlockCursor extends Cursor {
     return decoder.decodeCurrentValue();
   }
 
+  /** Loads the first cache lines of the current row's value group, and returns a sum of bytes. */
+  final int touchValue() {
+    if (valueLength <= TableFormat.MAX_INLINE_VALUE_BYTES) {
+      return 0;
+    }
+    MappedFile file = Objects.requireNonNull(valueFile);
+    int offset = getGroupOffset(groupIndex);
+    int length = getGroupOffset(groupIndex + 1) - offset;
+    file.checkBounds(offset, length);
+    int span = Math.min(length, MAX_TOUCHED_GROUP_BYTES) - 1;
+    return file.peekByte(offset)
+        + file.peekByte(offset + span / 4)
+        + file.peekByte(offset + span / 2)
+        + file.peekByte(offset + span - span / 4)
+        + file.peekByte(offset + span);
+  }
+
   /** Called before a group is read. */
   void prepareRead(MappedFile file, int offset, int length) {}
 
@@ -98,6 +117,11 @@ class BlockCursor extends Cursor {
     groupIndex = 0;
     groupBytes = 0;
     groupRowOffset = position;
+  }
+
+  private int getGroupOffset(int index) {
+    requireIntact(index <= groupCount);
+    return ByteArrays.readInt(metadataBuffer, rowsEnd + Integer.BYTES * index);
   }
 
   /** Passes the row at {@code position}, and returns its header. */
@@ -195,10 +219,8 @@ class BlockCursor extends Cursor {
     }
 
     private void readGroup(MappedFile file) {
-      requireIntact(groupIndex < groupCount);
-      int offset = ByteArrays.readInt(metadataBuffer, rowsEnd + Integer.BYTES * groupIndex);
-      groupLength =
-          ByteArrays.readInt(metadataBuffer, rowsEnd + Integer.BYTES * (groupIndex + 1)) - offset;
+      int offset = getGroupOffset(groupIndex);
+      groupLength = getGroupOffset(groupIndex + 1) - offset;
       file.checkBounds(offset, groupLength);
       if (groupLength > group.length) {
         group = new byte[Math.max(groupLength, 2 * group.length)];

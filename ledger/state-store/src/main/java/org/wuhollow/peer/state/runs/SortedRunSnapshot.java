@@ -49,6 +49,26 @@ final class SortedRunSnapshot implements StateSnapshot {
   }
 
   @Override
+  public @Nullable StateEntry[] getAll(List<ByteString> stateKeys) {
+    @Nullable StateEntry[] entries = new StateEntry[stateKeys.size()];
+    BatchLookup lookup = LOOKUPS.get();
+    try {
+      for (int start = 0; start < entries.length; start += BatchLookup.MAX_KEYS) {
+        int end = Math.min(entries.length, start + BatchLookup.MAX_KEYS);
+        @Nullable EncodedRow[] rows =
+            lookup.findRows(stateKeys.subList(start, end), hasher, memTables, runs);
+        for (int i = 0; i < rows.length; i++) {
+          EncodedRow row = rows[i];
+          entries[start + i] = row == null || row.isDeleted() ? null : row.copyEntry();
+        }
+      }
+    } catch (InternalError e) {
+      throw MappedFile.describeMappingError(e);
+    }
+    return entries;
+  }
+
+  @Override
   public void probe(ProbeBatch batch, int startIndex, int endIndex) {
     BatchLookup lookup = LOOKUPS.get();
     try {

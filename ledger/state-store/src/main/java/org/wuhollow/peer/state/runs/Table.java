@@ -96,7 +96,7 @@ final class Table {
     }
     BlockCursor block = new BlockCursor();
     block.openBlock(this, getIndex().blocks().findBlock(key));
-    return block.moveToKey(key) ? block : null;
+    return block.moveToKey(key, 0, key.length) ? block : null;
   }
 
   synchronized Index loadIndex() {
