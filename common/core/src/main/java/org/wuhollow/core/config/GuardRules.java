@@ -13,7 +13,11 @@ public final class GuardRules {
   private static final int MAX_ID_DIGITS = 10;
 
   /** How a set of organizations relates to the derived guards of a key. */
-  public enum Coverage { COMPLETE, GUARD_MISSING, UNWRITABLE }
+  public enum Coverage {
+    COMPLETE,
+    GUARD_MISSING,
+    UNWRITABLE
+  }
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Rule(byte[] keyType, int[] segments, @Nullable Rule next) {}
@@ -52,7 +56,10 @@ public final class GuardRules {
     return OrganizationSet.of(ids);
   }
 
-  /** Checks the derived guards of a key without its contract ID, from {@code start} up to {@code end}. */
+  /**
+   * Checks the derived guards of a key without its contract ID, from {@code start} up to {@code
+   * end}.
+   */
   public Coverage checkGuards(byte[] bytes, int start, int end, OrganizationSet organizations) {
     int[] segments = findSegments(bytes, start, end);
     if (segments == null) {

@@ -1,9 +1,9 @@
 package org.wuhollow.core.config;
 
-import java.util.Objects;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;

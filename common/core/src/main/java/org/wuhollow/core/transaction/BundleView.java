@@ -70,8 +70,8 @@ public final class BundleView {
   }
 
   public boolean hasSession() {
- return session != null;
- }
+    return session != null;
+  }
 
   /** Returns false for a bare hash. */
   public boolean isTransaction(int index) {
@@ -111,7 +111,9 @@ public final class BundleView {
       }
     }
     sessionDigest =
-        session == null ? null : session.computeSessionDigest(session.computeIdsDigest(delegatedIds));
+        session == null
+            ? null
+            : session.computeSessionDigest(session.computeIdsDigest(delegatedIds));
     return ids;
   }
 
@@ -178,7 +180,8 @@ public final class BundleView {
 
   private void storeLeafHash(Hash id, int index) {
     Hasher hasher =
-        new Hasher(isDelegated(index) ? HashDomain.DELEGATED_LEAF : HashDomain.TRANSACTION_LEAF).update(id);
+        new Hasher(isDelegated(index) ? HashDomain.DELEGATED_LEAF : HashDomain.TRANSACTION_LEAF)
+            .update(id);
     if (isDelegated(index)) {
       hasher.update(bytes, getOffset(index, KIND), 1);
     }

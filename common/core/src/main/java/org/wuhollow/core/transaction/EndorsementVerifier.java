@@ -19,8 +19,12 @@ public final class EndorsementVerifier {
 
   /** Holds everything that the outcome depends on, so a warm and a cold cache always agree. */
   private record VerifiedRoot(Hash networkId, VerifyingKey key, Hash root, ByteString signature) {
-    boolean isEqualTo(Hash otherNetworkId, VerifyingKey otherKey, Hash otherRoot, ByteString otherSignature) {
-      return root.equals(otherRoot) && networkId.equals(otherNetworkId) && key.equals(otherKey) && signature.equals(otherSignature);
+    boolean isEqualTo(
+        Hash otherNetworkId, VerifyingKey otherKey, Hash otherRoot, ByteString otherSignature) {
+      return root.equals(otherRoot)
+          && networkId.equals(otherNetworkId)
+          && key.equals(otherKey)
+          && signature.equals(otherSignature);
     }
   }
 
@@ -57,13 +61,13 @@ public final class EndorsementVerifier {
       }
     }
     verificationCount.increment();
-    boolean isValid =
-        key.verify(SignatureDomain.ENDORSEMENT_ROOT, networkId, root, signature);
+    boolean isValid = key.verify(SignatureDomain.ENDORSEMENT_ROOT, networkId, root, signature);
     if (isValid) {
       // A copy, since the signature can be a view of a whole block.
       ByteString signatureCopy = UnsafeByteOperations.unsafeWrap(signature.toByteArray());
       // Two roots that are in use at the same time must not evict each other.
-      cache.set(slot ^ 1, cache.getAndSet(slot, new VerifiedRoot(networkId, key, root, signatureCopy)));
+      cache.set(
+          slot ^ 1, cache.getAndSet(slot, new VerifiedRoot(networkId, key, root, signatureCopy)));
     }
     return isValid;
   }

@@ -37,10 +37,10 @@ public final class KeyView {
     changeKind = operation & ~KeyEntry.READ_BIT;
     valueBytes = reader.getArray();
     valueOffset = 0;
- valueLength = 0;
- newGuards = null;
- deltas = List.of();
- readChange(reader, result);
+    valueLength = 0;
+    newGuards = null;
+    deltas = List.of();
+    readChange(reader, result);
   }
 
   /** Returns the offset of the key, without its contract ID, in {@link ResultView#bytes}. */

@@ -1,6 +1,5 @@
 package org.wuhollow.core.transaction;
 
-import org.jspecify.annotations.Nullable;
 import static org.wuhollow.core.transaction.TransactionResult.CANCELLATION_TRAILER;
 import static org.wuhollow.core.transaction.TransactionResult.NOT_AFTER_BIT;
 import static org.wuhollow.core.transaction.TransactionResult.NOT_BEFORE_BIT;
@@ -10,14 +9,15 @@ import static org.wuhollow.core.transaction.TransactionResult.REJECTION_TRAILER;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.OrganizationSet;
 
 /**
  * A well-formed result as offsets into {@code bytes}, which it keeps reachable. This is the only
- * decoder of a {@link TransactionResult}. It copies only the values that point to an argument.
- * An instance can be reused for the next result, together with its {@link KeyView}s.
+ * decoder of a {@link TransactionResult}. It copies only the values that point to an argument. An
+ * instance can be reused for the next result, together with its {@link KeyView}s.
  */
 public final class ResultView {
   private static final byte[] NO_BYTES = new byte[0];
@@ -102,7 +102,8 @@ public final class ResultView {
 
   ArgumentPointers getArgumentPointers() {
     if (argumentPointers == null) {
-      argumentPointers = new ArgumentPointers(argumentSource == null ? List::of : argumentSource::arguments);
+      argumentPointers =
+          new ArgumentPointers(argumentSource == null ? List::of : argumentSource::arguments);
     }
     return argumentPointers;
   }

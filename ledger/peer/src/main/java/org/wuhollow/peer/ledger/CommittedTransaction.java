@@ -1,8 +1,8 @@
 package org.wuhollow.peer.ledger;
 
 import com.google.protobuf.ByteString;
-import org.wuhollow.core.config.NetworkConfiguration;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ProposalView;
@@ -40,6 +40,9 @@ public record CommittedTransaction(
 
   /** Decodes the result on each call. Returns null for a cancellation. */
   public @Nullable TransactionResult result() {
-    return encodedResult == null ? null : ResultView.parse(proposalView, encodedResult, NetworkConfiguration.RULES_VERSION).toResult(proposalView.contractId());
+    return encodedResult == null
+        ? null
+        : ResultView.parse(proposalView, encodedResult, NetworkConfiguration.RULES_VERSION)
+            .toResult(proposalView.contractId());
   }
 }

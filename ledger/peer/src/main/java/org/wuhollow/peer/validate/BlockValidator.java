@@ -1,20 +1,16 @@
 package org.wuhollow.peer.validate;
 
 import com.google.protobuf.ByteString;
-import org.wuhollow.core.config.NetworkConfiguration;
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.Hasher;
-import org.wuhollow.core.transaction.KeyView;
 import org.wuhollow.core.transaction.ProposalView;
 import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.core.transaction.Versions;
@@ -64,7 +60,7 @@ final class BlockValidator {
       duplicateIndex.prefetchSlots(slice);
       overlay.prefetchChains(slice);
       for (int i = 0; i < slice.size(); i++) {
- Candidate candidate = slice.getCandidate(i);
+        Candidate candidate = slice.getCandidate(i);
         Verdict verdict =
             candidate.failure == null
                 ? commitCandidate(
@@ -109,15 +105,14 @@ final class BlockValidator {
     Hash id = slice.getId(candidate);
     int index = Versions.getTransactionIndex(version);
     if (ValidityFlags.isFinal(flag)) {
-      ReferenceId takenReference = candidate.hasReferenceId() && ValidityFlags.takesReference(flag, NetworkConfiguration.RULES_VERSION) ? candidate.createReferenceId() : null;
+      ReferenceId takenReference =
+          candidate.hasReferenceId()
+                  && ValidityFlags.takesReference(flag, NetworkConfiguration.RULES_VERSION)
+              ? candidate.createReferenceId()
+              : null;
       duplicateIndex.add(
           new Decision(
-              id,
-              Versions.getHeight(version),
-              index,
-              flag,
-              verdict.subject(),
-              takenReference),
+              id, Versions.getHeight(version), index, flag, verdict.subject(), takenReference),
           candidate.expiryHeight);
     }
     if (flag == ValidityFlag.VALID) {
@@ -125,8 +120,13 @@ final class BlockValidator {
     }
     if (flag != ValidityFlag.READ_BUDGET_EXCEEDED) {
       ProposalView proposal = slice.getProposal(candidate);
-      ByteString result = candidate.isCancellation() ? null : UnsafeByteOperations.unsafeWrap(proposal.bytes(), candidate.resultOffset, candidate.resultLength);
-      transactions.add(new CommittedTransaction(id, index, flag, verdict.subject(), proposal, result));
+      ByteString result =
+          candidate.isCancellation()
+              ? null
+              : UnsafeByteOperations.unsafeWrap(
+                  proposal.bytes(), candidate.resultOffset, candidate.resultLength);
+      transactions.add(
+          new CommittedTransaction(id, index, flag, verdict.subject(), proposal, result));
     }
     return verdict;
   }
@@ -154,12 +154,14 @@ final class BlockValidator {
   }
 
   private void applyChange(Slice slice, int keyIndex, long version) {
- KeyOperations operations = slice.getOperations();
+    KeyOperations operations = slice.getOperations();
     ProbeBatch keys = slice.getKeys();
     ChangeBatch changes = overlay.getChanges();
     int changeIndex = overlay.startChange(keys, keyIndex, slice.getKeyHash(keyIndex));
     OrganizationSet guards =
-        operations.hasNewGuards(keyIndex) ? operations.getNewGuards(keyIndex) : keys.getGuards(keyIndex);
+        operations.hasNewGuards(keyIndex)
+            ? operations.getNewGuards(keyIndex)
+            : keys.getGuards(keyIndex);
     if (operations.isDeleted(keyIndex)) {
       changes.setDeleted(changeIndex);
     } else if (operations.hasDeltas(keyIndex)) {

@@ -41,7 +41,7 @@ final class DecisionFile {
     var decisions = new DecisionFile(fileSystem, path);
     decisions.file = fileSystem.openForReading(path);
     decisions.writtenCount = entryCount;
- decisions.lastPage = ByteBuffer.allocate(0);
+    decisions.lastPage = ByteBuffer.allocate(0);
     if (decisions.file.getSize() != (long) entryCount * ENTRY_BYTES) {
       decisions.close();
       throw decisions.describeDamage(entryCount - 1);
@@ -96,8 +96,8 @@ final class DecisionFile {
   }
 
   boolean isSealed() {
- return lastPage.capacity() == 0;
- }
+    return lastPage.capacity() == 0;
+  }
 
   /** Makes a sealed file durable. */
   void sync() throws IOException {

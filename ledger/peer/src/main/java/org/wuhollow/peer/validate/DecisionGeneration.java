@@ -117,12 +117,15 @@ final class DecisionGeneration {
     return byReference.find(reference, hashReference(reference));
   }
 
-  /** Returns the sum of the first slots that the candidates will probe. Overwrites {@code hashes}. */
+  /**
+   * Returns the sum of the first slots that the candidates will probe. Overwrites {@code hashes}.
+   */
   int prefetchSlots(Slice slice, int[] hashes) {
     int count = 0;
     for (int i = 0; i < slice.size(); i++) {
       Candidate candidate = slice.getCandidate(i);
-      if (candidate.failure == null && (!decisions.isSealed() || candidate.expiryHeight <= maxExpiryHeight)) {
+      if (candidate.failure == null
+          && (!decisions.isSealed() || candidate.expiryHeight <= maxExpiryHeight)) {
         hashes[count++] = hashId(slice.getId(candidate));
       }
     }
@@ -130,7 +133,9 @@ final class DecisionGeneration {
     count = 0;
     for (int i = 0; i < slice.size(); i++) {
       Candidate candidate = slice.getCandidate(i);
-      if (candidate.failure == null && candidate.hasReferenceId() && candidate.checkedHeight < getLastHeight()) {
+      if (candidate.failure == null
+          && candidate.hasReferenceId()
+          && candidate.checkedHeight < getLastHeight()) {
         hashes[count++] = hashReference(candidate.createReferenceId());
       }
     }

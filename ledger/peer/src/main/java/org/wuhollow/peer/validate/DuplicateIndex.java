@@ -132,7 +132,9 @@ public final class DuplicateIndex implements AutoCloseable {
     if (prefetchHashes.length < slice.size()) {
       prefetchHashes = new int[slice.size()];
     }
-    for (int i = Math.max(0, generations.size() - PREFETCHED_GENERATIONS); i < generations.size(); i++) {
+    for (int i = Math.max(0, generations.size() - PREFETCHED_GENERATIONS);
+        i < generations.size();
+        i++) {
       prefetchedSum += generations.get(i).prefetchSlots(slice, prefetchHashes);
     }
   }

@@ -1,12 +1,11 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.peer.state.ByteArrays;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.Hasher;
 import org.wuhollow.core.transaction.ProposalView;
+import org.wuhollow.peer.state.ByteArrays;
 
 /**
  * Identifies one organization's reference. A UUID is held exactly, and any other reference as 159
@@ -23,7 +22,10 @@ public record ReferenceId(int scope, long high, long low) {
     byte[] bytes = proposal.bytes();
     int offset = proposal.referenceOffset();
     if (proposal.isReferencePacked()) {
-      return new ReferenceId(proposal.organizationId(), ByteArrays.readLong(bytes, offset), ByteArrays.readLong(bytes, offset + Long.BYTES));
+      return new ReferenceId(
+          proposal.organizationId(),
+          ByteArrays.readLong(bytes, offset),
+          ByteArrays.readLong(bytes, offset + Long.BYTES));
     }
     Hash hash =
         new Hasher(HashDomain.REFERENCE)

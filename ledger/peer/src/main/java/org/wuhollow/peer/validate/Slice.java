@@ -1,16 +1,15 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.core.config.OrganizationSet;
-import org.wuhollow.core.config.OrganizationSetArray;
-import org.wuhollow.core.transaction.RangeRead;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.config.OrganizationSetArray;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.KeyView;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ProposalView;
+import org.wuhollow.core.transaction.RangeRead;
 import org.wuhollow.core.transaction.ResultView;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.state.ProbeBatch;
@@ -139,7 +138,9 @@ final class Slice {
     for (int i = 0; i < result.keyCount(); i++) {
       KeyView key = result.getKey(i);
       operations.setOperation(
-          keys.addKey(proposal.contractId(), result.bytes(), key.getKeyOffset(), key.getKeyLength()), key);
+          keys.addKey(
+              proposal.contractId(), result.bytes(), key.getKeyOffset(), key.getKeyLength()),
+          key);
     }
     addIdentityKey(proposal);
     if (candidate.hasReferenceKey) {
@@ -187,10 +188,10 @@ final class Slice {
   /** Empties the slice, and returns whether its buffers are small enough to keep. */
   boolean clearForReuse() {
     size = 0;
- ids = new Hash[0];
- proposals = new ProposalView[0];
- rangeLists.clear();
- operations.clear();
+    ids = new Hash[0];
+    proposals = new ProposalView[0];
+    rangeLists.clear();
+    operations.clear();
     rootSignerIds.clear();
     keys.clear();
     return keys.getKeyBuffer().length <= MAX_REUSED_KEY_BYTES

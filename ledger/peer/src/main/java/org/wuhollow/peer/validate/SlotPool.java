@@ -1,11 +1,10 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.storage.HugePages;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.wuhollow.storage.HugePages;
 
 /**
  * Zeroed native arrays of one size. Released ones are reused instead of freed, since freeing shared

@@ -1,12 +1,12 @@
 package org.wuhollow.peer.validate;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -140,7 +140,8 @@ final class StateOverlay {
     finishedBlocks.addLast(new FinishedBlock(height, finished));
     current =
         new BlockChanges(
-            finished.number + 1, finished.getEndSequence(),
+            finished.number + 1,
+            finished.getEndSequence(),
             freeBatches.isEmpty() ? new ChangeBatch() : freeBatches.pop());
     if (rangeCache == null) {
       sequenceByKey = null;

@@ -1,7 +1,7 @@
 package org.wuhollow.peer.validate;
 
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.OrganizationSet;
@@ -9,7 +9,6 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.RangeRead;
 import org.wuhollow.core.transaction.ReadBudget;
-import org.wuhollow.core.transaction.ResultView;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.state.ProbeBatch;
@@ -58,13 +57,15 @@ final class StatefulValidator {
     }
     ReadBudget allowance = isVersion1 ? budget.copyRemainder() : ReadBudget.forBlock(limits);
     int identityIndex = candidate.getIdentityKeyIndex();
-    readKeys(
-        slice, candidate.firstKeyIndex, identityIndex + (candidate.hasReferenceKey ? 2 : 1));
+    readKeys(slice, candidate.firstKeyIndex, identityIndex + (candidate.hasReferenceKey ? 2 : 1));
     ProbeBatch keys = slice.getKeys();
     for (int i = candidate.firstKeyIndex; i <= identityIndex; i++) {
       allowance.chargeKey(keys.getValueLength(i));
     }
-    Verdict rangeFailure = candidate.rangeListIndex == Candidate.NO_RANGES ? null : checkRanges(candidate, slice, allowance);
+    Verdict rangeFailure =
+        candidate.rangeListIndex == Candidate.NO_RANGES
+            ? null
+            : checkRanges(candidate, slice, allowance);
     budget.chargeUsageOf(allowance);
     if (allowance.isExceeded()) {
       return Verdict.of(
@@ -145,7 +146,8 @@ final class StatefulValidator {
     for (int i = 0; i < candidate.keyCount; i++) {
       int keyIndex = candidate.firstKeyIndex + i;
       if (i == candidate.missingGuardIndex
-          || (slice.getOperations().isChanged(keyIndex) && !required.containsAll(slice.getKeys().getGuards(keyIndex)))) {
+          || (slice.getOperations().isChanged(keyIndex)
+              && !required.containsAll(slice.getKeys().getGuards(keyIndex)))) {
         return new Verdict(ValidityFlag.GUARD_MISSING, i);
       }
     }
@@ -166,7 +168,7 @@ final class StatefulValidator {
       }
       long sum = keys.getInteger(keyIndex);
       for (int deltaIndex = 0; deltaIndex < operations.getDeltaCount(keyIndex); deltaIndex++) {
- Delta delta = operations.getDelta(keyIndex, deltaIndex);
+        Delta delta = operations.getDelta(keyIndex, deltaIndex);
         if (!delta.isWithinBounds(sum)) {
           return new Verdict(ValidityFlag.DELTA_OUT_OF_BOUNDS, i);
         }

@@ -1,24 +1,20 @@
 package org.wuhollow.peer.validate;
 
-import org.wuhollow.core.codec.ByteReader;
-import org.wuhollow.core.config.OrganizationSetArray;
-import org.wuhollow.core.transaction.BundleView;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.config.OrganizationSetArray;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Bundle;
-import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.BundleView;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.EndorsementVerifier;
 import org.wuhollow.core.transaction.KeyView;
@@ -26,7 +22,6 @@ import org.wuhollow.core.transaction.ProposalView;
 import org.wuhollow.core.transaction.RangeRead;
 import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.ResultView;
-import org.wuhollow.core.transaction.SessionSignature;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.ValidityFlag;
@@ -35,7 +30,8 @@ import org.wuhollow.protocol.ValidityFlag;
 final class StatelessValidator {
   private static final long MAX_TIMESTAMP_DISTANCE_MS = 360_000;
 
-  private static final ThreadLocal<BundleView> BUNDLE_VIEWS = ThreadLocal.withInitial(BundleView::new);
+  private static final ThreadLocal<BundleView> BUNDLE_VIEWS =
+      ThreadLocal.withInitial(BundleView::new);
 
   private final NetworkConfiguration configuration;
   private final Limits limits;
@@ -74,7 +70,8 @@ final class StatelessValidator {
     var result = new ResultView();
     for (int i = 0, idIndex = 0; i < bundle.getEntryCount(); i++) {
       if (bundle.isTransaction(i)) {
-        Verdict failure = validateTransaction(ids.get(idIndex++), bundle, i, endorsers.get(i), result, slice);
+        Verdict failure =
+            validateTransaction(ids.get(idIndex++), bundle, i, endorsers.get(i), result, slice);
         if (failure != null) {
           slice.addFailure(failure);
         }
@@ -99,7 +96,10 @@ final class StatelessValidator {
   private boolean verifyEndorsements(BundleView bundle) {
     for (Endorsement endorsement : bundle.getEndorsements()) {
       if (!endorsementVerifier.verifyRoot(
-          configuration, endorsement.peerId(), bundle.computeRoot(endorsement), endorsement.signature())) {
+          configuration,
+          endorsement.peerId(),
+          bundle.computeRoot(endorsement),
+          endorsement.signature())) {
         return false;
       }
     }
@@ -110,7 +110,8 @@ final class StatelessValidator {
   private OrganizationSetArray collectEndorsers(BundleView bundle) {
     var endorsers = new OrganizationSetArray(bundle.getEntryCount());
     for (Endorsement endorsement : bundle.getEndorsements()) {
-      int organizationId = requireNonNull(configuration.findPeer(endorsement.peerId())).getOrganizationId();
+      int organizationId =
+          requireNonNull(configuration.findPeer(endorsement.peerId())).getOrganizationId();
       BitSet subset = endorsement.subset();
       for (int i = subset.nextSetBit(0); i >= 0; i = subset.nextSetBit(i + 1)) {
         endorsers.addId(i, organizationId);
@@ -128,7 +129,12 @@ final class StatelessValidator {
 
   /** Returns the failure, or adds a candidate and returns null. Overwrites {@code result}. */
   private @Nullable Verdict validateTransaction(
-      Hash id, BundleView bundle, int entryIndex, OrganizationSet endorsers, ResultView result, Slice slice) {
+      Hash id,
+      BundleView bundle,
+      int entryIndex,
+      OrganizationSet endorsers,
+      ResultView result,
+      Slice slice) {
     ByteReader proposalReader = bundle.createProposalReader(entryIndex);
     ByteReader resultReader = bundle.createResultReader(entryIndex);
     int resultOffset = resultReader.getArrayOffset();
@@ -158,7 +164,8 @@ final class StatelessValidator {
     return null;
   }
 
-  private @Nullable Verdict validateCancellation(Hash id, ProposalView proposal, OrganizationSet endorsers, Slice slice) {
+  private @Nullable Verdict validateCancellation(
+      Hash id, ProposalView proposal, OrganizationSet endorsers, Slice slice) {
     Verdict failure = checkAge(proposal, /* isCancellation= */ true);
     failure = failure != null ? failure : checkCreator(proposal, endorsers);
     if (failure == null) {
@@ -167,8 +174,10 @@ final class StatelessValidator {
     return failure;
   }
 
-  private @Nullable Verdict checkResult(ProposalView proposal, ResultView result, OrganizationSet endorsers) {
-    if (!result.ranges().isEmpty() && RangeRead.sumRowLimits(result.ranges()) > limits.getMaxRangeRows()) {
+  private @Nullable Verdict checkResult(
+      ProposalView proposal, ResultView result, OrganizationSet endorsers) {
+    if (!result.ranges().isEmpty()
+        && RangeRead.sumRowLimits(result.ranges()) > limits.getMaxRangeRows()) {
       return Verdict.of(ValidityFlag.MALFORMED);
     }
     Verdict failure = checkAge(proposal, /* isCancellation= */ false);
@@ -190,7 +199,10 @@ final class StatelessValidator {
     return switch (result.kind()) {
       case REJECTION -> ValidityFlag.REJECTED;
       case REFERENCE_CANCELLATION -> ValidityFlag.REFERENCE_CANCELLED;
-      case EXECUTION -> result.timeBounds().contains(timeMs) ? ValidityFlag.VALID : ValidityFlag.OUTSIDE_TIME_BOUNDS;
+      case EXECUTION ->
+          result.timeBounds().contains(timeMs)
+              ? ValidityFlag.VALID
+              : ValidityFlag.OUTSIDE_TIME_BOUNDS;
     };
   }
 
@@ -210,7 +222,8 @@ final class StatelessValidator {
         : null;
   }
 
-  private @Nullable Verdict checkExecution(ProposalView proposal, ResultView result, OrganizationSet endorsers) {
+  private @Nullable Verdict checkExecution(
+      ProposalView proposal, ResultView result, OrganizationSet endorsers) {
     ContractDefinition contract = configuration.findContract(proposal.contractId());
     if (contract == null || contract.getVersion() != result.contractVersion()) {
       return Verdict.of(ValidityFlag.CONTRACT_MISMATCH);
@@ -239,7 +252,11 @@ final class StatelessValidator {
         continue;
       }
       GuardRules.Coverage coverage =
-          rules.checkGuards(result.bytes(), key.getKeyOffset(), key.getKeyOffset() + key.getKeyLength(), required);
+          rules.checkGuards(
+              result.bytes(),
+              key.getKeyOffset(),
+              key.getKeyOffset() + key.getKeyLength(),
+              required);
       if (coverage == GuardRules.Coverage.UNWRITABLE) {
         return new Verdict(ValidityFlag.KEY_UNWRITABLE, i);
       }

@@ -1,13 +1,11 @@
 package org.wuhollow.peer.state;
 
-import org.wuhollow.core.codec.ByteWriter;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ArrayView;
+import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.IntegerValues;
 import org.wuhollow.core.transaction.Versions;
@@ -118,8 +116,7 @@ public final class ChangeBatch extends KeyBatch {
     ByteString value =
         isInteger(index)
             ? IntegerValues.encode(getInteger(index))
-            : ByteString.copyFrom(
-                getValueBuffer(), valueOffsets[index], getValueLength(index));
+            : ByteString.copyFrom(getValueBuffer(), valueOffsets[index], getValueLength(index));
     return new StateEntry(getVersion(index), getGuards(index), value);
   }
 }

@@ -1,11 +1,9 @@
 package org.wuhollow.peer.state;
 
-import org.wuhollow.core.config.OrganizationSetArray;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.config.OrganizationSetArray;
 import org.wuhollow.core.transaction.Versions;
 
 /**

@@ -1,7 +1,5 @@
 package org.wuhollow.peer.state;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.OrganizationSet;

@@ -135,9 +135,7 @@ public class StageBenchmark {
   private void readBlocks(Path blockDirectory) throws IOException, InvalidBlockException {
     var verifier = new ChainVerifier(0, genesis.getNetworkId(), genesis);
     try (var reader = new LogReader(LocalFileSystem.INSTANCE, blockDirectory, 1)) {
-      for (int count = 0;
-          count < TRANSACTION_COUNT;
-          count += inputs.getLast().slice().size()) {
+      for (int count = 0; count < TRANSACTION_COUNT; count += inputs.getLast().slice().size()) {
         byte[] record = reader.readNext();
         if (record == null) {
           throw new IOException(

@@ -28,11 +28,16 @@ final class BackgroundWriter implements AutoCloseable {
 
   private static final boolean HAS_ONE_CORE = Runtime.getRuntime().availableProcessors() == 1;
 
-  /** A pause's ratio to the work before it: a third of a core, or a tenth of the only one. */
-  private static final int COMPACTION_PAUSE_FACTOR = HAS_ONE_CORE ? 9 : 2;
+  /** From this many runs on, compaction takes a third of a core, unless that is the only one. */
+  private static final int OVERDUE_RUN_COUNT = 22;
+
+  /** A pause's ratio to the work before it. Longer bursts would saturate a busy peer. */
+  private static final int COMPACTION_PAUSE_FACTOR = HAS_ONE_CORE ? 9 : 7;
+
+  private static final int OVERDUE_PAUSE_FACTOR = HAS_ONE_CORE ? 9 : 2;
 
   /** Applies while no other memtable waits. See journal/scaling.md. */
-  private static final int FLUSH_PAUSE_FACTOR = HAS_ONE_CORE ? 5 : 0;
+  private static final int FLUSH_PAUSE_FACTOR = HAS_ONE_CORE ? 5 : 4;
 
   /** A quarter of an ordinary cloud disk. A merge may have to read as much as it writes. */
   private static final long COMPACTION_BYTES_PER_SECOND = 32 << 20;
@@ -151,9 +156,13 @@ final class BackgroundWriter implements AutoCloseable {
   }
 
   private void paceCompaction(FileHandle file, int byteCount) throws IOException {
+    int pauseFactor =
+        catalog.getRuns().size() < OVERDUE_RUN_COUNT
+            ? COMPACTION_PAUSE_FACTOR
+            : OVERDUE_PAUSE_FACTOR;
     long resumeNanos =
         Math.max(
-            computeResumeNanos(compactionResumeNanos, COMPACTION_PAUSE_FACTOR),
+            computeResumeNanos(compactionResumeNanos, pauseFactor),
             compactionResumeNanos
                 + TimeUnit.SECONDS.toNanos(byteCount) / COMPACTION_BYTES_PER_SECOND);
     file.sync();
