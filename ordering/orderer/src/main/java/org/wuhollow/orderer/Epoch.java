@@ -15,6 +15,7 @@ import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.orderer.admission.Admission;
 import org.wuhollow.orderer.admission.LaneAllocator;
+import org.wuhollow.orderer.admission.LedgerQuota;
 import org.wuhollow.orderer.assembly.AssembledBlock;
 import org.wuhollow.orderer.assembly.BlockAssembler;
 import org.wuhollow.orderer.assembly.BlockFinalizer;
@@ -64,6 +65,7 @@ final class Epoch implements ConsensusApplication {
   private final LeaderLatency leaderLatency;
   private final BlockStore store;
   private final StatusExchange statusExchange;
+  private final LedgerQuota quota;
   private final Host host;
 
   private final BlockAssembler assembler;
@@ -96,6 +98,7 @@ final class Epoch implements ConsensusApplication {
     this.store = store;
     this.statusExchange = statusExchange;
     this.host = host;
+    quota = admission.getLedgerQuota();
     LaneAllocator allocator = admission.getLaneAllocator();
     assembler = new BlockAssembler(context.getConfiguration(), store.getTip());
     acceptor = new BatchAcceptor(context, store, allocator, this::isCurrent);
@@ -211,6 +214,9 @@ final class Epoch implements ConsensusApplication {
     List<BatchDescriptor> batches = assembled.listBatches();
     context.recordOrderedTransactions(
         batches.stream().mapToInt(BatchDescriptor::getTransactionCount).sum());
+    batches.forEach(
+        batch ->
+            quota.recordOrderedBatch(batch.getLaneId(), batch.getSizeBytes(), context.getTimeMs()));
     acceptor.recordFinalBlock(
         assembled.tip().height(), assembled.certificates(), block.getPayloadsList());
     host.commitBlock(block);

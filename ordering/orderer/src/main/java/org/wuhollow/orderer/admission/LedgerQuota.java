@@ -1,7 +1,6 @@
 package org.wuhollow.orderer.admission;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +12,9 @@ import org.wuhollow.protocol.replication.AdmissionRate;
 
 /**
  * Limits the rate at which one organization grows the ledger. Orderers tell each other what they
- * admit. The highest f reports are ignored, so liars cannot use up a member's quota.
+ * admit. A report counts only up to the rate of its sender's lane. Liars can attribute all of that
+ * to one member, so each orderer admits a share regardless, and the correct orderers' shares add up
+ * to the quota.
  */
 public final class LedgerQuota {
   private static final long TIME_CONSTANT_MS = 2_000;
@@ -22,6 +23,7 @@ public final class LedgerQuota {
   private record Report(Map<Integer, Long> ratesByOrganization, long arrivalTimeMs) {}
 
   private final Map<Integer, DecayingRate> ratesByOrganization = new TreeMap<>();
+  private final Map<Integer, DecayingRate> ratesByLane = new TreeMap<>();
   private final Map<Integer, Report> reportsByOrderer = new TreeMap<>();
 
   /** Returns what this orderer admits, for the others. */
@@ -49,6 +51,12 @@ public final class LedgerQuota {
     reportsByOrderer.put(ordererId, new Report(reportedRates, nowMs));
   }
 
+  public void recordOrderedBatch(int laneId, int sizeBytes, long nowMs) {
+    ratesByLane
+        .computeIfAbsent(laneId, _ -> new DecayingRate(TIME_CONSTANT_MS))
+        .add(sizeBytes, nowMs);
+  }
+
   void recordAdmission(int organizationId, int sizeBytes, long nowMs) {
     ratesByOrganization
         .computeIfAbsent(organizationId, _ -> new DecayingRate(TIME_CONSTANT_MS))
@@ -63,17 +71,25 @@ public final class LedgerQuota {
             : ConfigurationDefaults.LIMITS.getMaxOrganizationBytesPerSecond();
     DecayingRate admitted = ratesByOrganization.get(organizationId);
     double localRate = admitted == null ? 0 : admitted.getPerSecond(nowMs);
-    if (localRate <= maxRate / configuration.getOrderers().size()) {
+    int liarCount = configuration.getHeaderSignatureThreshold() - 1;
+    if (localRate <= maxRate / (configuration.getOrderers().size() - liarCount)) {
       return false;
     }
     double remoteRate =
-        reportsByOrderer.values().stream()
-            .filter(report -> nowMs - report.arrivalTimeMs() < REPORT_LIFETIME_MS)
-            .map(report -> report.ratesByOrganization().getOrDefault(organizationId, 0L))
-            .sorted(Comparator.reverseOrder())
-            .skip(configuration.getHeaderSignatureThreshold() - 1L)
-            .mapToDouble(Long::doubleValue)
+        ratesByLane.entrySet().stream()
+            .mapToDouble(
+                lane ->
+                    Math.min(
+                        lane.getValue().getPerSecond(nowMs),
+                        getReportedRate(lane.getKey(), organizationId, nowMs)))
             .sum();
     return localRate + remoteRate > maxRate;
+  }
+
+  private double getReportedRate(int ordererId, int organizationId, long nowMs) {
+    Report report = reportsByOrderer.get(ordererId);
+    return report == null || nowMs - report.arrivalTimeMs() >= REPORT_LIFETIME_MS
+        ? 0
+        : report.ratesByOrganization().getOrDefault(organizationId, 0L);
   }
 }

@@ -14,15 +14,17 @@ import org.wuhollow.protocol.replication.AdmissionRate;
 class LedgerQuotaTest {
   @ParameterizedTest
   @CsvSource({
-    "raft, 1, 0, 1.0",
-    "raft, 7, 0, 1.0",
-    "bft, 1, 0, 1.0",
-    "bft, 1, 2, 1.0",
-    "bft, 3, 0, 3.0",
-    "bft, 7, 0, 1.4"
+    "raft, 1, 0, 0, 1.0",
+    "raft, 7, 0, 0, 1.0",
+    "bft, 1, 0, 0, 1.0",
+    "bft, 1, 2, 0, 1.0",
+    "bft, 3, 0, 0, 1.0",
+    "bft, 7, 0, 0, 1.4",
+    "bft, 1, 2, 100, 0.8",
+    "bft, 5, 2, 10000, 1.0"
   })
   void limitsTheSumOverAllOrderers(
-      String plugin, int usedCount, int liarCount, double expectedMbPerSecond) {
+      String plugin, int usedCount, int liarCount, int liarBytesPerMs, double expectedMbPerSecond) {
     NetworkConfiguration genesis =
         TestNetworks.createGenesis(
             plugin, 7, limits -> limits.setMaxOrganizationBytesPerSecond(1_000_000));
@@ -38,7 +40,13 @@ class LedgerQuotaTest {
       for (LedgerQuota quota : quotas) {
         if (!quota.isExceeded(1, genesis, nowMs)) {
           quota.recordAdmission(1, 10_000, nowMs);
+          for (LedgerQuota observer : quotas) {
+            observer.recordOrderedBatch(quotas.indexOf(quota), 10_000, nowMs);
+          }
           admittedBytes += nowMs >= 20_000 ? 10_000 : 0;
+        }
+        for (int index = usedCount; index < usedCount + liarCount; index++) {
+          quota.recordOrderedBatch(index, liarBytesPerMs, nowMs);
         }
         for (int index = 0; nowMs % 250 == 0 && index < usedCount + liarCount; index++) {
           if (index != quotas.indexOf(quota)) {
