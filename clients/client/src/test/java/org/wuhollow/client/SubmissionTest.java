@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.client.FakeNetwork.Completion;
-import org.wuhollow.client.internal.DuplicatingListener;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.Policies;
 import org.wuhollow.core.transaction.Endorsement;
@@ -178,15 +177,6 @@ class SubmissionTest extends SimulatedClientTest {
     network.getPeer(11).scriptedFailures.add(Failure.Code.UNAUTHORIZED);
     assertThat(runExpecting(Outcome.Failed.class, createIncrement("a")).code())
         .isEqualTo(ErrorCode.UNAUTHORIZED);
-  }
-
-  @Test
-  void submitsUnchangedDuplicateThroughSecondOrderer() {
-    runExpecting(Outcome.Committed.class, DuplicatingListener.addTo(createIncrement("a")));
-    assertThat(network.getOrderer(103).receivedBundles)
-        .hasSize(1)
-        .isEqualTo(network.getOrderer(101).receivedBundles);
-    assertThat(ledger.getCounter("a").value()).isEqualTo(1);
   }
 
   @Test

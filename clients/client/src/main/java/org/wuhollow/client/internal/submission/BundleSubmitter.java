@@ -3,7 +3,6 @@ package org.wuhollow.client.internal.submission;
 import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import org.wuhollow.client.internal.DuplicatingListener;
 import org.wuhollow.client.internal.routing.LatencyEstimator;
 import org.wuhollow.client.internal.routing.Topology;
 
@@ -30,24 +29,18 @@ final class BundleSubmitter {
 
   /** Submits transactions for the first time. From here on, only a final status ends them. */
   void submitTransactions(EndorsedSet endorsedSet, BitSet indexes, long configurationNumber) {
-    BitSet duplicatedIndexes = new BitSet();
     for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
       Attempt attempt = endorsedSet.getAttempt(index);
       SaltedProposal proposal = attempt.proposal;
       attempt.operation.notifyListener(
           listener ->
               listener.onSubmit(proposal.transactionId(), proposal.content().expiryHeight()));
-      duplicatedIndexes.set(
-          index, attempt.operation.getRequest().listener() instanceof DuplicatingListener);
     }
     List<Attempt> attempts = endorsedSet.getAttempts(indexes);
     PendingBundle bundle =
         new PendingBundle(this, endorsedSet.encodeBundle(indexes), attempts, configurationNumber);
     bundle.submit();
     tracker.track(attempts, bundle::scheduleWatchHedge);
-    if (!duplicatedIndexes.isEmpty()) {
-      bundle.submitDuplicate(endorsedSet.encodeBundle(duplicatedIndexes));
-    }
   }
 
   /** Returns the time from a bundle's submission until a second peer watches it. */
