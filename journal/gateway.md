@@ -69,3 +69,26 @@ another 4%, but its median pause was 66; 146; 120 ms against 43; 64; 71 under G1
 against 252, so G1 stays. In those three runs the G1 gateway was the earlier build, with 134; 142; 163 µs in the
 last period against 126; 131; 129. A regression of up to about 15% is not excluded; the rate on two idle
 cores was not measured again.
+
+## Latency against the SDK
+
+On separate machines, a run through gateways had a median of 297 ms, and the following run through the SDK 255 ms.
+The guess was a cost of the gateway or of the generator's HTTP client. But the first run also had the reads and a
+cold cluster: the orderers spent 15 to 31% of a core compiling, against 3% in the second. Gateways with 50 to 75 tx/s
+had a p99 of 410 to 468 ms, and that with 2,800 tx/s 521 ms.
+
+The comparison was repeated at `71bdab45` on one idle machine, alternately, each run on a new cluster of four organizations.
+One organization sent 2,700 tx/s and 1,400 reads/s for 15 s, with the generator and its gateway on two cores. A block
+timeout of 400 ms kept as many requests open as a wide-area network does.
+
+| | Median, ms | p99, ms | p99 of reads, ms |
+|---|---|---|---|
+| SDK | 297; 267; 268 | 528; 469; 466 | 53; 21; 10 |
+| Gateway | 283; 284; 267 | 477; 475; 466 | 35; 33; 25 |
+
+The ranges overlap, and the middle runs differ by 15 ms in the median and 6 ms in the p99. In one run of 1,500 tx/s on a
+shared machine, the generator's mean exceeded that of the gateway's own `commit_seconds` by 2.4 ms. The request path
+was therefore left as it is. Not tried: an HTTP/2 client in the generator, whose JDK client took 0.2 cores in that run.
+
+`bench --via gateway` took 19 s to exit, because each of its 72 tokens was revoked with its own wait of 250 ms.
+With one wait it takes 1 s. Its start, 34 to 41 s on two cores, is mostly the gateway's warm-up.
