@@ -21,7 +21,7 @@ A relay also stopped reading once 4 MiB awaited its own validation, which is 0.2
 queues up to 64 MiB more.
 
 The next run on the reference setup saturated at 84,000 tx/s with all peers equally busy. It had other changes
-and a slower disk, so **the gain of the chain by itself is not measured**.
+and a slower disk, so it does not show the chain's gain in goodput. [Runs on one machine](gains-by-mechanism.md) show its egress and latency.
 
 ## Source selection
 

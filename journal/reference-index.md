@@ -21,7 +21,7 @@ These were compared on paper; only the chosen ones were built.
 ## Result
 
 At 75,000 tx/s on the reference setup, merging took at most 1.9% of a core. The busiest organization's index had 318 MB
-after 21 million transactions of the network. The gain by itself was not measured.
+after 21 million transactions of the network. The gain is [measured separately](gains-by-mechanism.md).
 
 One assumption was wrong: that an organization's last running peer could always backfill its blocks. After
 `fetch-snapshot`, the backfill waited for a peer of its own organization, so the index never became complete. The admin's

@@ -4,7 +4,7 @@
 
 Every endorser verified every client signature, and signing was 39% of a gateway's CPU in a profile on a shared
 machine. A session signature costs each endorser one verification per request, and the bundle 97 bytes, so it
-does not always pay. **The thresholds below come from arithmetic, and the gain was not measured by itself.**
+does not always pay. **The thresholds below come from arithmetic.** The gain is [measured separately](gains-by-mechanism.md).
 
 | Question | Choice | Reason |
 |---|---|---|

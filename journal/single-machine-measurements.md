@@ -47,7 +47,7 @@ Commit `879055a`, 10 million keys, both workloads at once. The baseline's runs w
 because its `audit` has no `--history`, so the comparison was repeated. The first baseline run also
 waited 226 s for the host's cores, and the first of the repetition 53 s.
 
-| | `baseline` | `879055a` |
+| | `2ecd318` | `879055a` |
 |---|---|---|
 | `staircase.yaml` on `0-7 8-11 12-17`: commits a second at 40,000 offered | 14,050; 16,630; 19,736 | 21,127; 21,645; 22,307 |
 | `steady.yaml` on `18-25 26-28 29-31`: p99, ms | 267; 131; 138 | 126; 105; 102 |
@@ -118,17 +118,25 @@ Validation was repeated at `20d9280`, on another machine and not alternated. The
 range. On 16 cores it is a quarter to a third lower, because stage 2 took about 2.2 µs instead of 1.3 to 1.6. Whether
 the machine or the code caused that is not known.
 
-## Release 0.2.0
+## Apparent regressions of release 0.2.0
 
-The manual has the runs: the gateway at `a0a25169`, the idle network at `b7533998`, the other workloads at `ab3d1619`,
-and the ratio between the first two. Three results were unexpected:
+The first comparison with 1733ee2, near `ab3d1619`, ran four orderers, four peers and the generator on 10 to 14 cores, and
+measured after 20 s. It showed regressions in four workloads. To find their cause, 1733ee2 and 53990d72 ran side by side on a shared
+machine, once each: unpinned, with one orderer, a quarter to a half of the load, 35 s of warm-up, and CPU time by thread.
 
-- With 500,000 signers, a peer needs 10% more CPU time than at 1733ee2. An identity rarely signs twice, so session
-  keys cannot help, and every operation now has a reference. It was not profiled.
-- On starved, cold clusters, heavy reads cost 30% more CPU time and 200 clients 49% more. Neither was profiled, so
-  compilation and the steady cost are not separated. Queries got a connection of their own after those runs.
-- The median at 10 tx/s rose from 17 to 20 ms under `bft`, and from 14 to 22 ms under `raft`. These runs did not
-  alternate with the earlier release. The suspect is the round trip and fsync of the vote markers.
+| Peer CPU, µs per transaction | First comparison, medians | Its p99, ms | Second comparison | Of that, the JIT compiler | Its p99, ms |
+|---|---|---|---|---|---|
+| Many signers | 109 to 120 | 136 to 166 | 243 to 260 | 35 to 50 | 99 to 136 |
+| Heavy reads | 740 to 961 | 315 to 679 | 914 to 1,025 | 127 to 181 | 58 to 58 |
+| Many clients | 436 to 651 | Overloaded | 670 to 706 | 139 to 151 | 66 to 67 |
+| Large memos | 288 to 297 | 442 to 666 | 427 to 436 | 62 to 70 | 68 to 69 |
+
+Without the compiler, the differences were 1%, 7%, 5% and 0%. So most of the regressions came from compilation on starved
+cores, and `run-short` now uses lower rates and a longer warm-up. The p99 with many signers was not explained by that, nor by
+[session keys](gains-by-mechanism.md). Reads did have an avoidable cost, [their signatures](endorsement-cost.md#queries).
+
+That comparison also offered both releases 60,000 tx/s. 1733ee2 collapsed to 14,900, which gave a ratio of 3.8 that was no
+ratio of capacities.
 
 ## Figures of release 0.1.0
 
@@ -137,9 +145,9 @@ From `run-pinned` on 32 virtual AMD EPYC cores, with 4 peers and 4 `bft` orderer
 ### Ratio to 2ecd318
 
 `workloads/steady-then-saturated.yaml` with 2 million keys, on cores `0-7 8-11 12-17`, in alternating
-runs. The audit of `baseline` has no `--history`.
+runs. The audit of `2ecd318` has no `--history`.
 
-| | `baseline` | Current | Ratio of medians |
+| | `2ecd318` | Current | Ratio of medians |
 |---|---|---|---|
 | Commits a second in the last 12 s, at 30,000 offered | 17,348; 18,275; 17,787 | 24,058; 24,802; 24,208 | 1.36 |
 | Peer CPU over both rates, µs per transaction | 121; 118; 114 | 81; 87; 78 | 0.69 |
