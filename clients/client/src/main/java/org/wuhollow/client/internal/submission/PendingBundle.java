@@ -82,10 +82,6 @@ final class PendingBundle {
     scheduleCheck(submitter.getCommitTimeoutMs());
   }
 
-  void submitDuplicate(ByteString copy) {
-    router.selectAlternative(orderer).submitBundle(copy, response -> {});
-  }
-
   void removeAttempt(Attempt attempt) {
     attempt.bundle = null;
     attempts.remove(attempt);
