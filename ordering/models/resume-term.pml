@@ -8,8 +8,7 @@
  * every term that it has held since it last resumed.
  *
  * Parameters: N, MAX_TERM, OLD_DISKS and EMPTY_DISKS (orderers that restart), MAX_RESTARTS.
- * Mutations: FEWER_ANSWERS (as many as for a fence), NO_LEARNED_LOG, NO_NONCE (a vote reaches a
- * later process of the candidate), VOTE_AGAIN (in the resumed term).
+ * Mutations: FEWER_ANSWERS (as many as for a fence), NO_LEARNED_LOG, VOTE_AGAIN (in the same term).
  */
 #include "common.pml"
 #define QUORUM (N / 2 + 1)
@@ -22,7 +21,7 @@ mtype = { ESTABLISHED, QUERY, FENCE, CATCH_UP };
 mtype phase[N] = ESTABLISHED;
 byte term[N] = 1, votedTerm[N] = 1, fencedTerm[N], logTerm[N];
 byte heldTerm[N] = 1;                /* survives the loss of the disk */
-byte votes[N], votesTerm[N];         /* the votes for a candidate, and their term */
+byte votes[N];                       /* for a candidate */
 byte candidates, leaders = BIT(N - 1), diskLost, restartCount;
 byte answered[N], establishedCount[N], survivingCount[N];
 byte answeredTerm[N], leaderTerm[N], learnedTerm[N]; /* the highest among the answers */
@@ -36,9 +35,7 @@ byte decided;
 
 inline end_role(i) {
   candidates = candidates & ~BIT(i); leaders = leaders & ~BIT(i);
-#ifndef NO_NONCE
-  votes[i] = 0; votesTerm[i] = 0;
-#endif
+  votes[i] = 0
 }
 
 inline raise_term(i, newTerm) {
@@ -66,8 +63,8 @@ end:
   :: d_step { /* Stand for election. Omitting the pre-vote only adds behaviors. */
        phase[_pid] == ESTABLISHED && term[_pid] < MAX_TERM ->
        t = term[_pid] + 1; raise_term(_pid, t);
-       votes[_pid] = BIT(_pid) | (votesTerm[_pid] == t -> votes[_pid] : 0);
-       votedTerm[_pid] = t; votesTerm[_pid] = t; candidates = candidates | BIT(_pid); t = 0
+       votes[_pid] = BIT(_pid);
+       votedTerm[_pid] = t; candidates = candidates | BIT(_pid); t = 0
      }
   :: d_step { /* Win it. */
        HAS(candidates, _pid) && SIZE(votes[_pid]) >= QUORUM ->
