@@ -42,6 +42,9 @@ public abstract class NodeCommand implements Callable<Integer> {
           "Seconds of synthetic load before an idle node is ready; 0 for none (default: ${DEFAULT-VALUE}).")
   private int warmUpSeconds;
 
+  @Option(names = "--train", hidden = true, description = "The training run of an AOT cache.")
+  private boolean isTraining;
+
   NodeCommand(NodeRole role) {
     this.role = role;
   }
@@ -50,6 +53,11 @@ public abstract class NodeCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
+    if (isTraining) {
+      LoggingConfigurator.configureForNode();
+      WarmUp.runTraining(path, BundledDefinitions::createDefinitions);
+      return ExitCodes.SUCCESS;
+    }
     var directory = new NodeDirectory(path);
     NodeRole actualRole = directory.loadSettings().role();
     if (actualRole != role) {

@@ -38,6 +38,8 @@ import org.wuhollow.storage.LocalFileSystem;
 final class ScratchNetwork {
   private static final Logger LOG = LoggerFactory.getLogger(ScratchNetwork.class);
   private static final int MEMORY_BUDGET_MIB = 256;
+  private static final int KEYS_PER_SECOND = 5_000;
+  private static final int MAX_KEY_COUNT = 100_000;
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(10);
 
   /** Small bundles and blocks give the code that runs once for each of them enough calls. */
@@ -124,8 +126,9 @@ final class ScratchNetwork {
     return Files.writeString(
         Files.createDirectories(path).resolve("workload.yaml"),
         """
-        key_count: 100000
+        key_count: %s
         client_count: 100
+        account_count: 1000
         phases: [{duration_s: %s, rate: 100, end_rate: %s}]
         reads: {point_rate: %s, range_rate: %s}
         hot: {key_count: 3, read_fraction: 0.05}
@@ -134,7 +137,8 @@ final class ScratchNetwork {
         reference_fraction: 0.98
         """
             .formatted(
-                duration.toSeconds(),
+                Math.min(MAX_KEY_COUNT, KEYS_PER_SECOND * duration.toSeconds()),
+ duration.toSeconds(),
                 plan.finalWriteRate,
                 plan.pointReadRate,
                 Math.min(1, plan.pointReadRate)));

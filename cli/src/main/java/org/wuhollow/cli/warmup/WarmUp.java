@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
@@ -32,6 +33,8 @@ import org.wuhollow.transport.Transport;
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration TRAINING_DURATION = Duration.ofSeconds(1);
+  private static final Duration IDLE_TIME_AFTER_LOAD = Duration.ofMinutes(5);
   private static final double LOADED_CALLS_PER_SECOND = 800;
   private static final int RECEIVED_BYTES_PER_CALL = 250;
 
@@ -64,6 +67,12 @@ public final class WarmUp {
     var warmUp = new WarmUp(network, () -> receivedBytes.sum() / RECEIVED_BYTES_PER_CALL);
     context.setWarmingUp(true);
     Thread.ofPlatform().daemon().name("warm-up").start(() -> warmUp.warmNode(context));
+  }
+
+  /** Loads the classes for an {@link AotCache}, in a process of its own. */
+  public static void runTraining(
+      Path directory, Supplier<List<ContractDefinition>> contracts) {
+    new ScratchNetwork(directory.resolve("warm-up"), WarmUpPlan.PEER, "bft", TRAINING_DURATION, contracts).runLoad();
   }
 
   /** Blocks until the SDK's code is warm. {@code callCounter} counts the gateway's real calls. */
@@ -104,6 +113,10 @@ public final class WarmUp {
       if (!isLoaded) {
         runNetworkUntilLoaded(() -> context.setWarmingUp(false));
       }
+      Optional<AotCache> cache = AotCache.findMissing(context.getSettings().role());
+      if (cache.isPresent() && hasMemoryForNetwork()) {
+        createCacheWhenIdle(cache.get(), context);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
@@ -111,8 +124,26 @@ public final class WarmUp {
     }
   }
 
+  /** Without load the node is not ready until this ends, so that its first restart is fast too. */
+  private void createCacheWhenIdle(AotCache cache, NodeContext context)
+      throws InterruptedException {
+    long idleDeadlineNanos = System.nanoTime();
+    do {
+      Thread.sleep(POLL_INTERVAL);
+      if (detectLoad()) {
+        context.setWarmingUp(false);
+        idleDeadlineNanos = System.nanoTime() + IDLE_TIME_AFTER_LOAD.toNanos();
+      }
+    } while (System.nanoTime() - idleDeadlineNanos < 0);
+    cache.createFile(this::detectLoad);
+  }
+
+  private static boolean hasMemoryForNetwork() {
+    return Runtime.getRuntime().maxMemory() >= MIN_HEAP_BYTES;
+  }
+
   private void runNetworkUntilLoaded(Runnable onLoad) throws InterruptedException {
-    if (Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES) {
+    if (!hasMemoryForNetwork()) {
       LOG.info("Skipping the warm-up, which needs a heap of {} MiB", MIN_HEAP_BYTES >> 20);
       return;
     }
