@@ -138,7 +138,7 @@ final class ScratchNetwork {
         """
             .formatted(
                 Math.min(MAX_KEY_COUNT, KEYS_PER_SECOND * duration.toSeconds()),
- duration.toSeconds(),
+                duration.toSeconds(),
                 plan.finalWriteRate,
                 plan.pointReadRate,
                 Math.min(1, plan.pointReadRate)));

@@ -70,9 +70,10 @@ public final class WarmUp {
   }
 
   /** Loads the classes for an {@link AotCache}, in a process of its own. */
-  public static void runTraining(
-      Path directory, Supplier<List<ContractDefinition>> contracts) {
-    new ScratchNetwork(directory.resolve("warm-up"), WarmUpPlan.PEER, "bft", TRAINING_DURATION, contracts).runLoad();
+  public static void runTraining(Path directory, Supplier<List<ContractDefinition>> contracts) {
+    new ScratchNetwork(
+            directory.resolve("warm-up"), WarmUpPlan.PEER, "bft", TRAINING_DURATION, contracts)
+        .runLoad();
   }
 
   /** Blocks until the SDK's code is warm. {@code callCounter} counts the gateway's real calls. */

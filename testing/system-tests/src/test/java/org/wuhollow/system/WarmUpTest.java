@@ -6,19 +6,19 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
-import org.wuhollow.node.ClusterDirectory;
-import org.wuhollow.node.generator.NetworkGenerator;
-import org.wuhollow.node.generator.NetworkSpecification;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.cli.Main;
+import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.node.generator.NetworkGenerator;
+import org.wuhollow.node.generator.NetworkSpecification;
 
 class WarmUpTest {
   private static final String CACHE_MESSAGE = "Created the AOT cache";
@@ -109,13 +109,16 @@ class WarmUpTest {
   private Path installLauncher() throws IOException, InterruptedException {
     Path root = directory.resolve("installation");
     Path libraries = Files.createDirectories(root.resolve("lib"));
-    assertThat(new ProcessBuilder("cp", "-R", "../../bin", root.toString()).start().waitFor()).isZero();
+    assertThat(new ProcessBuilder("cp", "-R", "../../bin", root.toString()).start().waitFor())
+        .isZero();
     String[] entries = System.getProperty("java.class.path").split(File.pathSeparator, 0);
     for (int index = 0; index < entries.length; index++) {
       Path jar = libraries.resolve(index + ".jar");
       if (Files.isDirectory(Path.of(entries[index]))) {
         ToolProvider tool = ToolProvider.findFirst("jar").orElseThrow();
-        assertThat(tool.run(System.out, System.err, "cf", jar.toString(), "-C", entries[index], ".")).isZero();
+        assertThat(
+                tool.run(System.out, System.err, "cf", jar.toString(), "-C", entries[index], "."))
+            .isZero();
       } else if (Files.exists(Path.of(entries[index]))) {
         Files.copy(Path.of(entries[index]), jar);
       }
