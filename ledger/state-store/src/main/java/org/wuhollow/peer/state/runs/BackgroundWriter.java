@@ -130,7 +130,7 @@ final class BackgroundWriter implements AutoCloseable {
         new RunWriter(catalog, memTable.keyCount(), height, (file, _) -> paceFlush(file))) {
       writer.addRows(new MergingCursor(cursors), null);
       List<TableMetadata> tables = writer.finish();
-      cacheManager.publishFlush(memTable, () -> catalog.addNewestRun(tables, savepoint));
+      cacheManager.publishFlush(memTable, height, () -> catalog.addNewestRun(tables, savepoint));
     }
     synchronized (this) {
       frozenMemTables.removeLast();

@@ -30,7 +30,7 @@ final class KeyFingerprinter {
     long first = secrets[0] + secrets[1] * length;
     long second = secrets[2] + secrets[3] * length;
     long third = secrets[4] + secrets[5] * length;
-    // A longer key is never stored, and its length distinguishes it from all stored ones.
+    // The length still distinguishes a longer key from all that are hashed whole.
     int hashedLength = Math.min(length, MAX_KEY_BYTES);
     for (int i = 0, group = SECRETS_PER_WORD;
         i < hashedLength;

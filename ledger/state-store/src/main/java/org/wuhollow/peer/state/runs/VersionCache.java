@@ -3,6 +3,7 @@ package org.wuhollow.peer.state.runs;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.Versions;
@@ -19,6 +20,9 @@ import org.wuhollow.storage.HugePages;
  * row's attributes, and 4 bits of the fingerprint; its check word is the XOR of the entry and the
  * other 64 bits. A reader that sees half of an update therefore finds no match. A look-up matches
  * another key with a probability of about 8 in 2^68.
+ *
+ * <p>Slots are used in order, and only a full bucket evicts a key. Once all rows have been put, a
+ * bucket whose last slot was never used therefore proves that other keys are absent.
  */
 final class VersionCache {
   static final int BUCKET_SLOTS = 8;
@@ -33,7 +37,11 @@ final class VersionCache {
 
   private static final int MAX_ATTRIBUTE_INDEX_BITS = 16;
   private static final int MAX_VALUE_BYTES = 0xff;
-  private static final long NO_ENTRY = 0;
+
+  /** These stand above the tag of an entry without a version. */
+  private static final long DELETED = 1;
+
+  private static final long TOO_LARGE = 2;
   private static final int WRITE_BATCH_ROWS = 64;
 
   /** What a probe returns besides the version. Many rows share one instance. */
@@ -53,6 +61,9 @@ final class VersionCache {
   private final long[] pendingEntries = new long[WRITE_BATCH_ROWS];
   private int pendingCount;
 
+  /** The cache holds, or is receiving, all rows up to this version's height. */
+  private volatile long completeVersion = Long.MAX_VALUE;
+
   /** The entries have room for the versions of at least twice {@code height}. */
   VersionCache(Arena arena, int bucketCount, long height) {
     this.bucketCount = bucketCount;
@@ -60,7 +71,7 @@ final class VersionCache {
     versionShift =
         Math.clamp(
             Long.numberOfLeadingZeros(Versions.of(height + 1, 0)) - 1L,
-            TAG_BITS + 1,
+            TAG_BITS + 2,
             TAG_BITS + MAX_ATTRIBUTE_INDEX_BITS);
     attributeTable = new RowAttributes[1 << (versionShift - TAG_BITS)];
   }
@@ -87,9 +98,19 @@ final class VersionCache {
     Prefetch.keepLoads((int) loadedSum);
   }
 
+  boolean isComplete() {
+    return completeVersion != Long.MAX_VALUE;
+  }
+
+  /** Follows the last row of the fill, and precedes the rows of each later flush. */
+  void setCompleteHeight(long height) {
+    completeVersion = Versions.of(height, 0);
+    VarHandle.storeStoreFence();
+  }
+
   /**
-   * Sets the result at {@code index} if its key is cached with a version below {@code endVersion},
-   * and returns whether it is.
+   * Sets the result at {@code index} for a snapshot of the versions below {@code endVersion}, whose
+   * memtables lack the key. Returns false if the cache cannot tell the result.
    */
   boolean readResult(
       ProbeBatch batch, int index, long fingerprint, int bucketHash, long endVersion) {
@@ -108,14 +129,21 @@ final class VersionCache {
         return true;
       }
     }
-    return false;
+    // These two loads reveal an eviction, or a change above the snapshot, that the loop has seen.
+    VarHandle.acquireFence();
+    if (readWord(bucketOffset + BUCKET_BYTES - Long.BYTES) != 0 || completeVersion >= endVersion) {
+      return false;
+    }
+    batch.setAbsent(index);
+    return true;
   }
 
-  /** Replaces or removes the entry of the row's key, at the latest in {@link #writePendingRows}. */
+  /** Replaces the entry of the row's key, at the latest in {@link #writePendingRows}. */
   void putRow(EncodedRow row) {
     fingerprinter.hashKey(
         row.key, 0, row.keyLength, pendingFingerprints, pendingBucketHashes, pendingCount);
-    pendingEntries[pendingCount] = encodeEntry(row, pendingBucketHashes[pendingCount]);
+    pendingEntries[pendingCount] =
+        (encodeRow(row) << TAG_BITS) | (pendingBucketHashes[pendingCount] & TAG_MASK);
     if (++pendingCount == WRITE_BATCH_ROWS) {
       writePendingRows();
     }
@@ -140,9 +168,9 @@ final class VersionCache {
         writeSlot(offset, fingerprint, newEntry);
         return;
       }
-      freeSlotBits |= (int) (~(entry | -entry) >>> (Long.SIZE - 1)) << slot;
+      freeSlotBits |= (int) (((entry >>> TAG_BITS) - DELETED - 1) >>> (Long.SIZE - 1)) << slot;
     }
-    if (newEntry != NO_ENTRY) {
+    if (newEntry >>> TAG_BITS != DELETED) {
       int slot =
           freeSlotBits != 0
               ? Integer.numberOfTrailingZeros(freeSlotBits)
@@ -151,19 +179,22 @@ final class VersionCache {
     }
   }
 
-  /** Returns {@link #NO_ENTRY} for a deletion, an integer, and a row with a field too large. */
-  private long encodeEntry(EncodedRow row, int bucketHash) {
-    if (row.isDeleted()
+  /** Returns an entry without its tag. An entry has no room for an integer's value. */
+  private long encodeRow(EncodedRow row) {
+    // Longer keys can share a fingerprint, so the deletion of one must not free their slot.
+    if (row.keyLength > KeyFingerprinter.MAX_KEY_BYTES
         || row.valueLength == Long.BYTES
-        || row.valueLength > MAX_VALUE_BYTES
-        || row.keyLength > KeyFingerprinter.MAX_KEY_BYTES) {
-      return NO_ENTRY;
+        || row.valueLength > MAX_VALUE_BYTES) {
+      return TOO_LARGE;
+    }
+    if (row.isDeleted()) {
+      return DELETED;
     }
     long version = row.decodeVersion();
     int attributeIndex = internAttributes(row);
     return attributeIndex < 0 || !canHoldVersion(version)
-        ? NO_ENTRY
-        : (version << versionShift) | ((long) attributeIndex << TAG_BITS) | (bucketHash & TAG_MASK);
+        ? TOO_LARGE
+        : (version << (versionShift - TAG_BITS)) | attributeIndex;
   }
 
   /** Returns -1 if the guards take more than 7 bytes, or if the table is full. */

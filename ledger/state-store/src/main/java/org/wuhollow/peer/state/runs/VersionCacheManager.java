@@ -78,8 +78,12 @@ final class VersionCacheManager implements AutoCloseable {
   }
 
   /** Applies the rows of {@code memTable} to the cache, and then publishes their run. */
-  synchronized void publishFlush(MemTableView memTable, RunPublisher publisher) throws IOException {
+  synchronized void publishFlush(MemTableView memTable, long height, RunPublisher publisher)
+      throws IOException {
     if (cache != null) {
+      if (cache.isComplete()) {
+        cache.setCompleteHeight(height);
+      }
       for (Cursor row = memTable.createUnsortedCursor(); row.advance(); ) {
         cache.putRow(row);
       }
@@ -163,7 +167,11 @@ final class VersionCacheManager implements AutoCloseable {
         cache.putRow(row);
       }
       cache.writePendingRows();
-      return row == null ? null : Arrays.copyOf(row.key, row.keyLength);
+      if (row == null) {
+        cache.setCompleteHeight(getDurableHeight());
+        return null;
+      }
+      return Arrays.copyOf(row.key, row.keyLength);
     } finally {
       runs.release();
     }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -46,7 +47,7 @@ class VersionCacheTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"deletion", "integer", "long value", "many guards", "large version"})
-  void aRowThatFitsNoEntryRemovesTheEarlierOne(String kind) {
+  void aRowThatFitsNoEntryIsLeftToTheTables(String kind) {
     var cache = new VersionCache(Arena.ofAuto(), 1, 0);
     putRow(cache, "a", 7, GUARDS, 34);
     switch (kind) {
@@ -56,28 +57,59 @@ class VersionCacheTest {
       case "many guards" -> putRow(cache, "a", 8, OrganizationSet.of(1, 2, 3, 4, 5, 6, 7), 34);
       default -> putRow(cache, "a", 1L << 44, GUARDS, 34);
     }
+    cache.setCompleteHeight(0);
 
     assertThat(probeKey(cache, "a", Long.MAX_VALUE)).isFalse();
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 128", "0x10000000, 128", "0x10000000000, 2"})
+  @CsvSource({"0, 32768", "0x10000000, 8192", "0x10000000000, 2"})
   void fullBucketsAndAFullAttributeTableCauseOnlyMisses(long height, int expectedHitCount) {
     var cache = new VersionCache(Arena.ofAuto(), 16, height);
-    for (int i = 0; i < 40_000; i++) {
-      putRow(cache, "key" + i, Versions.of(2 * height, i), OrganizationSet.of(i + 1), 9 + i % 99);
-    }
-
     int hitCount = 0;
     for (int i = 0; i < 40_000; i++) {
-      if (probeKey(cache, "key" + i, Long.MAX_VALUE)) {
-        hitCount++;
-        assertThat(batch.getVersion(0)).isEqualTo(Versions.of(2 * height, i));
-        assertThat(batch.getGuards(0)).isEqualTo(OrganizationSet.of(i + 1));
-        assertThat(batch.getValueLength(0)).isEqualTo(9 + i % 99);
+      putRow(cache, "key" + i, Versions.of(2 * height, i), OrganizationSet.of(i + 1), 9 + i % 99);
+      hitCount += probeKey(cache, "key" + i, Long.MAX_VALUE) ? 1 : 0;
+      for (int j = Math.max(0, i - 200); j <= i; j += 50) {
+        if (probeKey(cache, "key" + j, Long.MAX_VALUE)) {
+          assertThat(batch.getVersion(0)).isEqualTo(Versions.of(2 * height, j));
+          assertThat(batch.getGuards(0)).isEqualTo(OrganizationSet.of(j + 1));
+          assertThat(batch.getValueLength(0)).isEqualTo(9 + j % 99);
+        }
       }
     }
     assertThat(hitCount).isEqualTo(expectedHitCount);
+  }
+
+  @Test
+  void onlyACompleteBucketOfTheSnapshotsHeightProvesAbsence() {
+    var cache = new VersionCache(Arena.ofAuto(), 1, 0);
+    putRow(cache, "a", 7, GUARDS, 34);
+    assertThat(probeKey(cache, "a", Versions.of(6, 0))).isTrue();
+    assertThat(probeKey(cache, "b", Versions.of(6, 0))).isFalse();
+
+    cache.setCompleteHeight(5);
+    assertThat(probeKey(cache, "b", Versions.of(5, 0))).isFalse();
+    assertThat(probeKey(cache, "b", Versions.of(6, 0))).isTrue();
+    assertThat(batch.getVersion(0)).isEqualTo(Versions.ABSENT);
+
+    List<String> keys =
+        IntStream.rangeClosed(0, VersionCache.BUCKET_SLOTS).mapToObj(i -> "key" + i).toList();
+    keys.forEach(key -> putRow(cache, key, 7, GUARDS, 34));
+    keys.forEach(key -> putRow(cache, key, 8, GUARDS, EncodedRow.DELETED));
+    assertThat(probeKey(cache, "b", Versions.of(6, 0))).isFalse();
+  }
+
+  @Test
+  void deletingALongKeyDoesNotMakeAnotherWithItsPrefixAbsent() {
+    var cache = new VersionCache(Arena.ofAuto(), 1, 0);
+    String prefix = "x".repeat(KeyFingerprinter.MAX_KEY_BYTES);
+    putRow(cache, prefix + "a", 7, GUARDS, 34);
+    putRow(cache, prefix + "b", 8, GUARDS, EncodedRow.DELETED);
+    putRow(cache, "c", 9, GUARDS, 34);
+    cache.setCompleteHeight(0);
+
+    assertThat(probeKey(cache, prefix + "a", 10)).isFalse();
   }
 
   @Test
