@@ -114,6 +114,8 @@ final class VersionCache {
    */
   boolean readResult(
       ProbeBatch batch, int index, long fingerprint, int bucketHash, long endVersion) {
+    // The fill may put the key, and end, after the loop has passed its slot.
+    boolean wasComplete = isComplete();
     long bucketOffset = getBucketOffset(bucketHash);
     for (int slot = 0; slot < BUCKET_SLOTS; slot++) {
       long offset = bucketOffset + (long) Long.BYTES * slot;
@@ -131,7 +133,9 @@ final class VersionCache {
     }
     // These two loads reveal an eviction, or a change above the snapshot, that the loop has seen.
     VarHandle.acquireFence();
-    if (readWord(bucketOffset + BUCKET_BYTES - Long.BYTES) != 0 || completeVersion >= endVersion) {
+    if (!wasComplete
+        || readWord(bucketOffset + BUCKET_BYTES - Long.BYTES) != 0
+        || completeVersion >= endVersion) {
       return false;
     }
     batch.setAbsent(index);
@@ -175,6 +179,8 @@ final class VersionCache {
           freeSlotBits != 0
               ? Integer.numberOfTrailingZeros(freeSlotBits)
               : (int) fingerprint & (BUCKET_SLOTS - 1);
+      // A reader that sees an eviction must also see that the last slot is used.
+      VarHandle.storeStoreFence();
       writeSlot(bucketOffset + (long) Long.BYTES * slot, fingerprint, newEntry);
     }
   }
