@@ -18,6 +18,7 @@ down, and then return from an old disk beside A, B and the liars. Nobody correct
 vote in that state, or its old disk counts against f. The first choice halts the default test cluster when one
 orderer and one peer fail, which it used to survive. Organizations with several peers get the first choice, and
 those with one the second; under `raft` these need more answers at the restart instead.
+[Markers at other organizations](foreign-markers.md) later removed most of that halt.
 
 An orderer that suspends its markers while the network is losing power cannot vouch for itself afterwards. It
 therefore waits 2 s instead of 400 ms while it hears no peer at all. Peers that fail more than 2 s before the
@@ -28,8 +29,8 @@ orderers, with votes in flight, still leave a network that needs all orderers or
 Numbering views so that a fence keeps the leader does not work: the orderer may have acted in either successor
 view. Under `bft` it waits instead until one window above the highest lock is decided. That needs proof that the
 next view has no certificate. The first version forgot that such an orderer has also forgotten its own wish, so it
-now abstains for that view, and the third restart within one view changes the leader. `raft` is unchanged: its
-fence costs an election, in which the old leader stands first.
+now abstains for that view, and the third restart within one view changes the leader. `raft` got
+[its own rule](leader-replacement.md) later.
 
 ## Models
 
