@@ -19,6 +19,8 @@ reported it. And with f orderers down, ordering stopped while another orderer ha
 The first version chose those peers by organization ID, because I had overlooked that the configuration names each node's site.
 Holders in the orderer's site add no wide-area delay, and the loss of a site then takes few holders of the surviving orderers.
 The price is a smaller group: with two other organizations in the site, a start tolerates one absent holder instead of f.
+A review by another model then found three of eight `bft` holders in one other site, whose outage prevented every unattended
+start of that orderer. The remaining holders now alternate between the sites. With few sites, one can still hold too many.
 
 A marker's round trip used to be negligible, and would have been paid up to four times per decision. Now four calls to a
 holder can be in flight, and appends and decisions wait only for the marker of the committed log.

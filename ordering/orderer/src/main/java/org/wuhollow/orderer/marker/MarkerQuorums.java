@@ -1,7 +1,11 @@
 package org.wuhollow.orderer.marker;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -89,10 +93,7 @@ record MarkerQuorums(
     return HolderGroup.create(peerIds, absentCount, liarCount);
   }
 
-  /**
-   * Returns one peer of each other organization: those in the site of {@code orderer} first, and
-   * otherwise in cyclic order of the organizations' IDs.
-   */
+  /** Returns one peer of each other organization, by site and then in cyclic order of IDs. */
   private static List<NodeDefinition> listCandidates(
       NetworkConfiguration configuration, NodeDefinition orderer) {
     int ownId = orderer.getOrganizationId();
@@ -107,10 +108,22 @@ record MarkerQuorums(
     if (peersByOrganization.size() == 1 && !configuration.isByzantine()) {
       return peersByOrganization.getFirst();
     }
-    return peersByOrganization.stream()
-        .map(peers -> selectPeer(peers, orderer))
-        .sorted(Comparator.comparing(peer -> !isInSameSite(peer, orderer)))
-        .toList();
+    List<NodeDefinition> candidates =
+        peersByOrganization.stream().map(peers -> selectPeer(peers, orderer)).toList();
+    return sortBySite(candidates, orderer);
+  }
+
+  /** Puts the site of {@code orderer} first. The others alternate, so that each has few holders. */
+  private static List<NodeDefinition> sortBySite(
+      List<NodeDefinition> peers, NodeDefinition orderer) {
+    Map<String, Integer> countsBySite = new HashMap<>();
+    Map<Integer, List<NodeDefinition>> peersByRank = new TreeMap<>();
+    for (NodeDefinition peer : peers) {
+      int rank =
+          isInSameSite(peer, orderer) ? 0 : countsBySite.merge(peer.getSite(), 1, Integer::sum);
+      peersByRank.computeIfAbsent(rank, _ -> new ArrayList<>()).add(peer);
+    }
+    return peersByRank.values().stream().flatMap(List::stream).toList();
   }
 
   private static NodeDefinition selectPeer(List<NodeDefinition> peers, NodeDefinition orderer) {

@@ -8,9 +8,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.node.generator.OrganizationSpecification;
 import org.wuhollow.orderer.TestNetworks;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.Genesis;
+import org.wuhollow.protocol.NodeDefinition;
 
 class MarkerQuorumsTest {
   @ParameterizedTest
@@ -83,6 +85,45 @@ class MarkerQuorumsTest {
 
     assertThat(createQuorums(builder).foreignPeers())
         .isEqualTo(new HolderGroup(List.of(105, 107, 102, 103), 2, 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "bft, site1",
+    "bft, site2",
+    "bft, site3",
+    "bft, site4",
+    "raft, site1",
+    "raft, site2",
+    "raft, site3",
+    "raft, site4"
+  })
+  void defaultConsortiumKeepsItsReadQuorumsWithoutOneSite(String plugin, String lostSite) {
+    List<OrganizationSpecification> members = OrganizationSpecification.createDefaults(14);
+    Configuration.Builder builder =
+        TestNetworks.createGenesis(plugin, 14, limits -> limits).getMessage().toBuilder();
+    for (int index = members.size() - 1; index >= 0; index--) {
+      builder.getPeersBuilder(index).setSite(members.get(index).site());
+      builder.getOrderersBuilder(index).setSite(members.get(index).site());
+      if (index >= 7) {
+        builder.removeOrderers(index);
+      }
+    }
+    Genesis genesis = Genesis.newBuilder().setFormatVersion(1).setConfiguration(builder).build();
+    NetworkConfiguration configuration = NetworkConfiguration.fromGenesis(genesis.toByteString());
+    List<Integer> runningPeerIds =
+        configuration.getPeers().stream()
+            .filter(peer -> !peer.getSite().equals(lostSite))
+            .map(NodeDefinition::getId)
+            .toList();
+
+    for (NodeDefinition orderer : configuration.getOrderers()) {
+      HolderGroup group = MarkerQuorums.of(configuration, orderer.getId()).foreignPeers();
+      assertThat(
+              orderer.getSite().equals(lostSite) || group.hasReadQuorum(runningPeerIds::contains))
+          .as("orderer %d with %s", orderer.getId(), group)
+          .isTrue();
+    }
   }
 
   private static MarkerQuorums createQuorums(Configuration.Builder builder) {
