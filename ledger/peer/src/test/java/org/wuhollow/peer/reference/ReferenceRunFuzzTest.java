@@ -1,0 +1,167 @@
+package org.wuhollow.peer.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.ReadReferencePagesRequest;
+import org.wuhollow.protocol.ReferencePages;
+import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.storage.FileHandle;
+import org.wuhollow.testsupport.ByteMutator;
+import org.wuhollow.testsupport.InMemoryFileSystem;
+
+/** Mutates a run of the reference index, on disk and on its way from another peer. */
+class ReferenceRunFuzzTest {
+  private static final Path DIRECTORY = Path.of("/reference-index");
+  private static final HeightSpan SPAN = new HeightSpan(1, 9);
+  private static final Path FILE = DIRECTORY.resolve(SPAN.toFileName());
+  private static final RunHeader.Owner OWNER = new RunHeader.Owner(new Hash(1, 2, 3, 4), 1);
+
+  private final Random random = new Random(1);
+  private final ByteMutator mutator = new ByteMutator(random);
+  private final List<Holder> holders =
+      IntStream.range(0, 100).mapToObj(ReferenceRunFuzzTest::createHolder).toList();
+  private ByteString content;
+
+  @BeforeEach
+  void encodeRun() throws Exception {
+    var disk = new InMemoryFileSystem();
+    var table = new HolderTable();
+    holders.forEach(table::addHolder);
+    try (var runs = new RunDirectory(disk, DIRECTORY, OWNER)) {
+      runs.addTable(SPAN, table);
+      content = ByteString.copyFrom(runs.listRuns().getFirst().readPages(0, PageFile.BATCH_PAGES));
+    }
+  }
+
+  @Test
+  void mutatedFileGivesTheStoredHoldersOrIsDamaged() {
+    int refusalCount =
+        mutator.countRefusals(
+            content,
+            300,
+            mutated -> {
+              var disk = new InMemoryFileSystem();
+              try (FileHandle file = createFile(disk)) {
+                file.write(0, mutated.asReadOnlyByteBuffer());
+              }
+              try (var runs = new RunDirectory(disk, DIRECTORY, OWNER)) {
+                runs.listRuns().forEach(ReferenceRun::loadFilter);
+                runs.listRuns().forEach(this::assertHasAllHolders);
+              }
+            },
+            DamagedRunException.class);
+
+    assertThat(refusalCount).isPositive();
+  }
+
+  @Test
+  void mutatedPageWithACorrectChecksumIsReadOrRemoved() throws Exception {
+    int readCount = 0;
+    int iterationCount = ByteMutator.scaleIterationCount(300);
+    for (int i = 0; i < iterationCount; i++) {
+      byte[] pages = content.toByteArray();
+      int pageOffset = PageFile.PAGE_BYTES * random.nextInt(pages.length / PageFile.PAGE_BYTES);
+      mutator.mutateRange(pages, pageOffset, Holder.BYTES);
+      var disk = new InMemoryFileSystem();
+      try (var file = new PageFile(disk, FILE, createFile(disk), SPAN)) {
+        file.writePages(0, ByteBuffer.wrap(pages));
+      }
+      try (var runs = new RunDirectory(disk, DIRECTORY, OWNER)) {
+        for (ReferenceRun run : runs.listRuns()) {
+          run.loadFilter();
+          holders.forEach(holder -> run.findHolder(holder.key()));
+          runs.addMergedRun(new HeightSpan(1, 10), List.of(run), RunWriter.Pacer.NONE);
+          readCount++;
+        }
+      }
+    }
+    assertThat(readCount).isStrictlyBetween(0, iterationCount);
+  }
+
+  @Test
+  void mutatedResponseAddsTheSourcesRunOrNone() {
+    ReferencePages fields =
+        ReferencePages.newBuilder()
+            .setFirstHeight(SPAN.first())
+            .setLastHeight(SPAN.last())
+            .setPageCount(content.size() / PageFile.PAGE_BYTES)
+            .build();
+    List<HeightSpan> copiedSpans = new ArrayList<>();
+    mutator.countRefusals(
+        fields.toByteString(),
+        600,
+        mutated -> {
+          ReferencePages response =
+              (random.nextBoolean() ? ReferencePages.parseFrom(mutated) : fields)
+                  .toBuilder()
+                      .setPages(random.nextBoolean() ? mutator.mutateBytes(content) : content)
+                      .build();
+          try (var runs = new RunDirectory(new InMemoryFileSystem(), DIRECTORY, OWNER)) {
+            new OrganizationPeerSource(new FixedResponsePeer(response)).copyLaterRuns(runs);
+            for (ReferenceRun run : runs.listRuns()) {
+              assertHasAllHolders(run);
+              copiedSpans.add(run.getSpan());
+            }
+          }
+        },
+        InvalidProtocolBufferException.class);
+
+    assertThat(copiedSpans).containsOnly(SPAN);
+  }
+
+  private void assertHasAllHolders(ReferenceRun run) {
+    assertThat(holders.stream().map(holder -> run.findHolder(holder.key()))).isEqualTo(holders);
+  }
+
+  private static FileHandle createFile(InMemoryFileSystem disk) throws IOException {
+    disk.createDirectories(DIRECTORY);
+    return disk.openForWriting(FILE);
+  }
+
+  private static Holder createHolder(int index) {
+    return new Holder(
+        ReferenceKey.of(ByteString.copyFromUtf8("reference" + index)),
+        Versions.of(1, index),
+        ValidityFlag.VALID,
+        index,
+        new Hash(index, 0, 0, 0));
+  }
+
+  private record FixedResponsePeer(ReferencePages response) implements OrganizationPeers {
+    @Override
+    public List<NodeDefinition> listPeers() {
+      return List.of(NodeDefinition.getDefaultInstance());
+    }
+
+    @Override
+    public boolean readPages(
+        NodeDefinition peer,
+        int requestCount,
+        IntFunction<ReadReferencePagesRequest> requests,
+        OrganizationPeers.ResponseConsumer consumer)
+        throws IOException {
+      for (int index = 0; index < requestCount; index++) {
+        consumer.acceptResponse(index, response);
+      }
+      return true;
+    }
+
+    @Override
+    public void closeConnections() {}
+  }
+}
