@@ -22,18 +22,18 @@ final class BoundedMarshaller<T> implements Marshaller<T> {
   private static final int MAX_NESTING_DEPTH = 100;
 
   private final Marshaller<T> delegate;
-  private final Descriptor descriptor;
+  private final Message prototype;
 
-  private BoundedMarshaller(Marshaller<T> delegate, Descriptor descriptor) {
+  private BoundedMarshaller(Marshaller<T> delegate, Message prototype) {
     this.delegate = delegate;
-    this.descriptor = descriptor;
+    this.prototype = prototype;
   }
 
   /** Returns {@code marshaller} itself if it does not decode protobuf messages. */
   static <T> Marshaller<T> wrap(Marshaller<T> marshaller) {
     return marshaller instanceof PrototypeMarshaller<T> typed
             && typed.getMessagePrototype() instanceof Message prototype
-        ? new BoundedMarshaller<>(marshaller, prototype.getDescriptorForType())
+        ? new BoundedMarshaller<>(marshaller, prototype)
         : marshaller;
   }
 
@@ -49,14 +49,17 @@ final class BoundedMarshaller<T> implements Marshaller<T> {
         return delegate.parse(stream);
       }
       byte[] bytes = stream instanceof KnownLength ? readExactly(stream) : stream.readAllBytes();
-      if (countFields(CodedInputStream.newInstance(bytes), descriptor, 0)
+      if (countFields(CodedInputStream.newInstance(bytes), prototype.getDescriptorForType(), 0)
           > TransportLimits.MAX_FIELD_COUNT) {
         throw Status.RESOURCE_EXHAUSTED
             .withDescription(
                 "the message has more than " + TransportLimits.MAX_FIELD_COUNT + " fields")
             .asRuntimeException();
       }
-      return delegate.parse(new ByteArrayInputStream(bytes));
+      // A stream decoder would copy each large field twice.
+      @SuppressWarnings("unchecked") // The prototype is a T.
+      T message = (T) prototype.getParserForType().parseFrom(bytes);
+      return message;
     } catch (IOException e) {
       throw Status.INTERNAL
           .withDescription("the message is malformed")
