@@ -56,3 +56,13 @@ Only fewer verifications can halve endorsement. None of these options was built.
 
 A scrape of `/metrics` allocates about 12 MB, because JDK 25's `BufferedWriter` grows by one write at a
 time. At `bench`'s one scrape a second it costs about 1% of a core.
+
+## The event loop's cost per block
+
+At 75,000 tx/s every peer's event loop took 12% of a core, so copying and encrypting blocks was the suspect. A stream of
+20 blocks of 770 KB a second between two otherwise idle transports, on a shared machine, refuted that: it takes the sender 2.1 to 2.5% of a
+core and the receiver 3.3 to 3.8%. The rest is requests on an endorser, and two outgoing streams on a relay.
+
+Of the receiver's time, decoding had 30%, HTTP/2's reassembly of frames 17%, decryption 14% and the kernel 13%.
+Decoding from an array saved one copy of three: 3.76; 3.76% fell to 3.31; 3.23% in alternating runs. Aliasing would save
+another, but any retained field would then keep its whole message in memory, outside every budget.
