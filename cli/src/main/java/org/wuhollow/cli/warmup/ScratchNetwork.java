@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import javax.management.JMException;
@@ -38,6 +39,7 @@ import org.wuhollow.storage.LocalFileSystem;
 final class ScratchNetwork {
   private static final Logger LOG = LoggerFactory.getLogger(ScratchNetwork.class);
   private static final int MEMORY_BUDGET_MIB = 256;
+  private static final int COLD_WRITE_RATE = 100;
   private static final int KEYS_PER_SECOND = 5_000;
   private static final int MAX_KEY_COUNT = 100_000;
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(10);
@@ -66,12 +68,25 @@ final class ScratchNetwork {
     this.duration = duration;
   }
 
-  /** Creates the network, loads it, and deletes it. */
-  void runLoad() {
+  /**
+   * Runs two networks, since closing the first deoptimizes code that then has to be compiled again.
+   * The load ends once the compiler is nearly idle, after at most twice the duration in all.
+   */
+  void runUntilCompiled() {
+    runLoad(duration.dividedBy(3), () -> false);
+    var compiler = new CompilerActivity(duration.multipliedBy(2).dividedBy(3));
+    runLoad(duration.multipliedBy(5).dividedBy(3), compiler::isNearlyIdle);
+  }
+
+  /** Creates a network, loads it, and deletes it. */
+  void runLoad(Duration maxDuration, BooleanSupplier isComplete) {
+    if (isStopped.get()) {
+      return;
+    }
     try (var resources = new ResourceStack()) {
       deleteDirectory();
       resources.push(this::deleteDirectory);
-      Path workloadFile = writeWorkload();
+      Path workloadFile = writeWorkload(Math.max(1, maxDuration.toSeconds()));
       excludeOtherRolesFromOptimization();
       ClusterDirectory cluster = generateNetwork(workloadFile);
       for (String name : cluster.listNodeNames()) {
@@ -93,7 +108,7 @@ final class ScratchNetwork {
           gateways.put(name, gateway);
         }
       }
-      resources.push(startUncommonTraffic(cluster));
+      resources.push(startUncommonTraffic(cluster, isComplete));
       sendLoad(cluster, workloadFile, gateways);
     } catch (IOException | InterruptedException | JMException | RuntimeException e) {
       abortLoad(e);
@@ -103,6 +118,10 @@ final class ScratchNetwork {
   /** Call this repeatedly until {@link #runLoad} has returned. */
   void requestStop() {
     isStopped.set(true);
+    stopBenchmark();
+  }
+
+  private void stopBenchmark() {
     Benchmark running = benchmark;
     if (running != null) {
       var _ = running.requestStop();
@@ -122,14 +141,16 @@ final class ScratchNetwork {
     }
   }
 
-  private Path writeWorkload() throws IOException {
+  private Path writeWorkload(long durationSeconds) throws IOException {
+    // With one core, the full rate would leave the compiler no time.
+    int writeRate = plan.writeRate / (Runtime.getRuntime().availableProcessors() == 1 ? 3 : 1);
     return Files.writeString(
         Files.createDirectories(path).resolve("workload.yaml"),
         """
         key_count: %s
         client_count: 100
         account_count: 1000
-        phases: [{duration_s: %s, rate: 100, end_rate: %s}]
+        phases: [{duration_s: %s, rate: %s, end_rate: %s}]
         reads: {point_rate: %s, range_rate: %s}
         hot: {key_count: 3, read_fraction: 0.05}
         race_fraction: 0.005
@@ -137,9 +158,10 @@ final class ScratchNetwork {
         reference_fraction: 0.98
         """
             .formatted(
-                Math.min(MAX_KEY_COUNT, KEYS_PER_SECOND * duration.toSeconds()),
-                duration.toSeconds(),
-                plan.finalWriteRate,
+                Math.min(MAX_KEY_COUNT, KEYS_PER_SECOND * durationSeconds),
+                durationSeconds,
+                benchmark == null ? COLD_WRITE_RATE : writeRate,
+                writeRate,
                 plan.pointReadRate,
                 Math.min(1, plan.pointReadRate)));
   }
@@ -158,18 +180,21 @@ final class ScratchNetwork {
             .setInitialStateWriter(Preloader.create(workloadFile, null, _ -> {})));
   }
 
-  private AutoCloseable startUncommonTraffic(ClusterDirectory cluster) {
+  private AutoCloseable startUncommonTraffic(ClusterDirectory cluster, BooleanSupplier isComplete) {
+    var isClosed = new AtomicBoolean();
     Runnable sender =
         () -> {
           try {
-            new UncommonTraffic(cluster).sendUntil(isStopped::get);
+            new UncommonTraffic(cluster)
+                .sendUntil(() -> isStopped.get() || isClosed.get() || isComplete.getAsBoolean());
+            stopBenchmark();
           } catch (IOException | InterruptedException e) {
             abortLoad(e);
           }
         };
     Thread thread = Thread.ofPlatform().daemon().name("uncommon-traffic").start(sender);
     return () -> {
-      isStopped.set(true);
+      isClosed.set(true);
       thread.join();
     };
   }

@@ -39,7 +39,7 @@ import org.wuhollow.transport.Transport;
 final class UncommonTraffic {
   private static final Duration ROUND_PAUSE = Duration.ofMillis(500);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final int UNREAD_STREAM_COUNT = 4;
+  private static final int UNREAD_STREAM_COUNT = 2;
   private static final int UNREAD_BLOCK_COUNT = 50;
   private static final int SMALL_REQUEST_COUNT = 100;
 

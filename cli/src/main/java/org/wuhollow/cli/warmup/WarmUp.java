@@ -73,7 +73,7 @@ public final class WarmUp {
   public static void runTraining(Path directory, Supplier<List<ContractDefinition>> contracts) {
     new ScratchNetwork(
             directory.resolve("warm-up"), WarmUpPlan.PEER, "bft", TRAINING_DURATION, contracts)
-        .runLoad();
+        .runLoad(TRAINING_DURATION, () -> false);
   }
 
   /** Blocks until the SDK's code is warm. {@code callCounter} counts the gateway's real calls. */
@@ -156,7 +156,7 @@ public final class WarmUp {
     var logging = (LoggerContext) LoggerFactory.getILoggerFactory();
     logging.addTurboFilter(filter);
     Thread thread =
-        Thread.ofPlatform().group(group).daemon().name("scratch").start(network::runLoad);
+        Thread.ofPlatform().group(group).daemon().name("scratch").start(network::runUntilCompiled);
     boolean isLoaded = false;
     while (!thread.join(POLL_INTERVAL)) {
       isLoaded |= detectLoad();

@@ -5,25 +5,25 @@ import java.util.stream.Stream;
 
 /** The scratch network and the load that suit one kind of process. */
 enum WarmUpPlan {
-  PEER(3, 1, 2_000, 400, "client orderer consensus"),
+  PEER(3, 1, 1_500, 400, "client orderer consensus"),
   ORDERER(4, 4, 400, 0, "client peer contract grain"),
-  GATEWAY(3, 1, 1_500, 500, "orderer consensus peer contract grain");
+  GATEWAY(3, 1, 1_000, 400, "orderer consensus peer contract grain");
 
   final int organizationCount;
   final int ordererCount;
-  final int finalWriteRate;
+  final int writeRate;
   final int pointReadRate;
   private final String unusedPackages;
 
   WarmUpPlan(
       int organizationCount,
       int ordererCount,
-      int finalWriteRate,
+      int writeRate,
       int pointReadRate,
       String unusedPackages) {
     this.organizationCount = organizationCount;
     this.ordererCount = ordererCount;
-    this.finalWriteRate = finalWriteRate;
+    this.writeRate = writeRate;
     this.pointReadRate = pointReadRate;
     this.unusedPackages = unusedPackages;
   }
