@@ -40,6 +40,8 @@ import org.wuhollow.testsupport.InMemoryFileSystem;
 
 /** Real orderer cores on simulated time, disks and links, around a {@link FakeAgreement}. */
 final class SimulatedCluster {
+  private static final int MAX_TRANSACTION_PADDING_BYTES = 16 << 10;
+
   static final long TIMEOUT_MS = 60_000;
   static final long WALL_TIME_MS = 1_800_000_000_000L;
   static final Path DATA_DIRECTORY = Path.of("data");
@@ -151,7 +153,8 @@ final class SimulatedCluster {
     for (int index = 0; index < blockCount; index++) {
       long height = getHeight(ordererId);
       waitUntil(() -> orderers.get(ordererId).getStatus().isCurrent());
-      assertThat(submit(ordererId, 1, paddingBytes)).isEqualTo(SubmitResponse.Status.ACCEPTED);
+      int transactionCount = 1 + paddingBytes / MAX_TRANSACTION_PADDING_BYTES;
+ assertThat(submit(ordererId, transactionCount, paddingBytes)).isEqualTo(SubmitResponse.Status.ACCEPTED);
       waitUntil(() -> getHeight(ordererId) > height);
     }
   }

@@ -21,6 +21,7 @@ public final class Admission {
   private final AdmissionThrottle throttle = new AdmissionThrottle();
   private final LaneAllocator laneAllocator;
   private final LedgerQuota ledgerQuota = new LedgerQuota();
+  private final LargeTransactionPacer pacer = new LargeTransactionPacer();
   private final OrdererMetrics metrics;
 
   public Admission(int selfId, OrdererMetrics metrics) {
@@ -33,6 +34,12 @@ public final class Admission {
         .setStatus(status)
         .setMessage(message)
         .setRetryAfterMs(status == SubmitResponse.Status.INVALID ? 0 : RETRY_AFTER_MS)
+        .build();
+  }
+
+  private static SubmitResponse createDeferral(String message, long delayMs) {
+    return createRefusal(SubmitResponse.Status.OVERLOADED, message).toBuilder()
+        .setRetryAfterMs(Math.clamp(delayMs, RETRY_AFTER_MS, MAX_RETRY_AFTER_MS))
         .build();
   }
 
@@ -73,15 +80,17 @@ public final class Admission {
           SubmitResponse.Status.OVERLOADED,
           "the organization exceeds max_organization_bytes_per_second");
     }
-    long delayMs = throttle.acquire(organizationId, transactionCount, nowMs);
+    long delayMs =
+        pacer.acquire(organizationId, bundle.size(), transactionCount, configuration.getLimits(), nowMs);
+    if (delayMs > 0) {
+      metrics.countEvent("bundle_paced");
+      return createDeferral("the organization exceeds its rate of large transactions", delayMs);
+    }
+    delayMs = throttle.acquire(organizationId, transactionCount, nowMs);
     if (delayMs > 0) {
       metrics.countEvent("bundle_throttled");
-      return createRefusal(
-              SubmitResponse.Status.OVERLOADED,
-              "most peers are behind, and the organization exceeds its share of their capacity")
-          .toBuilder()
-          .setRetryAfterMs(Math.clamp(delayMs, RETRY_AFTER_MS, MAX_RETRY_AFTER_MS))
-          .build();
+      return createDeferral(
+          "most peers are behind, and the organization exceeds its share of their capacity", delayMs);
     }
     if (!queue.offer(organizationId, new AdmissionQueue.Entry(bundle, transactionCount, nowMs))) {
       metrics.countEvent("bundle_queue_full");

@@ -48,6 +48,17 @@ class AdmissionTest {
   }
 
   @Test
+  void pacesOnlyTheLargeTransactionsOfTheirOrganization() {
+    int paddingBytes = BUNDLE_TRANSACTIONS * 80_000;
+    assertThat(admitBundle(1, paddingBytes, 0)).isTrue();
+
+    assertThat(admitBundle(1, paddingBytes, 100)).isFalse();
+    assertThat(admitBundle(1, BUNDLE_TRANSACTIONS * 20_000, 100)).isTrue();
+    assertThat(admitBundle(2, paddingBytes, 100)).isTrue();
+    assertThat(admitBundle(1, paddingBytes, 300)).isTrue();
+  }
+
+  @Test
   void refusesOnceTheOrganizationsOldestBundleIsOverdue() {
     assertThat(admitBundle(1, 0, 0)).isTrue();
     assertThat(admitBundle(1, 0, 1_000)).isFalse();
