@@ -154,7 +154,8 @@ final class SimulatedCluster {
       long height = getHeight(ordererId);
       waitUntil(() -> orderers.get(ordererId).getStatus().isCurrent());
       int transactionCount = 1 + paddingBytes / MAX_TRANSACTION_PADDING_BYTES;
- assertThat(submit(ordererId, transactionCount, paddingBytes)).isEqualTo(SubmitResponse.Status.ACCEPTED);
+      assertThat(submit(ordererId, transactionCount, paddingBytes))
+          .isEqualTo(SubmitResponse.Status.ACCEPTED);
       waitUntil(() -> getHeight(ordererId) > height);
     }
   }

@@ -14,6 +14,9 @@ public final class StreamAdmission {
   public static final String REFUSAL =
       "this node has no spare block stream for the calling peer; use another source";
 
+  /** A node has one open-ended stream and one range at a source, so that it gets a block once. */
+  public static final String REPLACEMENT = "the calling node has opened another block stream";
+
   private static final int SPARE_STREAM_COUNT = 2;
 
   /** With this many streams, a node has none for grandchildren and no spare ones. */

@@ -83,6 +83,7 @@ final class BlockPublisher<T extends MessageLite> {
       return;
     }
     var subscription = new Subscription(caller, request, responses);
+    subscriptions.stream().filter(subscription::replaces).forEach(Subscription::abortStream);
     subscriptions.add(subscription);
     subscription.sendBlocks();
   }
@@ -130,6 +131,17 @@ final class BlockPublisher<T extends MessageLite> {
       this.endHeight = request.getEndHeight();
       this.writer = StreamWriter.forServer(responses, 0, () -> subscriptions.remove(this));
       writer.setOnDrained(this::sendBlocks);
+    }
+
+    boolean replaces(Subscription other) {
+      return account.isNode()
+          && nodeId == other.nodeId
+          && (endHeight == 0) == (other.endHeight == 0);
+    }
+
+    void abortStream() {
+      writer.fail(Status.ABORTED.withDescription(StreamAdmission.REPLACEMENT));
+      subscriptions.remove(this);
     }
 
     synchronized void sendBlocks() {

@@ -152,7 +152,7 @@ class OrdererNodeTest {
   }
 
   @Test
-  void boundsTheSubscribersOfAnOrganization() throws Exception {
+  void keepsOnlyTheNewestStreamOfANode() throws Exception {
     startNetwork("raft", 1);
     orderBundle(1, 1);
     DeliverRequest request = DeliverRequest.newBuilder().setStartHeight(1).build();
@@ -161,12 +161,11 @@ class OrdererNodeTest {
       streams.add(createDeliveryStub(1).deliver(request));
       assertThat(streams.getLast().next().getPayloadsCount()).isEqualTo(1);
     }
-    assertStatus(
-        Status.Code.RESOURCE_EXHAUSTED, () -> createDeliveryStub(1).deliver(request).next());
 
     orderBundle(1, 2);
-    assertThat(streams)
-        .allMatch(stream -> Batches.decode(stream.next().getPayloads(0)).contains(createBundle(2)));
+    assertThat(Batches.decode(streams.removeLast().next().getPayloads(0)))
+        .contains(createBundle(2));
+    streams.forEach(stream -> assertStatus(Status.Code.ABORTED, stream::next));
   }
 
   @Test

@@ -81,7 +81,8 @@ public final class Admission {
           "the organization exceeds max_organization_bytes_per_second");
     }
     long delayMs =
-        pacer.acquire(organizationId, bundle.size(), transactionCount, configuration.getLimits(), nowMs);
+        pacer.acquire(
+            organizationId, bundle.size(), transactionCount, configuration.getLimits(), nowMs);
     if (delayMs > 0) {
       metrics.countEvent("bundle_paced");
       return createDeferral("the organization exceeds its rate of large transactions", delayMs);
@@ -90,7 +91,8 @@ public final class Admission {
     if (delayMs > 0) {
       metrics.countEvent("bundle_throttled");
       return createDeferral(
-          "most peers are behind, and the organization exceeds its share of their capacity", delayMs);
+          "most peers are behind, and the organization exceeds its share of their capacity",
+          delayMs);
     }
     if (!queue.offer(organizationId, new AdmissionQueue.Entry(bundle, transactionCount, nowMs))) {
       metrics.countEvent("bundle_queue_full");

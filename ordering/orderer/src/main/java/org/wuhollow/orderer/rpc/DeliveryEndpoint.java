@@ -187,6 +187,9 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
   }
 
   private boolean addSubscriber(Subscriber added) {
+    subscribers.stream()
+        .filter(other -> other.nodeId == added.nodeId && other.isRange() == added.isRange())
+        .forEach(other -> other.fail(Status.ABORTED.withDescription(StreamAdmission.REPLACEMENT)));
     long organizationCount =
         subscribers.stream().filter(other -> other.organizationId == added.organizationId).count();
     if (subscribers.size() >= MAX_SUBSCRIBERS
@@ -220,6 +223,10 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
       endHeight = request.getEndHeight() == 0 ? Long.MAX_VALUE : request.getEndHeight();
       // A block is offered only to a ready stream, so at most one is ever queued.
       writer = StreamWriter.forServer(responses, 1, this::unsubscribe);
+    }
+
+    boolean isRange() {
+      return endHeight != Long.MAX_VALUE;
     }
 
     void sendBlocks() {
