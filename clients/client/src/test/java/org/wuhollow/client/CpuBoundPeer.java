@@ -41,6 +41,7 @@ final class CpuBoundPeer {
   private static final long MAX_HEIGHT_WAIT_MS = 500;
   private static final long MAX_WAIT_MS = 500;
   private static final long MAX_PAUSED_WAIT_MS = 250;
+  private static final long MAX_SHEDDING_WAIT_MS = 50;
   private static final double ONE_THREAD_AGE_MS = 320;
   private static final long LATE_VERDICT_AGE_MS = 900;
 
@@ -55,6 +56,7 @@ final class CpuBoundPeer {
     int runningCount;
     double virtualTimeMs;
     final DecayingRate commitRate = new DecayingRate(1_500);
+    long sheddingEndMs;
     int deficitPercent = 100;
   }
 
@@ -178,7 +180,7 @@ final class CpuBoundPeer {
 
   private void recordService(Account account, double elapsedMs) {
     account.runningCount--;
-    account.virtualTimeMs += elapsedMs;
+    account.virtualTimeMs += elapsedMs * (account == accounts.get(organizationId) ? 8 : 1);
     requestTimeMs += elapsedMs;
     if (account != watchAccount) {
       long nowMs = loop.getTimeMs();
@@ -243,8 +245,11 @@ final class CpuBoundPeer {
     }
     account.requests.add(new QueuedRequest(request, nowMs));
     queuedCount++;
-    if (isPaused(account)) {
-      while (nowMs - account.requests.element().enqueueTimeMs() > MAX_PAUSED_WAIT_MS) {
+    int offeredCount = queuedCount;
+    boolean isShedding = nowMs < account.sheddingEndMs;
+    if (isShedding || isPaused(account)) {
+      long maxWaitMs = isShedding ? MAX_SHEDDING_WAIT_MS : MAX_PAUSED_WAIT_MS;
+      while (nowMs - account.requests.element().enqueueTimeMs() > maxWaitMs) {
         queuedCount--;
         refuseRequest(account.requests.remove().request(), Failure.Code.OVERLOADED);
       }
@@ -252,6 +257,9 @@ final class CpuBoundPeer {
         && nowMs - account.requests.element().enqueueTimeMs() > MAX_WAIT_MS) {
       queuedCount--;
       refuseRequest(account.requests.removeLast().request(), Failure.Code.OVERLOADED);
+    }
+    if (queuedCount < offeredCount && account == accounts.get(organizationId)) {
+      account.sheddingEndMs = nowMs + 1_000;
     }
   }
 

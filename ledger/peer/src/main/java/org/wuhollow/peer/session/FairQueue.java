@@ -16,12 +16,21 @@ import org.wuhollow.transport.TimeBudget;
  * A blocking queue that gives each organization an equal share of the workers' measured time. It
  * refuses an organization's requests while the oldest of them has waited too long. Watches have an
  * account of their own, and are neither paused nor refused.
+ *
+ * <p>A request of the peer's own organization starts operations, whereas another's completes ones
+ * that have already cost work. So the own organization yields, and is the first to be refused.
  */
 final class FairQueue {
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
 
   /** With validation behind, the queue does not drain by itself, so its oldest requests go. */
   private static final long MAX_PAUSED_WAIT_NANOS = MAX_WAIT_NANOS / 2;
+
+  /** After a refusal, a longer wait would only make operations miss their clients' deadline. */
+  private static final long MAX_SHEDDING_WAIT_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final long SHEDDING_DURATION_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int OWN_TIME_FACTOR = 8;
 
   private record AccountKey(int organizationId, boolean isWatch) {}
 
@@ -32,16 +41,19 @@ final class FairQueue {
     final AccountKey key;
     final TimeBudget cpuBudget;
     int runningCount;
+    long sheddingEndNanos;
 
     /** Worker time received, on the queue's common scale. */
     long virtualNanos;
 
-    Account(AccountKey key, TimeBudget cpuBudget) {
+    Account(AccountKey key, TimeBudget cpuBudget, long nowNanos) {
       this.key = key;
       this.cpuBudget = cpuBudget;
+      this.sheddingEndNanos = nowNanos;
     }
   }
 
+  private final int ownOrganizationId;
   private final int maxWorkersPerOrganization;
   private final IntToDoubleFunction coreLimits;
   private final ValidationPriority priority;
@@ -54,10 +66,12 @@ final class FairQueue {
 
   /** {@code coreLimits} maps an organization ID to the CPU that it may use even of an idle peer. */
   FairQueue(
+      int ownOrganizationId,
       int maxWorkersPerOrganization,
       IntToDoubleFunction coreLimits,
       ValidationPriority priority,
       LongSupplier nanoTime) {
+    this.ownOrganizationId = ownOrganizationId;
     this.maxWorkersPerOrganization = maxWorkersPerOrganization;
     this.coreLimits = coreLimits;
     this.priority = priority;
@@ -66,7 +80,8 @@ final class FairQueue {
 
   /** Returns a queue whose {@code workerCount} workers one organization may use fully. */
   static FairQueue createUnlimited(int workerCount, ValidationPriority priority) {
-    return new FairQueue(workerCount, _ -> workerCount, priority, System::nanoTime);
+    return new FairQueue(
+        /* ownOrganizationId= */ 0, workerCount, _ -> workerCount, priority, System::nanoTime);
   }
 
   /** Returns the requests to refuse: none, this one, or older ones of its organization. */
@@ -80,12 +95,17 @@ final class FairQueue {
     }
     account.entries.add(new Entry(request, nowNanos));
     List<PendingRequest> refused = new ArrayList<>();
-    if (getPauseNanos(account, nowNanos) > 0) {
-      while (getWaitNanos(account, nowNanos) > MAX_PAUSED_WAIT_NANOS) {
+    boolean isShedding = nowNanos - account.sheddingEndNanos < 0;
+    if (isShedding || getPauseNanos(account, nowNanos) > 0) {
+      long maxWaitNanos = isShedding ? MAX_SHEDDING_WAIT_NANOS : MAX_PAUSED_WAIT_NANOS;
+      while (getWaitNanos(account, nowNanos) > maxWaitNanos) {
         refused.add(account.entries.remove().request());
       }
     } else if (!request.isWatch() && getWaitNanos(account, nowNanos) > MAX_WAIT_NANOS) {
       refused.add(account.entries.removeLast().request());
+    }
+    if (!refused.isEmpty() && startsOperations(account)) {
+      account.sheddingEndNanos = nowNanos + SHEDDING_DURATION_NANOS;
     }
     size += 1 - refused.size();
     if (account.runningCount < maxWorkersPerOrganization) {
@@ -121,7 +141,7 @@ final class FairQueue {
   synchronized void recordService(PendingRequest request, long elapsedNanos, long cpuNanos) {
     Account account = getAccount(request);
     account.runningCount--;
-    account.virtualNanos += elapsedNanos;
+    account.virtualNanos += elapsedNanos * (startsOperations(account) ? OWN_TIME_FACTOR : 1);
     long nowNanos = nanoTime.getAsLong();
     account.cpuBudget.chargeWork(cpuNanos, nowNanos);
     if (!request.isWatch()) {
@@ -159,6 +179,10 @@ final class FairQueue {
     return size;
   }
 
+  private boolean startsOperations(Account account) {
+    return account.key.organizationId() == ownOrganizationId && !account.key.isWatch();
+  }
+
   private long getPauseNanos(Account account, long nowNanos) {
     return account.key.isWatch()
         ? 0
@@ -187,6 +211,7 @@ final class FairQueue {
             new Account(
                 key,
                 new TimeBudget(
-                    coreLimits.applyAsDouble(key.organizationId()), nanoTime.getAsLong())));
+                    coreLimits.applyAsDouble(key.organizationId()), nanoTime.getAsLong()),
+                nanoTime.getAsLong()));
   }
 }

@@ -128,6 +128,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
                     .startThread("contract-worker", context::reportFatalError));
     queue =
         new FairQueue(
+            organizationId,
             WORKER_COUNT / 2,
             id -> CORE_COUNT * (id == organizationId ? 1 : FOREIGN_CPU_SHARE),
             createValidationPriority(),

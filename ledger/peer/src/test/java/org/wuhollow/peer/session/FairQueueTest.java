@@ -12,13 +12,14 @@ import org.wuhollow.transport.Budget;
 
 class FairQueueTest {
   private static final long MILLISECOND = 1_000_000;
+  private static final int OWN_ID = 8;
   private static final int PREFERRED_ID = 9;
 
   private long nowNanos;
   private long backlogAgeNanos;
   private final ValidationPriority priority =
       new ValidationPriority(() -> backlogAgeNanos, id -> id == PREFERRED_ID, 0);
-  private final FairQueue queue = new FairQueue(2, _ -> 0.5, priority, () -> nowNanos);
+  private final FairQueue queue = new FairQueue(OWN_ID, 2, _ -> 0.5, priority, () -> nowNanos);
 
   @Test
   void sharesMeasuredTimeEquallyWhateverARequestCosts() throws Exception {
@@ -105,6 +106,38 @@ class FairQueueTest {
     assertThat(List.of(queue.take(), queue.take())).containsExactlyInAnyOrder(watch, preferred);
     nowNanos += 500 * MILLISECOND;
     assertThat(queue.take()).isSameAs(paused);
+  }
+
+  @Test
+  void servesOtherOrganizationsBeforeItsOwn() throws Exception {
+    for (int index = 0; index < 90; index++) {
+      queue.offer(createRequest(OWN_ID));
+      queue.offer(createRequest(1));
+    }
+    int ownCount = 0;
+    for (int index = 0; index < 90; index++) {
+      PendingRequest request = queue.take();
+      ownCount += request.session().getOrganizationId() == OWN_ID ? 1 : 0;
+      queue.recordService(request, MILLISECOND, 0);
+    }
+    assertThat(ownCount).isEqualTo(10);
+  }
+
+  @Test
+  void keepsItsOwnQueueShortForASecondAfterARefusal() throws Exception {
+    PendingRequest oldest = createRequest(OWN_ID);
+    queue.offer(oldest);
+    nowNanos += 501 * MILLISECOND;
+    assertThat(queue.offer(createRequest(OWN_ID))).hasSize(1);
+    assertThat(queue.offer(createRequest(OWN_ID))).containsExactly(oldest);
+    nowNanos += 51 * MILLISECOND;
+    assertThat(queue.offer(createRequest(OWN_ID))).hasSize(1);
+    queue.take();
+
+    nowNanos += 1_000 * MILLISECOND;
+    queue.offer(createRequest(OWN_ID));
+    nowNanos += 500 * MILLISECOND;
+    assertThat(queue.offer(createRequest(OWN_ID))).isEmpty();
   }
 
   private void startPause() throws InterruptedException {
