@@ -19,6 +19,8 @@ public final class Peer extends Node {
   // Validation falls behind before requests queue. An older backlog counts as utilization.
   private static final long NORMAL_BACKLOG_AGE_MS = 100;
   private static final long BACKLOG_MS_PER_PERCENT = 3;
+  // Otherwise one high value keeps a client with few requests at another signer for minutes.
+  private static final long UTILIZATION_LIFETIME_MS = 5_000;
 
   /** Observes everything that a peer sends, and the loss of its session. */
   public interface Listener {
@@ -30,6 +32,7 @@ public final class Peer extends Node {
   private final PeerConnection connection;
   private long lastMessageTimeMs = -1;
   private int utilizationPercent;
+  private long utilizationTimeMs;
   private boolean isProbeOpen;
   private boolean isBehind;
 
@@ -48,6 +51,7 @@ public final class Peer extends Node {
               lastMessageTimeMs = loop.getTimeMs();
               if (response.hasEndorse() || response.hasQuery()) {
                 utilizationPercent = computeUtilizationPercent(response);
+                utilizationTimeMs = loop.getTimeMs();
               }
               listener.onMessage(this, response);
             },
@@ -65,6 +69,9 @@ public final class Peer extends Node {
 
   @Override
   double getShare() {
+    if (loop.getTimeMs() - utilizationTimeMs > UTILIZATION_LIFETIME_MS) {
+      return super.getShare();
+    }
     double ratio = SPILLOVER_UTILIZATION_PERCENT / Math.max(1, utilizationPercent);
     return super.getShare() * Math.min(1, ratio * ratio);
   }
