@@ -18,6 +18,9 @@ import org.wuhollow.bench.load.Benchmark;
 import org.wuhollow.bench.report.Report;
 import org.wuhollow.cli.cluster.ExitHooks;
 import org.wuhollow.cli.cluster.LocalGateways;
+import org.wuhollow.cli.logging.LoggingConfigurator;
+import org.wuhollow.cli.warmup.WarmUp;
+import org.wuhollow.cli.warmup.WarmUpPlan;
 import org.wuhollow.transport.OrganizationDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -94,6 +97,15 @@ final class BenchCommand implements Callable<Integer> {
       description = "Also report the operations that these organizations neither call nor guard.")
   private List<String> affectedOrganizations = new ArrayList<>();
 
+  // Off by default, since a workload's ramp does the same. See journal/warm-up.md.
+  @Option(
+      names = "--warm-up-s",
+      paramLabel = "S",
+      description =
+          "First warm this process's own code for S to 2S seconds on a scratch network. Use it for"
+              + " a workload without a ramp (default: 0).")
+  private int warmUpSeconds;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (workloadFile == null) {
@@ -116,6 +128,15 @@ final class BenchCommand implements Callable<Integer> {
       output.printProgress("no node directory or --metrics-url: the peers' figures will be null");
     }
     var benchmark = new Benchmark(options, output::printProgress);
+    if (warmUpSeconds > 0) {
+      output.printProgress("warming up the generator on a scratch network");
+      LoggingConfigurator.redirectGrpcLogs();
+      WarmUp.warmClient(
+          route == Route.GATEWAY ? WarmUpPlan.HTTP_GENERATOR : WarmUpPlan.SDK_GENERATOR,
+          () -> 0,
+          Duration.ofSeconds(warmUpSeconds),
+          BundledDefinitions::createDefinitions);
+    }
     Map<String, LocalGateways> gateways = new HashMap<>();
     try {
       if (route == Route.GATEWAY) {

@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.cli.logging.LoggingConfigurator;
 import org.wuhollow.cli.warmup.WarmUp;
+import org.wuhollow.cli.warmup.WarmUpPlan;
 import org.wuhollow.gateway.Gateway;
 import org.wuhollow.gateway.GatewaySettings;
 import org.wuhollow.gateway.TlsFiles;
@@ -76,8 +77,11 @@ final class GatewayCommand implements Callable<Integer> {
 
   private void warmSdk(LongSupplier callCounter) {
     if (warmUpSeconds > 0) {
-      WarmUp.warmGateway(
-          callCounter, Duration.ofSeconds(warmUpSeconds), BundledDefinitions::createDefinitions);
+      WarmUp.warmClient(
+          WarmUpPlan.GATEWAY,
+          callCounter,
+          Duration.ofSeconds(warmUpSeconds),
+          BundledDefinitions::createDefinitions);
     }
   }
 

@@ -36,7 +36,11 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     encoder.setWithNanoseconds(false);
     encoder.setWithSequenceNumber(false);
     installEncoder((LoggerContext) LoggerFactory.getILoggerFactory(), encoder, Level.INFO);
-    // gRPC logs through java.util.logging.
+    redirectGrpcLogs();
+  }
+
+  /** gRPC logs through java.util.logging. */
+  public static void redirectGrpcLogs() {
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
   }

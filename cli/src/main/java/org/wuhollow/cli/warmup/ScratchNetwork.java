@@ -101,7 +101,7 @@ final class ScratchNetwork {
                 : OrdererNode.start(context));
       }
       Map<String, ScratchGateway> gateways = new HashMap<>();
-      if (plan == WarmUpPlan.GATEWAY) {
+      if (plan.hasGateways()) {
         for (String name : cluster.listOrganizationNames()) {
           var gateway = new ScratchGateway(cluster.loadOrganization(name));
           resources.push(gateway);

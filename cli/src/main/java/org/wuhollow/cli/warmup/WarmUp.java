@@ -26,9 +26,9 @@ import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.Transport;
 
 /**
- * Runs a {@link ScratchNetwork} in a gateway, or in a node that has caught up, unless and until
- * real load does the same job. The process serves meanwhile, and only its status says that it is
- * not ready. See journal/warm-up.md.
+ * Runs a {@link ScratchNetwork} in a client, or in a node that has caught up, unless and until real
+ * load does the same job. The process serves meanwhile, and only its status says that it is not
+ * ready. See journal/warm-up.md.
  */
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -76,17 +76,18 @@ public final class WarmUp {
         .runLoad(TRAINING_DURATION, () -> false);
   }
 
-  /** Blocks until the SDK's code is warm. {@code callCounter} counts the gateway's real calls. */
-  public static void warmGateway(
-      LongSupplier callCounter, Duration duration, Supplier<List<ContractDefinition>> contracts) {
+  /** Blocks until the process's code is warm. {@code callCounter} counts its real calls. */
+  public static void warmClient(
+      WarmUpPlan plan,
+      LongSupplier callCounter,
+      Duration duration,
+      Supplier<List<ContractDefinition>> contracts) {
     CompilerPriority.startThread();
     try {
       Path path = Files.createTempDirectory("wuhollow-warm-up");
-      // Unlike a node, a gateway would not find these files at its next start.
+      // Unlike a node, a client would not find these files at its next start.
       Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteQuietly(path)));
-      var network =
-          new ScratchNetwork(
-              path.resolve("scratch"), WarmUpPlan.GATEWAY, "raft", duration, contracts);
+      var network = new ScratchNetwork(path.resolve("scratch"), plan, "raft", duration, contracts);
       new WarmUp(network, callCounter).runNetworkUntilLoaded(() -> {});
       deleteQuietly(path);
     } catch (IOException e) {

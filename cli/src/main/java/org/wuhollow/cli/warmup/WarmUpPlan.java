@@ -4,10 +4,12 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The scratch network and the load that suit one kind of process. */
-enum WarmUpPlan {
-  PEER(3, 1, 1_500, 400, "client orderer consensus"),
-  ORDERER(4, 4, 400, 0, "client peer contract grain"),
-  GATEWAY(3, 1, 1_000, 400, "orderer consensus peer contract grain");
+public enum WarmUpPlan {
+  PEER(3, 1, 1_500, 400, "bench client orderer consensus"),
+  ORDERER(4, 4, 400, 0, "bench client peer contract grain"),
+  GATEWAY(3, 1, 1_000, 400, "bench orderer consensus peer contract grain"),
+  SDK_GENERATOR(3, 1, 1_000, 400, "orderer consensus peer"),
+  HTTP_GENERATOR(3, 1, 1_000, 400, "client gateway orderer consensus peer");
 
   final int organizationCount;
   final int ordererCount;
@@ -28,10 +30,14 @@ enum WarmUpPlan {
     this.unusedPackages = unusedPackages;
   }
 
+  boolean hasGateways() {
+    return this == GATEWAY || this == HTTP_GENERATOR;
+  }
+
   /** Returns HotSpot's patterns for the methods that only the scratch network runs often. */
   List<String> listUnusedMethodPatterns() {
     return Stream.concat(
-            Stream.of("org/wuhollow/bench", "jdk/internal/net/http"),
+            this == GATEWAY ? Stream.of("jdk/internal/net/http") : Stream.<String>empty(),
             Stream.of(unusedPackages.split(" ")).map(name -> "org/wuhollow/" + name))
         .map(path -> path + "/*.*")
         .toList();
