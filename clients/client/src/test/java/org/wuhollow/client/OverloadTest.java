@@ -91,6 +91,20 @@ class OverloadTest extends SimulatedClientTest {
         network.runLoad(client, 6_000, 3_000, index -> createIncrement("l" + index)), 900);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void throttlesAnOverloadedOrganizationUntilASecondAfterItsLastRefusal(int organizationId) {
+    List<FakePeer> peers = network.getPeers(organizationId);
+    peers.forEach(peer -> peer.requestFailure = Failure.Code.OVERLOADED);
+    network.runLoad(client, 500, 100, index -> createIncrement("k" + index, "guard", "2"));
+    assertThat(peers.getFirst().requestCount).isLessThan(100);
+
+    peers.forEach(peer -> peer.requestFailure = null);
+    List<Completion> completions =
+        network.runLoad(client, 200, 100, index -> createIncrement("l" + index, "guard", "2"));
+    assertAllCommitted(completions.subList(100, 200), 1_000);
+  }
+
   @Test
   void movesOnFromOverloadedPeer() {
     network.getPeer(11).requestFailure = Failure.Code.OVERLOADED;

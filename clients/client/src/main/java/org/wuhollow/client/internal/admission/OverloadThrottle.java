@@ -12,7 +12,8 @@ public final class OverloadThrottle {
   // The excess probes for capacity. Less would recover slowly after a short overload.
   private static final double REQUESTS_PER_ACCEPTANCE = 1.3;
   private static final double TIME_CONSTANT_MS = 500;
-  private static final long OVERLOAD_MEMORY_MS = 2_000;
+  // Counts from the last refusal by a peer.
+  private static final long OVERLOAD_MEMORY_MS = 1_000;
 
   private final RandomGenerator random;
   private final DecayingRate requestRate = new DecayingRate(TIME_CONSTANT_MS);
@@ -27,7 +28,7 @@ public final class OverloadThrottle {
     return nowMs < overloadEndMs;
   }
 
-  /** Returns false, and records a refusal, if the client must not send its next request. */
+  /** Returns false, and counts the request, if the client must not send it. */
   public boolean tryAcquire(long nowMs) {
     // One request more than recorded, so that a single refusal cannot stop a slow client.
     double oneRequestRate = 1_000 / TIME_CONSTANT_MS;
@@ -36,7 +37,7 @@ public final class OverloadThrottle {
             && random.nextDouble() * (requestRate.getPerSecond(nowMs) + oneRequestRate)
                 > REQUESTS_PER_ACCEPTANCE * acceptanceRate.getPerSecond(nowMs) + oneRequestRate;
     if (isRefused) {
-      recordRefusal(nowMs);
+      requestRate.add(1, nowMs);
     }
     return !isRefused;
   }
