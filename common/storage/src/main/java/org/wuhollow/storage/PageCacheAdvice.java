@@ -17,7 +17,7 @@ public final class PageCacheAdvice {
   private PageCacheAdvice() {}
 
   /** Makes a page fault read one page, instead of the pages around it too. */
-  static void adviseRandomReads(MemorySegment mapping) {
+  public static void adviseRandomReads(MemorySegment mapping) {
     if (NativeFunction.IS_LINUX && mapping.byteSize() > 0) {
       Functions.MADVISE.invoke(mapping, mapping.byteSize(), MADV_RANDOM);
     }
@@ -26,6 +26,12 @@ public final class PageCacheAdvice {
   /** Keeps a mapping resident until it is unmapped. Returns false if the limits forbid that. */
   public static boolean lockInMemory(MemorySegment mapping) {
     return NativeFunction.IS_LINUX && Functions.MLOCK.invoke(mapping, mapping.byteSize()) == 0;
+  }
+
+  public static void unlockMemory(MemorySegment mapping) {
+    if (NativeFunction.IS_LINUX) {
+      Functions.MUNLOCK.invoke(mapping, mapping.byteSize());
+    }
   }
 
   static void evictFile(Path file, long sizeBytes) {
@@ -48,6 +54,8 @@ public final class PageCacheAdvice {
             "madvise", ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT);
     static final NativeFunction MLOCK =
         new NativeFunction("mlock", ValueLayout.ADDRESS, ValueLayout.JAVA_LONG);
+    static final NativeFunction MUNLOCK =
+        new NativeFunction("munlock", ValueLayout.ADDRESS, ValueLayout.JAVA_LONG);
     static final NativeFunction OPEN =
         new NativeFunction("open", ValueLayout.ADDRESS, ValueLayout.JAVA_INT);
     static final NativeFunction CLOSE = new NativeFunction("close", ValueLayout.JAVA_INT);

@@ -1,6 +1,7 @@
 package org.wuhollow.peer.index;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.Checksums;
+import org.wuhollow.storage.PageCacheAdvice;
 
 /**
  * A file of an index: "WHQI", a u32 version, the content, and the CRC32C of all that. It is never
@@ -40,6 +42,8 @@ final class ChecksummedFile {
           || bytes.getInt(endOffset) != Checksums.computeCrc32c(bytes.slice(0, endOffset))) {
         throw new IOException(file + " is damaged or has another format version");
       }
+      // Only now, since the checksum reads sequentially.
+      PageCacheAdvice.adviseRandomReads(MemorySegment.ofBuffer(bytes));
       return bytes.slice(0, endOffset).position(Long.BYTES);
     }
   }

@@ -101,6 +101,12 @@ final class MappedFile {
     return !content.isMapped() || PageCacheAdvice.lockInMemory(content);
   }
 
+  void unlockMemory() {
+    if (content.isMapped()) {
+      PageCacheAdvice.unlockMemory(content);
+    }
+  }
+
   StateDamagedException describeDamage(int offset) {
     return new StateDamagedException(path + " is damaged at offset " + offset, null);
   }

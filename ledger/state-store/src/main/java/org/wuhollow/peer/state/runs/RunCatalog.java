@@ -188,8 +188,11 @@ final class RunCatalog implements AutoCloseable {
         List<Run> runs = new ArrayList<>(getRuns());
         edit.accept(runs, tables);
         saveRuns(runs, newSavepoint == null ? savepoint : newSavepoint);
+        runs.forEach(run -> run.getTables().forEach(removedTables::remove));
+        // A snapshot can keep these mapped throughout a merge, which would double the locked
+        // memory.
+        removedTables.forEach(table -> table.getKeyFile().unlockMemory());
         publishRuns(runs);
-        current.listTables().forEach(removedTables::remove);
       }
     } finally {
       heldTables.release();
