@@ -10,6 +10,7 @@ import org.wuhollow.client.internal.routing.Topology;
 final class BundleSubmitter {
   private static final long MIN_COMMIT_TIMEOUT_MS = 1_000;
   private static final long MAX_COMMIT_TIMEOUT_MS = 4_000;
+  private static final long MIN_WATCH_HEDGE_MARGIN_MS = 100;
   private static final long STALL_PROBE_INTERVAL_MS = 250;
 
   final Topology topology;
@@ -47,7 +48,7 @@ final class BundleSubmitter {
   long getWatchHedgeDelayMs() {
     return commitLatency.hasSample()
         ? commitLatency.getSmoothedMs()
-            + Math.max(topology.getOwnGroup().getToleranceMs(), 4 * commitLatency.getDeviationMs())
+            + Math.max(MIN_WATCH_HEDGE_MARGIN_MS, 4 * commitLatency.getDeviationMs())
         : MAX_COMMIT_TIMEOUT_MS;
   }
 
