@@ -25,8 +25,11 @@ final class BundlingAdvisor {
 
   private static final double TIME_CONSTANT_MS = 3_000;
 
-  /** For the client's window and the root windows of both endorsement rounds together. */
-  private static final long DELAY_BUDGET_MS = 360;
+  /** For the client's window and the slowest endorsements of a bundle together. */
+  private static final long DELAY_BUDGET_MS = 381;
+
+  /** Spillover and the wait for stragglers make those take this many expected root windows. */
+  private static final double ROOT_WINDOWS_PER_BUNDLE = 2.5;
 
   private final DecayingRate bundleRate = new DecayingRate(TIME_CONSTANT_MS);
   private long lastBlockMs;
@@ -53,6 +56,6 @@ final class BundlingAdvisor {
             / Math.max(organizationCount, FULL_RATE_ORGANIZATION_COUNT);
     double windowMs =
         (bundleRate.getPerSecond(lastBlockMs) - freeRate) * WINDOW_MS_PER_EXCESS_BUNDLE;
-    return (int) Math.max(0, Math.min(windowMs, (double) (DELAY_BUDGET_MS - 2 * rootWindowMs)));
+    return (int) Math.max(0, Math.min(windowMs, DELAY_BUDGET_MS - ROOT_WINDOWS_PER_BUNDLE * rootWindowMs));
   }
 }
