@@ -56,6 +56,7 @@ final class BundlingAdvisor {
             / Math.max(organizationCount, FULL_RATE_ORGANIZATION_COUNT);
     double windowMs =
         (bundleRate.getPerSecond(lastBlockMs) - freeRate) * WINDOW_MS_PER_EXCESS_BUNDLE;
-    return (int) Math.max(0, Math.min(windowMs, DELAY_BUDGET_MS - ROOT_WINDOWS_PER_BUNDLE * rootWindowMs));
+    return (int)
+        Math.max(0, Math.min(windowMs, DELAY_BUDGET_MS - ROOT_WINDOWS_PER_BUNDLE * rootWindowMs));
   }
 }

@@ -24,7 +24,8 @@ final class UtilizationMeter {
     long elapsedNanos = endNanos - intervalStartNanos;
     if (elapsedNanos >= INTERVAL_NANOS) {
       double percent = Math.min(100, 100.0 * busyNanos / elapsedNanos / coreCount);
-      smoothedPercent += (percent - smoothedPercent) * Math.min(1, elapsedNanos / TIME_CONSTANT_NANOS);
+      smoothedPercent +=
+          (percent - smoothedPercent) * Math.min(1, elapsedNanos / TIME_CONSTANT_NANOS);
       // A preemption must not make clients spread their load, but a step in the load must at once.
       utilizationPercent = (int) Math.max(smoothedPercent, percent / 2);
       intervalStartNanos = endNanos;

@@ -1,10 +1,13 @@
 package org.wuhollow.peer.sync;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.DeliverRequest;
@@ -20,13 +23,16 @@ final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplB
   private static final int MAX_NONCE_BYTES = 64;
 
   private final Ledger ledger;
+  private final IntSupplier sourceId;
+  private final BacklogMeter backlog = new BacklogMeter(NANOSECONDS.toMillis(System.nanoTime()));
   private final HistoryReader history;
   private final BlockPublisher<Block> verifiedBlocks;
   private final BlockPublisher<StoredBlock> committedBlocks;
 
   /** {@code maxRecentBytes} is needed once: both publishers refer to the same payloads. */
-  PeerDeliveryService(int peerId, Ledger ledger, long maxRecentBytes) {
+  PeerDeliveryService(int peerId, Ledger ledger, long maxRecentBytes, IntSupplier sourceId) {
     this.ledger = ledger;
+    this.sourceId = sourceId;
     history = new HistoryReader(ledger);
     verifiedBlocks =
         new BlockPublisher<>(peerId, ledger, history, maxRecentBytes, StoredBlock::getBlock);
@@ -34,6 +40,11 @@ final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplB
         new BlockPublisher<>(peerId, ledger, history, maxRecentBytes, Function.identity());
     ledger.addCommitListener(
         block -> committedBlocks.publishBlock(block.height(), block.storedBlock()));
+    ledger.addCommitListener(
+        _ ->
+            backlog.recordAge(
+                NANOSECONDS.toMillis(ledger.getBacklogAgeNanos()),
+                NANOSECONDS.toMillis(System.nanoTime())));
   }
 
   /** Sends a block to subscribers before it is validated: it authenticates itself. */
@@ -68,7 +79,10 @@ final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplB
     // Readiness is read first, so that the head is at least as high as it was when that began.
     HeadResponse.Builder response =
         HeadResponse.newBuilder().setNonce(nonce).setIsCurrent(ledger.isReady());
-    response.setFirstHeight(ledger.getFirstHeight());
+    response
+        .setFirstHeight(ledger.getFirstHeight())
+        .setPeakBacklogAgeMs(backlog.getPeakMs())
+        .setSourceId(sourceId.getAsInt());
     var head = ledger.getHead();
     Block received = request.getNeedsReceivedHead() ? verifiedBlocks.findLastBlock() : null;
     if (received != null) {

@@ -22,6 +22,9 @@ final class SourceMonitor {
   /** Less than a neighbor's lead at a change, so that a peer does not return to a slow source. */
   private static final int MAX_LEVEL_GAP_BLOCKS = 2;
 
+  private static final int FALLBACK_POLL_COUNT = 4;
+  private static final long BACKLOG_MARGIN_MS = 100;
+
   /** Learns why the peer left {@code sourceId}. */
   @FunctionalInterface
   interface ChangeListener {
@@ -44,8 +47,11 @@ final class SourceMonitor {
   private long polledKnownHeight;
   private long polledWaitedMs;
   private int stalledPollCount;
+  private int unansweredPollCount;
   private int preferredIndex;
   private long lastSuspicionMs;
+  private long parentBacklogMs;
+  private long standbyBacklogMs;
 
   SourceMonitor(
       int peerId,
@@ -103,6 +109,7 @@ final class SourceMonitor {
 
   private void setConfiguration(NetworkConfiguration configuration) {
     configurationNumber = configuration.getNumber();
+    parentBacklogMs = 0;
     sources = Sources.forPeer(peerId, configuration.getOrderers(), configuration.getPeers());
     selector =
         new SourceSelector(
@@ -152,6 +159,12 @@ final class SourceMonitor {
         .filter(nodeId -> nodeId != selector.getSourceId())
         .limit(Math.max(1, stalledPollCount))
         .forEach(this::requestHead);
+    unansweredPollCount = isStalled ? unansweredPollCount + 1 : 0;
+    // A neighbor that answers may be stalled too, and one that is ahead may have no spare stream.
+    if ((height < polledKnownHeight ? stalledPollCount : unansweredPollCount)
+        >= FALLBACK_POLL_COUNT) {
+      sources.fallbackIds().forEach(this::requestHead);
+    }
     resumePolling();
   }
 
@@ -163,6 +176,9 @@ final class SourceMonitor {
     if (!preferredIds.isEmpty()) {
       requestHead(preferredIds.get(preferredIndex++ % preferredIds.size()));
     }
+    if (!sources.ordererIds().contains(selector.getSourceId()) && !isIdle()) {
+      requestHead(selector.getSourceId());
+    }
     scheduler.schedule(SLOW_INTERVAL_MS, this::pollPreferredSource);
   }
 
@@ -172,15 +188,41 @@ final class SourceMonitor {
         nodeId,
         HeadRequest.newBuilder().setNeedsReceivedHead(true),
         head -> {
+          unansweredPollCount = 0;
           recordHead(nodeId, head.height());
+          long backlogMs = Integer.toUnsignedLong(head.response().getPeakBacklogAgeMs());
+          if (nodeId == sources.getParentId()) {
+            parentBacklogMs = backlogMs;
+          } else if (sources.isStandby(nodeId)) {
+            standbyBacklogMs = backlogMs;
+          }
           if (head.height() >= levelHeight
+              && head.response().getSourceId() != peerId
               && head.response().getIsCurrent()
               && head.response().getFirstHeight() <= peer.getReceivedHeight() + 1
               && !selector.isInBackoff(nodeId)
-              && sources.listPreferredIds(selector.getSourceId()).contains(nodeId)) {
+              && !selector.isCatchingUp()
+              && isPreferred(nodeId)) {
             changeSource(Reason.PREFERRED, nodeId, "is preferred and current");
           }
         });
+  }
+
+  /**
+   * Relaying takes CPU time from validation, so a peer leaves a parent that lags for its standby.
+   */
+  private boolean isPreferred(int nodeId) {
+    int sourceId = selector.getSourceId();
+    if (sources.isStandby(sourceId)) {
+      return nodeId == sources.getParentId()
+          && (isIdle() || parentBacklogMs <= standbyBacklogMs + BACKLOG_MARGIN_MS / 2);
+    }
+    if (sourceId == sources.getParentId()) {
+      return sources.isStandby(nodeId)
+          && !isIdle()
+          && parentBacklogMs > 2 * standbyBacklogMs + BACKLOG_MARGIN_MS;
+    }
+    return sources.listPreferredIds(sourceId).contains(nodeId);
   }
 
   private void compareSource() {

@@ -29,6 +29,7 @@ final class SourceSelector {
   private static final long THRESHOLD_PER_LEVEL_MS = 200;
 
   private static final long CONNECT_ALLOWANCE_MS = 300;
+  private static final long CATCH_UP_MS = 1_000;
   private static final long MIN_BACKOFF_MS = 2_000;
   static final long MAX_BACKOFF_MS = 32_000;
   private static final int MAX_DOUBLING_COUNT = 6;
@@ -73,6 +74,7 @@ final class SourceSelector {
   private long failureHeight = -1;
   private int previousSourceId;
   private long changeTimeMs;
+  private long catchUpEndMs = Long.MIN_VALUE;
 
   SourceSelector(
       Sources sources, LongSupplier clockMs, LongSupplier receivedHeight, LongSupplier waitedMs) {
@@ -119,6 +121,7 @@ final class SourceSelector {
     leaveSource(reason);
     previousSourceId = sourceId;
     changeTimeMs = clockMs.getAsLong();
+    catchUpEndMs = changeTimeMs + (reason == Reason.LAGGING ? CATCH_UP_MS : 0);
     setSource(nodeId);
   }
 
@@ -130,7 +133,7 @@ final class SourceSelector {
     leaveSource(reason);
     if (previousSourceId != 0 && clockMs.getAsLong() - changeTimeMs < MIN_BACKOFF_MS) {
       // A leading node has refused the stream. A slow source is better than a search.
-      setSource(previousSourceId);
+      sourceId = previousSourceId;
       previousSourceId = 0;
       connectHeight = -1;
       return;
@@ -145,6 +148,13 @@ final class SourceSelector {
             .filter(nodeId -> !isInBackoff(nodeId))
             .findFirst()
             .orElse(rankedIds.get(startIndex % rankedIds.size())));
+  }
+
+  /**
+   * Returns whether a leading node is still delivering its lead, when any other would seem level.
+   */
+  boolean isCatchingUp() {
+    return clockMs.getAsLong() < catchUpEndMs;
   }
 
   boolean isInBackoff(int nodeId) {
@@ -177,13 +187,13 @@ final class SourceSelector {
             .filter(entry -> entry.getValue().reason() == Reason.LAGGING)
             .filter(entry -> isInBackoff(entry.getKey()))
             .count();
-    // The third ancestor reserves no stream, and its spare ones are for peers without a choice.
+    // These reserve no stream, and their spare ones are for peers without a choice.
     boolean isThirdAncestor = sources.depth() >= 2 && nodeId == sources.rankedIds().get(2);
-    return (int) laggingCount + (isThirdAncestor ? 1 : 0);
+    return (int) laggingCount + (isThirdAncestor || sources.fallbackIds().contains(nodeId) ? 1 : 0);
   }
 
   private boolean isDistant(int nodeId) {
-    return !sources.listNeighborIds().contains(nodeId);
+    return !sources.listNeighborIds().contains(nodeId) && !sources.fallbackIds().contains(nodeId);
   }
 
   /** Distant nodes keep their lead, so that neighbors cannot hold a peer by taking turns. */

@@ -10,24 +10,41 @@ import org.wuhollow.protocol.NodeDefinition;
  * The nodes from which one peer can stream blocks.
  *
  * @param rankedIds all of them, the most preferred first: ancestors, orderers, other peers
+ * @param fallbackIds peers to ask when no neighbor helps: the next ancestor, and the standby's
+ *     parent
  * @param depth the number of peers between this one and its orderer
  */
 record Sources(
-    List<Integer> rankedIds, List<Integer> ordererIds, Optional<Integer> standbyId, int depth) {
+    List<Integer> rankedIds,
+    List<Integer> ordererIds,
+    Optional<Integer> standbyId,
+    List<Integer> fallbackIds,
+    int depth) {
   /** With two children each, a peer is then the neighbor of at most 14 descendants. */
   private static final int NEIGHBOR_ANCESTOR_COUNT = 3;
 
   static Sources forPeer(int peerId, List<NodeDefinition> orderers, List<NodeDefinition> peers) {
     var tree = new DeliveryTree(orderers, peers);
+    Optional<Integer> standbyId = tree.findStandby(peerId).map(NodeDefinition::getId);
     return new Sources(
         tree.listSources(peerId).stream().map(NodeDefinition::getId).toList(),
         orderers.stream().map(NodeDefinition::getId).toList(),
-        tree.findStandby(peerId).map(NodeDefinition::getId),
+        standbyId,
+        Stream.concat(
+                tree.getAncestors(peerId).stream().skip(NEIGHBOR_ANCESTOR_COUNT).limit(1),
+                standbyId.stream().flatMap(id -> tree.getAncestors(id).stream().limit(1)))
+            .filter(node -> !orderers.contains(node))
+            .map(NodeDefinition::getId)
+            .toList(),
         Math.max(0, tree.getAncestors(peerId).size() - 1));
   }
 
   int getParentId() {
     return rankedIds.getFirst();
+  }
+
+  boolean isStandby(int nodeId) {
+    return standbyId.equals(Optional.of(nodeId));
   }
 
   /** Returns the standby and the nearest ancestors, with which a peer compares its source. */
@@ -41,7 +58,7 @@ record Sources(
    * ancestors and orderers, because any other peer may be level by streaming from this one.
    */
   List<Integer> listPreferredIds(int sourceId) {
-    if (standbyId.equals(Optional.of(sourceId))) {
+    if (isStandby(sourceId)) {
       return List.of(getParentId());
     }
     return rankedIds.subList(0, depth + ordererIds.size()).stream()

@@ -70,10 +70,10 @@ public final class Synchronizer implements AutoCloseable {
     this.client = client;
     this.meters = meters;
     scheduler = new ThreadSyncScheduler(wallClock, onFatalError);
-    service = new PeerDeliveryService(peerId, ledger, maxRecentBytes);
     receiver =
         new BlockReceiver(
             ledger, client, scheduler::getTimeMs, this::announceBlock, 4 * maxRecentBytes);
+    service = new PeerDeliveryService(peerId, ledger, maxRecentBytes, receiver::getSourceId);
     sourceMonitor = new SourceMonitor(peerId, receiver, client, scheduler, this::recordChange);
     var recentWaste = new RecentWaste();
     ledger.addCommitListener(block -> recentWaste.recordBlock(block.height(), block.storedBlock()));

@@ -1,11 +1,14 @@
 package org.wuhollow.peer.sync;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.fixture.TestChain;
@@ -18,27 +21,30 @@ import org.wuhollow.testsupport.EventQueue;
 
 /**
  * Seven orderers and organizations of four one-core peers in four sites, at 12,000 transactions a
- * second in simulated time. journal/delivery-chains.md derives the costs.
+ * second in simulated time. journal/endorsement-latency.md derives the costs.
  */
 final class DeliverySimulation {
   private static final int ORDERER_COUNT = 7;
   private static final int PEERS_PER_ORGANIZATION = 4;
-  private static final long BLOCK_INTERVAL_MS = 50;
+  private static final long BLOCK_INTERVAL_MS = 25;
   private static final long STEP_MS = 10;
-  private static final int BLOCK_TRANSACTION_COUNT = 600;
-  private static final double TRANSACTION_MS = 0.0075;
+  private static final long BLOCK_TRANSACTION_COUNT =
+      BLOCK_INTERVAL_MS * SimulatedLoad.OPERATIONS_PER_MS;
+  private static final double TRANSACTION_MS = 0.01;
   private static final double STORAGE_MS_PER_BYTE = 3e-6;
-  private static final double ROOT_MS = 0.05;
+  private static final double ROOT_MS = 0.055;
+  private static final double ENDORSEMENT_MS = 0.0022;
+
+  private static final double MEAN_PAUSE_MS = 17;
+  private static final double MAX_MEAN_PAUSE_MS = 160;
 
   /** The share of a core that does not depend on the rate, the JIT compiler included. */
-  private static final double FIXED_SHARE = 0.35;
+  private static final double FIXED_SHARE = 0.15;
 
   /** Percentiles over all running peers, and maxima over all nodes of a role. */
   record Measurement(
       long deliveryP99Ms,
       long deliveryMaxMs,
-      long operationP50Ms,
-      long operationP99Ms,
       long rootsPerSecond,
       long maxOrdererStreamCount,
       long maxPeerStreamCount,
@@ -57,35 +63,26 @@ final class DeliverySimulation {
   final Map<Reporter, Long> lastReportMs = new HashMap<>();
   final long blockBytes;
 
-  /** Enables the first feedback loop: each further endorser adds roots. */
-  boolean isRootWindowUnscaled;
-
-  /** Enables the second feedback loop: a peer takes its own lag for that of its source. */
-  boolean isBackpressureCountedAsWaiting;
-
+  final SimulatedLoad load;
+  final Map<ModelParameter, Double> parameters = new EnumMap<>(ModelParameter.class);
   boolean isIdle;
-  long rootCount;
 
   private final Map<Integer, SimulatedNode> nodeById = new HashMap<>();
-  private final List<SimulatedEndorsers> endorsers = new ArrayList<>();
   private final List<Long> blockTimesMs = new ArrayList<>();
   private final List<Double> validationTimesMs = new ArrayList<>();
-  private final double endorsementShare;
   private long orderedRootCount;
+  private long orderedEndorsementCount;
+  private long orderingStallEndMs;
 
   DeliverySimulation(int organizationCount, long seed) {
     random = new Random(seed);
     configuration = createConfiguration(organizationCount);
-    blockBytes = BLOCK_TRANSACTION_COUNT * (organizationCount > 100 ? 650L : 400L);
-    endorsementShare = organizationCount > 100 ? 0.16 : 0.27;
+    blockBytes = BLOCK_TRANSACTION_COUNT * (organizationCount > 100 ? 710L : 500L);
     configuration.getOrderers().forEach(orderer -> orderers.add(addNode(orderer)));
     orderers.forEach(orderer -> orderer.isReady = true);
     List<SimulatedNode> nodes = configuration.getPeers().stream().map(this::addNode).toList();
     nodes.forEach(node -> peers.add(new SimulatedPeer(node, this)));
-    for (int index = 0; index < nodes.size(); index += PEERS_PER_ORGANIZATION) {
-      List<SimulatedNode> members = nodes.subList(index, index + PEERS_PER_ORGANIZATION);
-      endorsers.add(new SimulatedEndorsers(this, members, 18.0 / organizationCount));
-    }
+    load = new SimulatedLoad(this, Lists.partition(nodes, PEERS_PER_ORGANIZATION));
     events.schedule(BLOCK_INTERVAL_MS, this::finalizeBlock);
     events.schedule(STEP_MS, this::validateBlocks);
   }
@@ -112,19 +109,64 @@ final class DeliverySimulation {
     return height < blockTimesMs.size() ? events.getTimeMs() - blockTimesMs.get((int) height) : 0;
   }
 
-  /** Spreads the peers' speeds around {@code medianSpeed}; 6% of them also lose stolen time. */
-  void drawSpeeds(double medianSpeed) {
-    for (SimulatedPeer peer : peers) {
-      double stolenShare = random.nextDouble() < 0.06 ? random.nextDouble(0.08, 0.3) : 0.02;
-      peer.node.speed = medianSpeed * random.nextDouble(0.88, 1.12) * (1 - stolenShare);
+  double getValue(ModelParameter parameter) {
+    return parameters.getOrDefault(parameter, parameter.defaultValue);
+  }
+
+  boolean isEnabled(ModelParameter parameter) {
+    return getValue(parameter) != 0;
+  }
+
+  /**
+   * Makes speeds log-normal by organization, by peer and over time, and stalls ordering at random.
+   */
+  void startNoise(double medianSpeed) {
+    for (List<SimulatedPeer> members : Lists.partition(peers, PEERS_PER_ORGANIZATION)) {
+      double organizationSpeed = medianSpeed * Math.exp(random.nextGaussian(0, 0.07));
+      members.forEach(
+          peer ->
+              varySpeed(
+                  peer.node,
+                  organizationSpeed * Math.exp(random.nextGaussian(0, 0.14)),
+                  0,
+                  new Random(random.nextLong())));
     }
+    stallOrdering(new Random(random.nextLong()));
+  }
+
+  /** Has its own generator, so that all designs meet the same machines. */
+  private void varySpeed(SimulatedNode node, double medianSpeed, double logFactor, Random noise) {
+    node.speed = medianSpeed * Math.exp(logFactor);
+    // One pause a second, which is longer on the machines that have more time stolen.
+    long pauseMs =
+        (long)
+            (noise.nextExponential()
+                * Math.min(MAX_MEAN_PAUSE_MS, MEAN_PAUSE_MS / Math.pow(node.speed, 4)));
+    events.schedule(noise.nextLong(1_000), () -> node.pause(pauseMs));
+    events.schedule(
+        1_000,
+        () -> varySpeed(node, medianSpeed, noise.nextGaussian(0.8 * logFactor, 0.085), noise));
+  }
+
+  private void stallOrdering(Random noise) {
+    orderingStallEndMs = events.getTimeMs() + noise.nextLong(350);
+    events.schedule(noise.nextLong(16_000), () -> stallOrdering(noise));
+  }
+
+  /** Passes the height of the bundle's block to {@code onOrdered}, before that block is final. */
+  void orderBundle(LongConsumer onOrdered) {
+    // Orderers are busier with the smaller bundles of more organizations.
+    double queueMs = random.nextExponential() * load.members.size() / 8;
+    long stallMs = Math.max(0, orderingStallEndMs - events.getTimeMs());
+    events.schedule(
+        random.nextLong(95, 175) + stallMs + (long) queueMs,
+        () -> onOrdered.accept(blockTimesMs.size() + 1L));
   }
 
   /** Runs without blocks until the peers are ready and have closed their first connections. */
   void runIdleStart() {
     isIdle = true;
     events.runFor(ChannelCache.IDLE_TIMEOUT_MS + 20_000);
-    orderedRootCount = rootCount;
     isIdle = false;
   }
 
@@ -134,8 +176,7 @@ final class DeliverySimulation {
 
   Measurement measureFor(long durationMs) {
     LongStream.Builder deliveryMs = LongStream.builder();
-    LongStream.Builder operationMs = LongStream.builder();
-    long startRootCount = rootCount;
+    long startRootCount = load.rootCount;
     long startRequestCount = orderers.getFirst().headRequestCount;
     long ordererStreamCount = 0;
     long peerStreamCount = 0;
@@ -150,16 +191,12 @@ final class DeliverySimulation {
           peerStreamCount = Math.max(peerStreamCount, peer.node.subscribers.size());
         }
       }
-      LongStream.generate(this::drawOperationMs).limit(20).forEach(operationMs);
     }
     long[] deliveries = deliveryMs.build().sorted().toArray();
-    long[] operations = operationMs.build().sorted().toArray();
     return new Measurement(
         deliveries[(int) (deliveries.length * 0.99)],
         deliveries[deliveries.length - 1],
-        operations[operations.length / 2],
-        operations[(int) (operations.length * 0.99)],
-        (rootCount - startRootCount) * 1_000 / durationMs,
+        (load.rootCount - startRootCount) * 1_000 / durationMs,
         ordererStreamCount,
         peerStreamCount,
         (orderers.getFirst().headRequestCount - startRequestCount) * 1_000 / durationMs,
@@ -175,23 +212,6 @@ final class DeliverySimulation {
     }
   }
 
-  /** Bundling, the own endorser's root, two foreign roots, ordering, and the own peer's commit. */
-  private long drawOperationMs() {
-    SimulatedEndorsers own = endorsers.get(random.nextInt(endorsers.size()));
-    long ownLagMs = getLagMs(own.drawEndorser().committedHeight);
-    long foreignMs = 0;
-    for (int i = 0; i < 2; i++) {
-      SimulatedEndorsers foreign = endorsers.get(random.nextInt(endorsers.size()));
-      long minHeightWaitMs =
-          Math.max(0, getLagMs(foreign.drawEndorser().committedHeight) - ownLagMs - 100);
-      long rootWaitMs = random.nextLong(foreign.getWindowMs());
-      foreignMs = Math.max(foreignMs, minHeightWaitMs + rootWaitMs + random.nextLong(30, 80));
-    }
-    long ownMs = random.nextLong(100) + 15 + random.nextLong(own.getWindowMs());
-    long commitMs = ownLagMs + random.nextLong(BLOCK_INTERVAL_MS);
-    return ownMs + foreignMs + random.nextLong(110, 220) + commitMs;
-  }
-
   private SimulatedNode addNode(NodeDefinition definition) {
     return nodeById.computeIfAbsent(definition.getId(), _ -> new SimulatedNode(definition, events));
   }
@@ -202,8 +222,12 @@ final class DeliverySimulation {
       validationTimesMs.add(
           BLOCK_TRANSACTION_COUNT * TRANSACTION_MS
               + blockBytes * STORAGE_MS_PER_BYTE
-              + (rootCount - orderedRootCount) * ROOT_MS);
-      orderedRootCount = rootCount;
+              + (load.endorsementCount - orderedEndorsementCount) * ENDORSEMENT_MS
+              + (load.rootCount - orderedRootCount)
+                  * ROOT_MS
+                  * getValue(ModelParameter.VERIFICATIONS_PER_ROOT));
+      orderedRootCount = load.rootCount;
+      orderedEndorsementCount = load.endorsementCount;
       for (SimulatedNode orderer : orderers) {
         orderer.committedHeight++;
         orderer.publishBlock();
@@ -213,12 +237,9 @@ final class DeliverySimulation {
   }
 
   private void validateBlocks() {
-    for (int index = 0; index < peers.size(); index++) {
-      SimulatedNode node = peers.get(index).node;
-      double share = endorsers.get(index / PEERS_PER_ORGANIZATION).getShare(node);
-      if (!node.isDown) {
-        double freeShare = Math.max(0, node.speed - FIXED_SHARE - share * endorsementShare);
-        peers.get(index).validateBlocks(STEP_MS * freeShare);
+    for (SimulatedPeer peer : peers) {
+      if (!peer.node.isDown) {
+        peer.validateBlocks(STEP_MS * Math.max(0, peer.node.speed - FIXED_SHARE));
       }
     }
     events.schedule(STEP_MS, this::validateBlocks);

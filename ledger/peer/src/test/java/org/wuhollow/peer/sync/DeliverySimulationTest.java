@@ -3,7 +3,11 @@ package org.wuhollow.peer.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.peer.sync.DeliverySimulation.Measurement;
 import org.wuhollow.peer.sync.DeliverySimulation.Reporter;
 import org.wuhollow.peer.sync.SourceSelector.Reason;
@@ -11,16 +15,25 @@ import org.wuhollow.peer.sync.SourceSelector.Reason;
 /** Peers 3, 2, 1 and 0 of a simulation form a chain under an orderer. */
 class DeliverySimulationTest {
   private static DeliverySimulation startNetwork(int organizationCount) {
-    var network = new DeliverySimulation(organizationCount, 1);
+    return startNetwork(organizationCount, 1);
+  }
+
+  private static DeliverySimulation startNetwork(int organizationCount, long seed) {
+    var network = new DeliverySimulation(organizationCount, seed);
     network.runIdleStart();
     network.events.runFor(3_000);
     network.peers.forEach(peer -> peer.sourceChanges.clear());
     return network;
   }
 
-  @Test
-  void thousandPeersSurviveThePowerLossOfFivePercentWithBoundedOrdererLoad() {
-    DeliverySimulation network = startNetwork(250);
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("delivery.seedCount", 3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void thousandPeersSurviveThePowerLossOfFivePercentWithBoundedOrdererLoad(long seed) {
+    DeliverySimulation network = startNetwork(250, seed);
     assertThat(network.measureFor(2_000).maxOrdererStreamCount()).isEqualTo(2);
     assertThat(network.peers).allMatch(peer -> peer.sourceChanges.isEmpty());
 
@@ -37,6 +50,53 @@ class DeliverySimulationTest {
     assertThat(measurement.unreadyPeerCount()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 41, 100, 162, 203, 236})
+  void peerSurvivesThePowerLossOfAllItsNeighbors(int peerIndex) {
+    DeliverySimulation network = startNetwork(60, peerIndex);
+    List<Integer> neighborIds = network.getSources(network.peers.get(peerIndex)).listNeighborIds();
+
+    network.peers.stream()
+        .filter(peer -> neighborIds.contains(peer.node.getId()))
+        .forEach(peer -> peer.stop(true));
+
+    assertThat(network.measureFor(5_000).deliveryMaxMs()).isLessThan(700);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void relayWithoutEnoughCpuKeepsUpOnlyIfItsChildrenLeave(boolean isShedding) {
+    DeliverySimulation network = startNetwork(60);
+    network.parameters.put(ModelParameter.RELAY_SHEDDING, isShedding ? 1.0 : 0);
+    SimulatedNode relay = network.peers.get(2).node;
+    List<Integer> childIds = List.copyOf(relay.subscribers.keySet());
+
+    relay.speed = 0.47;
+    network.events.runFor(30_000);
+
+    assertThat(network.getLagMs(relay.committedHeight))
+        .isBetween(isShedding ? 0L : 3_000, isShedding ? 300L : 30_000);
+    relay.speed = 1;
+    network.events.runFor(60_000);
+    assertThat(relay.subscribers).containsOnlyKeys(childIds);
+  }
+
+  @Test
+  void peersWithSlowParentsDoNotStreamFromEachOther() {
+    DeliverySimulation network = startNetwork(60);
+    SimulatedPeer child = network.peers.getFirst();
+    SimulatedNode standby = network.getNode(network.getSources(child).standbyId().orElseThrow());
+
+    network.getNode(child.getSourceId()).speed = 0.4;
+    network.events.runFor(5_000);
+    network.getNode(standby.sourceId).speed = 0.4;
+    network.events.runFor(10_000);
+
+    assertThat(child.getSourceId() == standby.getId())
+        .isNotEqualTo(standby.sourceId == child.node.getId());
+    assertThat(network.peers).noneMatch(peer -> peer.sourceChanges.contains(Reason.LAGGING));
+  }
+
   @Test
   void peerWithoutEnoughCpuKeepsItsSourceAndOpensNoConnection() {
     DeliverySimulation network = startNetwork(60);
@@ -44,7 +104,7 @@ class DeliverySimulationTest {
     network.events.runFor(6_000);
     long handshakeCount = slowPeer.node.handshakeCount;
 
-    slowPeer.node.speed = 0.47;
+    slowPeer.node.speed = 0.3;
     network.events.runFor(50_000);
 
     assertThat(network.getLagMs(slowPeer.node.receivedHeight)).isGreaterThan(10_000);
@@ -59,9 +119,9 @@ class DeliverySimulationTest {
   @Test
   void peerThatTakesBackpressureForWaitingKeepsChangingItsSource() {
     DeliverySimulation network = startNetwork(14);
-    network.isBackpressureCountedAsWaiting = true;
+    network.parameters.put(ModelParameter.SOURCE_LOOP, 1.0);
 
-    network.peers.get(1).node.speed = 0.47;
+    network.peers.get(1).node.speed = 0.3;
     network.events.runFor(50_000);
 
     assertThat(network.peers.get(1).sourceChanges).hasSizeGreaterThan(10);
@@ -71,8 +131,8 @@ class DeliverySimulationTest {
   void spilloverAddsRootsOnlyIfTheWindowIgnoresTheSignerCount() {
     for (boolean isUnscaled : List.of(false, true)) {
       DeliverySimulation network = startNetwork(60);
-      network.isRootWindowUnscaled = isUnscaled;
-      network.drawSpeeds(0.75);
+      network.parameters.put(ModelParameter.ROOT_LOOP, isUnscaled ? 1.0 : 0);
+      network.startNoise(0.62);
       network.events.runFor(10_000);
 
       assertThat(network.measureFor(5_000).rootsPerSecond())
@@ -84,7 +144,7 @@ class DeliverySimulationTest {
   void laggingPeersDoNotPileOntoAnyNode() {
     DeliverySimulation network = startNetwork(60);
 
-    network.drawSpeeds(0.56);
+    network.startNoise(0.46);
     Measurement measurement = network.measureFor(90_000);
 
     assertThat(measurement.unreadyPeerCount()).isGreaterThan(100);

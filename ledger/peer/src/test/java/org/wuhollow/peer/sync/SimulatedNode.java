@@ -31,6 +31,9 @@ final class SimulatedNode {
   boolean isWithholding;
   boolean claimsLaterConfigurationToNeighbors;
   boolean isReady;
+  BacklogMeter backlog = new BacklogMeter(0);
+  int sourceId;
+  long backlogAgeMs;
   long receivedHeight;
   long committedHeight;
   long headRequestCount;
@@ -41,6 +44,7 @@ final class SimulatedNode {
 
   private final EventQueue events;
   private double networkIdleTimeMs;
+  private long pauseEndMs;
 
   SimulatedNode(NodeDefinition definition, EventQueue events) {
     this.definition = definition;
@@ -57,6 +61,19 @@ final class SimulatedNode {
     unchargedWorkMs += workMs;
     networkIdleTimeMs = Math.max(networkIdleTimeMs, (double) events.getTimeMs()) + workMs / speed;
     return Math.round(networkIdleTimeMs) - events.getTimeMs();
+  }
+
+  /**
+   * Stands for stolen time and for bursts of background threads, which the forwarding threads
+   * preempt. {@code speed} accounts for the loss.
+   */
+  void pause(long durationMs) {
+    pauseEndMs = events.getTimeMs() + durationMs;
+    networkIdleTimeMs = Math.max(networkIdleTimeMs, events.getTimeMs() + durationMs / 2.0);
+  }
+
+  long getRemainingPauseMs() {
+    return Math.max(0, pauseEndMs - events.getTimeMs());
   }
 
   boolean isOpen(Connection connection) {
@@ -85,6 +102,8 @@ final class SimulatedNode {
         .setNonce(request.getNonce())
         .setIsCurrent(isReady)
         .setFirstHeight(1)
+        .setPeakBacklogAgeMs(backlog.getPeakMs())
+        .setSourceId(sourceId)
         .setHead(SignedHeader.newBuilder().setHeader(header))
         .build();
   }

@@ -1,8 +1,10 @@
 package org.wuhollow.peer.sync;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class SimulatedPeer implements LocalPeer, DeliveryClient, SyncScheduler {
 
   private final DeliverySimulation network;
   private final WaitClock waitClock = new WaitClock(this::getTimeMs);
+  private final Queue<Long> receiveTimesMs = new ArrayDeque<>();
   private @Nullable Subscription subscription;
   private boolean isStopped;
   private long knownHeight;
@@ -42,6 +45,7 @@ final class SimulatedPeer implements LocalPeer, DeliveryClient, SyncScheduler {
     this.network = network;
     node.isDown = false;
     node.isSilent = false;
+    node.backlog = new BacklogMeter(getTimeMs());
     lastBlockTimeMs = getTimeMs();
     waitClock.startWait();
     int id = node.getId();
@@ -72,14 +76,26 @@ final class SimulatedPeer implements LocalPeer, DeliveryClient, SyncScheduler {
   void validateBlocks(double budgetMs) {
     validationBudgetMs += budgetMs - node.unchargedWorkMs;
     node.unchargedWorkMs = 0;
+    node.backlogAgeMs = getBacklogAgeMs();
+    if (node.getRemainingPauseMs() > 0) {
+      return;
+    }
     while (node.committedHeight < node.receivedHeight
         && validationBudgetMs >= network.getValidationMs(node.committedHeight + 1)) {
       validationBudgetMs -= network.getValidationMs(++node.committedHeight);
+      receiveTimesMs.remove();
+      if (network.isEnabled(ModelParameter.RELAY_SHEDDING)) {
+        node.backlog.recordAge(getBacklogAgeMs(), getTimeMs());
+      }
     }
     if (node.committedHeight == node.receivedHeight) {
       validationBudgetMs = Math.min(0, validationBudgetMs);
     }
     acceptBlocks();
+  }
+
+  private long getBacklogAgeMs() {
+    return receiveTimesMs.isEmpty() ? 0 : getTimeMs() - receiveTimesMs.element();
   }
 
   private boolean isBacklogFull() {
@@ -93,6 +109,7 @@ final class SimulatedPeer implements LocalPeer, DeliveryClient, SyncScheduler {
         && node.receivedHeight < subscription.arrivedHeight
         && !isBacklogFull()) {
       lastBlockTimeMs = getTimeMs();
+      receiveTimesMs.add(lastBlockTimeMs);
       node.publishBlock();
       subscription.run();
     }
@@ -129,7 +146,7 @@ final class SimulatedPeer implements LocalPeer, DeliveryClient, SyncScheduler {
 
   @Override
   public long getWaitedMs() {
-    return network.isBackpressureCountedAsWaiting ? getTimeMs() : waitClock.getTotalMs();
+    return network.isEnabled(ModelParameter.SOURCE_LOOP) ? getTimeMs() : waitClock.getTotalMs();
   }
 
   @Override
@@ -152,6 +169,7 @@ final class SimulatedPeer implements LocalPeer, DeliveryClient, SyncScheduler {
     closeSubscription();
     var opened = new Subscription(network.getNode(sourceId), onFailure);
     subscription = opened;
+    node.sourceId = sourceId;
     schedule(connect(opened.source, true), opened::start);
   }
 
