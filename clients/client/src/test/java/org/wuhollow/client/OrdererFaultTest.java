@@ -99,7 +99,14 @@ class OrdererFaultTest extends SimulatedClientTest {
   }
 
   @Test
-  void leavesPausedLeaderAtTheFirstTimeout() {
+void leavesSilentOrdererBeforeTheCommitTimeout() {
+network.getOrderer(101).isPaused = true;
+
+assertAllCommitted(network.runLoad(client, 500, 100, index -> createIncrement("k" + index)), 600);
+}
+
+@Test
+void leavesPausedLeaderAtTheFirstTimeout() {
     loop.schedule(1_000, () -> network.getOrderer(101).isPaused = true);
     loop.schedule(1_000, () -> ledger.setStalled(true));
     loop.schedule(2_200, () -> ledger.setStalled(false));
