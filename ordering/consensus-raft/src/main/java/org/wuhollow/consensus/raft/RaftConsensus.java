@@ -26,7 +26,11 @@ final class RaftConsensus implements Consensus {
   private static final long MAX_QUEUED_MESSAGE_BYTES = 32 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 1024;
   private static final long PROGRESS_CHECK_INTERVAL_MS = 100;
-  private static final long SLOW_PENDING_AGE_MS = 500;
+  private static final long SLOW_PENDING_AGE_MS = 300;
+
+/** Outlasts an election, also if the leader decides in bursts. */
+private static final long SUSPICION_DURATION_MS = 700;
+
   private static final long MAX_PENDING_AGE_MS = 4000;
 
   private final ConsensusContext context;
@@ -46,6 +50,8 @@ final class RaftConsensus implements Consensus {
           false,
           LogPosition.MAX);
   private boolean isLeaderSuspected;
+private long slowTerm = -1;
+private long suspicionEndMs;
   private long lastPurgeRequestIndex;
   private boolean isClosed;
   private CompletableFuture<Void> closure = CompletableFuture.completedFuture(null);
@@ -167,19 +173,21 @@ final class RaftConsensus implements Consensus {
   }
 
   /**
-   * Reports a slow leader to itself. One that sends heartbeats, but neither orders what this
-   * orderer forwarded nor steps down, is treated as dead.
-   */
-  private void checkLeaderProgress() {
+   * Treats a slow leader as dead, since it may be too slow to step down. Also asks it to, since no candidate's log is complete while it keeps appending.
+*/
+private void checkLeaderProgress() {
     boolean isFollower = getStatus().role() == ConsensusStatus.Role.FOLLOWER;
     long pendingAgeMs = isFollower ? application.getOldestPendingAgeMs() : 0;
     long term = getStatus().view();
-    boolean isSlow = pendingAgeMs > SLOW_PENDING_AGE_MS || application.isLeaderUnfit();
+    long nowMs = context.scheduler().getMonotonicTimeMs();
+boolean isSlow = pendingAgeMs > SLOW_PENDING_AGE_MS || application.isLeaderUnfit();
     if (isFollower
-        && slownessBackoff.shouldReport(term, isSlow, context.scheduler().getMonotonicTimeMs())) {
+        && slownessBackoff.shouldReport(term, isSlow, nowMs)) {
+slowTerm = term;
+suspicionEndMs = nowMs + SUSPICION_DURATION_MS;
       thread.executeTask(() -> getReplica().reportSlowLeader(term));
     }
-    boolean isOverdue = pendingAgeMs > MAX_PENDING_AGE_MS;
+    boolean isOverdue = pendingAgeMs > MAX_PENDING_AGE_MS || (term == slowTerm && nowMs < suspicionEndMs);
     if (isOverdue || isLeaderSuspected) {
       isLeaderSuspected = isOverdue;
       thread.executeTask(() -> getReplica().setLeaderSuspected(term, isOverdue));
