@@ -99,14 +99,15 @@ class OrdererFaultTest extends SimulatedClientTest {
   }
 
   @Test
-void leavesSilentOrdererBeforeTheCommitTimeout() {
-network.getOrderer(101).isPaused = true;
+  void leavesSilentOrdererBeforeTheCommitTimeout() {
+    network.getOrderer(101).isPaused = true;
 
-assertAllCommitted(network.runLoad(client, 500, 100, index -> createIncrement("k" + index)), 600);
-}
+    assertAllCommitted(
+        network.runLoad(client, 500, 100, index -> createIncrement("k" + index)), 600);
+  }
 
-@Test
-void leavesPausedLeaderAtTheFirstTimeout() {
+  @Test
+  void leavesPausedLeaderAtTheFirstTimeout() {
     loop.schedule(1_000, () -> network.getOrderer(101).isPaused = true);
     loop.schedule(1_000, () -> ledger.setStalled(true));
     loop.schedule(2_200, () -> ledger.setStalled(false));

@@ -16,6 +16,7 @@ import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.orderer.admission.Admission;
 import org.wuhollow.orderer.admission.LaneAllocator;
 import org.wuhollow.orderer.admission.LedgerQuota;
+import org.wuhollow.orderer.assembly.AcknowledgementCollector;
 import org.wuhollow.orderer.assembly.AssembledBlock;
 import org.wuhollow.orderer.assembly.BlockAssembler;
 import org.wuhollow.orderer.assembly.BlockFinalizer;
@@ -46,6 +47,7 @@ import org.wuhollow.protocol.replication.BatchCertificate;
 import org.wuhollow.protocol.replication.BatchDescriptor;
 import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.protocol.replication.OrderingValue;
+import org.wuhollow.protocol.replication.StorageAck;
 
 /** This orderer's lanes, plugin and assembly under one configuration. */
 final class Epoch implements ConsensusApplication {
@@ -70,6 +72,7 @@ final class Epoch implements ConsensusApplication {
 
   private final BlockAssembler assembler;
   private final PendingWork pendingWork;
+  private final AcknowledgementCollector ackCollector;
   private final ProposalChecker proposalChecker;
   private final PayloadFetcher payloadFetcher;
   private final BlockFinalizer finalizer;
@@ -101,7 +104,7 @@ final class Epoch implements ConsensusApplication {
     quota = admission.getLedgerQuota();
     LaneAllocator allocator = admission.getLaneAllocator();
     assembler = new BlockAssembler(context.getConfiguration(), store.getTip());
-    acceptor = new BatchAcceptor(context, store, allocator, this::isCurrent);
+    acceptor = new BatchAcceptor(context, store, allocator, this::isCurrent, this::forwardOwnAck);
     payloadFetcher =
         new PayloadFetcher(
             context, store, certificate -> getPendingWork().addVerifiedCertificate(certificate));
@@ -113,6 +116,7 @@ final class Epoch implements ConsensusApplication {
             payloadFetcher,
             acceptor,
             () -> getConsensus().onWorkPending());
+    ackCollector = new AcknowledgementCollector(context, pendingWork);
     proposalChecker =
         new ProposalChecker(context, pendingWork, store.getPayloads(), payloadFetcher, allocator);
     finalizer = new BlockFinalizer(context, store, payloadFetcher, this::commitBlock);
@@ -151,6 +155,10 @@ final class Epoch implements ConsensusApplication {
                     isContinuation),
                 this);
     consensus.start();
+  }
+
+  private void forwardOwnAck(BatchDescriptor batch, StorageAck ack) {
+    ackCollector.forwardOwnAck(batch, ack);
   }
 
   private void publishOwnCertificate(BatchCertificate certificate, long certificationMs) {
@@ -199,7 +207,9 @@ final class Epoch implements ConsensusApplication {
         finalizer.acceptSignature(senderId, message.getHeaderSignature());
         yield true;
       }
-      case ACKNOWLEDGEMENT -> ownLane.acceptAcknowledgement(senderId, message.getAcknowledgement());
+      case ACKNOWLEDGEMENT ->
+          ownLane.acceptAcknowledgement(senderId, message.getAcknowledgement())
+              && ackCollector.acceptAcknowledgement(senderId, message.getAcknowledgement());
       case CERTIFICATE -> pendingWork.acceptCertificate(senderId, message.getCertificate());
       case CONFIGURATION_UPDATE -> pendingWork.acceptUpdate(message.getConfigurationUpdate());
       case PAYLOAD_RESPONSE -> {

@@ -98,11 +98,11 @@ final class Election {
   /** Treats the leader of {@code term} as dead, or as alive again. A quorum can then replace it. */
   void setLeaderSuspected(long term, boolean isSuspected) {
     if (isSuspected && suspectedTerm != term && lastLeaderTerm == term && term == state.getTerm()) {
-long nowMs = clockMs.getAsLong();
-lastLeaderContactMs = nowMs - LEADER_LIVENESS_MS;
-deadlineMs = Math.min(deadlineMs, nowMs + getRankDelayMs());
-}
-suspectedTerm = isSuspected ? term : -1;
+      long nowMs = clockMs.getAsLong();
+      lastLeaderContactMs = nowMs - LEADER_LIVENESS_MS;
+      deadlineMs = Math.min(deadlineMs, nowMs + getRankDelayMs());
+    }
+    suspectedTerm = isSuspected ? term : -1;
   }
 
   /** From the next {@link #checkDeadline} on, this replica only follows and votes. */

@@ -28,8 +28,8 @@ final class RaftConsensus implements Consensus {
   private static final long PROGRESS_CHECK_INTERVAL_MS = 100;
   private static final long SLOW_PENDING_AGE_MS = 300;
 
-/** Outlasts an election, also if the leader decides in bursts. */
-private static final long SUSPICION_DURATION_MS = 700;
+  /** Outlasts an election, also if the leader decides in bursts. */
+  private static final long SUSPICION_DURATION_MS = 700;
 
   private static final long MAX_PENDING_AGE_MS = 4000;
 
@@ -50,8 +50,8 @@ private static final long SUSPICION_DURATION_MS = 700;
           false,
           LogPosition.MAX);
   private boolean isLeaderSuspected;
-private long slowTerm = -1;
-private long suspicionEndMs;
+  private long slowTerm = -1;
+  private long suspicionEndMs;
   private long lastPurgeRequestIndex;
   private boolean isClosed;
   private CompletableFuture<Void> closure = CompletableFuture.completedFuture(null);
@@ -173,21 +173,22 @@ private long suspicionEndMs;
   }
 
   /**
-   * Treats a slow leader as dead, since it may be too slow to step down. Also asks it to, since no candidate's log is complete while it keeps appending.
-*/
-private void checkLeaderProgress() {
+   * Treats a slow leader as dead, since it may be too slow to step down. Also asks it to, since no
+   * candidate's log is complete while it keeps appending.
+   */
+  private void checkLeaderProgress() {
     boolean isFollower = getStatus().role() == ConsensusStatus.Role.FOLLOWER;
     long pendingAgeMs = isFollower ? application.getOldestPendingAgeMs() : 0;
     long term = getStatus().view();
     long nowMs = context.scheduler().getMonotonicTimeMs();
-boolean isSlow = pendingAgeMs > SLOW_PENDING_AGE_MS || application.isLeaderUnfit();
-    if (isFollower
-        && slownessBackoff.shouldReport(term, isSlow, nowMs)) {
-slowTerm = term;
-suspicionEndMs = nowMs + SUSPICION_DURATION_MS;
+    boolean isSlow = pendingAgeMs > SLOW_PENDING_AGE_MS || application.isLeaderUnfit();
+    if (isFollower && slownessBackoff.shouldReport(term, isSlow, nowMs)) {
+      slowTerm = term;
+      suspicionEndMs = nowMs + SUSPICION_DURATION_MS;
       thread.executeTask(() -> getReplica().reportSlowLeader(term));
     }
-    boolean isOverdue = pendingAgeMs > MAX_PENDING_AGE_MS || (term == slowTerm && nowMs < suspicionEndMs);
+    boolean isOverdue =
+        pendingAgeMs > MAX_PENDING_AGE_MS || (term == slowTerm && nowMs < suspicionEndMs);
     if (isOverdue || isLeaderSuspected) {
       isLeaderSuspected = isOverdue;
       thread.executeTask(() -> getReplica().setLeaderSuspected(term, isOverdue));

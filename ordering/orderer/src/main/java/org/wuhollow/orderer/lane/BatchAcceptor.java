@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.wuhollow.orderer.admission.LaneAllocator;
@@ -60,10 +61,16 @@ public final class BatchAcceptor {
   private final BlockStore store;
   private final LaneAllocator allocator;
   private final BooleanSupplier isCurrent;
+  private final BiConsumer<BatchDescriptor, StorageAck> ackListener;
   private final Map<Integer, Lane> lanes = new TreeMap<>();
 
   public BatchAcceptor(
-      EpochContext context, BlockStore store, LaneAllocator allocator, BooleanSupplier isCurrent) {
+      EpochContext context,
+      BlockStore store,
+      LaneAllocator allocator,
+      BooleanSupplier isCurrent,
+      BiConsumer<BatchDescriptor, StorageAck> ackListener) {
+    this.ackListener = ackListener;
     this.allocator = allocator;
     this.context = context;
     this.certificates = new Certificates(context);
@@ -188,7 +195,9 @@ public final class BatchAcceptor {
         .requestSync(
             () -> {
               if (isCurrent.getAsBoolean() && store.getTip().getEpoch() == batch.getEpoch()) {
-                onAck.accept(certificates.createAck(batch));
+                StorageAck ack = certificates.createAck(batch);
+                onAck.accept(ack);
+                ackListener.accept(batch, ack);
               }
             });
   }

@@ -22,8 +22,8 @@ final class PendingBundle {
   private static final long MAX_RETRY_AFTER_MS = 1_000;
   private static final long MAX_CHECK_INTERVAL_MS = 8_000;
   private static final long MAX_QUEUE_WAIT_MS = 5_000;
-// An orderer answers on admission, so this need not grow with the commit latency.
-private static final long SILENCE_TIMEOUT_MS = 500;
+  // An orderer answers on admission, so this need not grow with the commit latency.
+  private static final long SILENCE_TIMEOUT_MS = 500;
   // Validators refuse a timestamp after 6 minutes, and that refusal is not final.
   private static final long MAX_AGE_MS = 240_000;
   // Two censoring orderers in a row cost two timeouts, and no backoff.
@@ -40,7 +40,7 @@ private static final long SILENCE_TIMEOUT_MS = 500;
   private Orderer orderer;
   private EventLoop.Timer timer = EventLoop.Timer.NONE;
   private EventLoop.Timer silenceTimer = EventLoop.Timer.NONE;
-private EventLoop.Timer watchHedgeTimer = EventLoop.Timer.NONE;
+  private EventLoop.Timer watchHedgeTimer = EventLoop.Timer.NONE;
   private String lastResponse = "has not answered";
   private long sendTimeMs;
   // Identifies the latest copy, so that an answer about an earlier one starts no second timer.
@@ -82,11 +82,14 @@ private EventLoop.Timer watchHedgeTimer = EventLoop.Timer.NONE;
     lastResponse = "has not answered";
     enterStage(Stage.SUBMISSION);
     silenceTimer.cancel();
-if (timeoutCount < IMMEDIATE_RESUBMISSION_COUNT) {
-// In two steps, so that a client that was paused itself reads its responses in between.
-silenceTimer = loop.schedule(SILENCE_TIMEOUT_MS / 2, () -> silenceTimer = loop.schedule(SILENCE_TIMEOUT_MS / 2, this::resubmitIfSilent));
-}
-orderer.submitBundle(bytes, response -> handleResponse(sendNumber, response));
+    if (timeoutCount < IMMEDIATE_RESUBMISSION_COUNT) {
+      // In two steps, so that a client that was paused itself reads its responses in between.
+      silenceTimer =
+          loop.schedule(
+              SILENCE_TIMEOUT_MS / 2,
+              () -> silenceTimer = loop.schedule(SILENCE_TIMEOUT_MS / 2, this::resubmitIfSilent));
+    }
+    orderer.submitBundle(bytes, response -> handleResponse(sendNumber, response));
     scheduleCheck(submitter.getCommitTimeoutMs());
   }
 
@@ -96,7 +99,7 @@ orderer.submitBundle(bytes, response -> handleResponse(sendNumber, response));
     if (attempts.isEmpty()) {
       timer.cancel();
       silenceTimer.cancel();
-watchHedgeTimer.cancel();
+      watchHedgeTimer.cancel();
     }
   }
 
@@ -140,7 +143,7 @@ watchHedgeTimer.cancel();
       return;
     }
     silenceTimer.cancel();
-if (response.getStatus() == SubmitResponse.Status.ACCEPTED) {
+    if (response.getStatus() == SubmitResponse.Status.ACCEPTED) {
       lastResponse = "accepted the bundle, but no block holds it";
       enterStage(Stage.COMMIT);
       return;
@@ -158,14 +161,14 @@ if (response.getStatus() == SubmitResponse.Status.ACCEPTED) {
   }
 
   private void resubmitIfSilent() {
-if (orderer.isSilentSince(sendTimeMs)) {
-timeoutCount++;
-orderer.recordFailure();
-resubmit();
-}
-}
+    if (orderer.isSilentSince(sendTimeMs)) {
+      timeoutCount++;
+      orderer.recordFailure();
+      resubmit();
+    }
+  }
 
-private void scheduleCheck(long timeoutMs) {
+  private void scheduleCheck(long timeoutMs) {
     Backoff backoff = new Backoff(timeoutMs, MAX_CHECK_INTERVAL_MS);
     long delayMs = backoff.getDelayMs(Math.max(0, timeoutCount - IMMEDIATE_RESUBMISSION_COUNT));
     timer.cancel();
@@ -193,7 +196,8 @@ private void scheduleCheck(long timeoutMs) {
     long timeoutMs = submitter.getCommitTimeoutMs();
     long recentMs = nowMs - timeoutMs / 2;
     boolean isConnected =
-        !orderer.hasDisconnectedSince(sendTimeMs) && !orderer.isSilentSince(nowMs - SILENCE_TIMEOUT_MS);
+        !orderer.hasDisconnectedSince(sendTimeMs)
+            && !orderer.isSilentSince(nowMs - SILENCE_TIMEOUT_MS);
     if (isConnected && nowMs - sendTimeMs < MAX_QUEUE_WAIT_MS && submitter.isQueued(sendTimeMs)) {
       scheduleCheck(timeoutMs / 2);
     } else if (isConnected && !areBlocksArriving(recentMs) && !submitter.tryStartStallProbe()) {
