@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.Problem;
@@ -37,7 +38,7 @@ final class ProposalDocuments {
             proposal.addApproval(ApprovalFiles.decodeApproval(approval, "a file in approvals"));
       }
       return proposal;
-    } catch (IOException e) {
+    } catch (IOException | UnsupportedVersionException e) {
       throw Problem.ofInvalidRequest(String.valueOf(e.getMessage()));
     }
   }

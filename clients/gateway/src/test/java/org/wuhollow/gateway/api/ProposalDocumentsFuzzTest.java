@@ -1,6 +1,7 @@
 package org.wuhollow.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.governance.UpdateProposal;
 import org.wuhollow.node.ClusterDirectory;
@@ -83,6 +85,17 @@ class ProposalDocumentsFuzzTest {
                 .isNotEqualTo(proposal.formatDifference());
           }
         });
+  }
+
+  @Test
+  void proposalOfALaterRulesVersionIsAnInvalidRequest() {
+    Configuration next = proposal.getNext().toBuilder().setRulesVersion(66).build();
+    ByteString update = UpdateRules.createUpdate(genesis, next).toByteString();
+    document.put("proposal", new UpdateProposal(genesis, update, List.of()).encode());
+
+    assertThatThrownBy(() -> describeDocument(ByteString.copyFromUtf8(document.toString())))
+        .isInstanceOf(Problem.class)
+        .hasMessageContaining("is 66");
   }
 
   private ObjectNode describeDocument(ByteString body) {
