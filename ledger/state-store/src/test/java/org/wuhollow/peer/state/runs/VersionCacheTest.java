@@ -12,7 +12,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,6 +101,40 @@ class VersionCacheTest {
     keys.forEach(key -> putRow(cache, key, 7, GUARDS, 34));
     keys.forEach(key -> putRow(cache, key, 8, GUARDS, EncodedRow.DELETED));
     assertThat(probeKey(cache, "b", Versions.of(6, 0))).isFalse();
+  }
+
+  @Test
+  void theEndOfTheFillMakesNoExistingKeyAbsent() {
+    int roundCount = 100_000;
+    var cacheToFill = new AtomicReference<@Nullable VersionCache>();
+    Thread filler =
+        Thread.ofPlatform()
+            .start(
+                () -> {
+                  while (!Thread.currentThread().isInterrupted()) {
+                    VersionCache cache = cacheToFill.getAndSet(null);
+                    if (cache != null) {
+                      putRow(cache, "a", 7, GUARDS, 34);
+                      cache.setCompleteHeight(0);
+                    }
+                  }
+                });
+    try {
+      long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(3);
+      long[] fingerprints = new long[1];
+      int[] bucketHashes = new int[1];
+      for (int round = 0; round < roundCount && System.nanoTime() - deadlineNanos < 0; round++) {
+        var cache = new VersionCache(Arena.ofAuto(), 1, 1L << 40);
+        cache.getFingerprinter().hashKey(new byte[] {'a'}, 0, 1, fingerprints, bucketHashes, 0);
+        cacheToFill.set(cache);
+        while (!cache.readResult(batch, 0, fingerprints[0], bucketHashes[0], 8)) {
+          // A pause here would make the interleaving rare.
+        }
+        assertThat(batch.getVersion(0)).as("round %d", round).isEqualTo(7);
+      }
+    } finally {
+      filler.interrupt();
+    }
   }
 
   @Test
