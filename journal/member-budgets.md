@@ -93,7 +93,9 @@ quota allows 32 MB in a burst, and every later block waits for those bytes at ea
 | Charge failed proposals several times | Not built. Valid proposals that are never submitted evade it, and the endorsement stages added only 12 ms. |
 | `TCP_DEFER_ACCEPT` | Not built. Accepting took a sixth of an orderer's event-loop time on one machine, but one byte evades it. |
 
-Neither chosen design was timed by itself.
+Neither chosen design was timed by itself. With both, `PIN=1 tools/bench/scripts/run-faulty-member 5000` went from
+102, 72 and 69 ms to 458, 216 and 192, which is no clear gain; the host withheld CPU time in the first run. There the
+member has 16 cores for 6 nodes, which run without the warm-up and the idle priority.
 
 ## Large query results beside transactions
 
