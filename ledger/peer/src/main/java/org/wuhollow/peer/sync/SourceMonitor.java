@@ -157,7 +157,7 @@ final class SourceMonitor {
     polledKnownHeight = peer.getKnownHeight();
     sources.listNeighborIds().stream()
         .filter(nodeId -> nodeId != selector.getSourceId())
-        .limit(Math.max(1, stalledPollCount))
+        .limit(stalledPollCount + 1L)
         .forEach(this::requestHead);
     unansweredPollCount = isStalled ? unansweredPollCount + 1 : 0;
     // A neighbor that answers may be stalled too, and one that is ahead may have no spare stream.
