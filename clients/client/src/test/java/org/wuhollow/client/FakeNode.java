@@ -40,6 +40,10 @@ abstract class FakeNode<Q, R> {
     return session;
   }
 
+  long countOpenSessions() {
+    return sessions.stream().filter(session -> session.isOpen).count();
+  }
+
   void kill() {
     isDown = true;
     for (Session session : sessions) {

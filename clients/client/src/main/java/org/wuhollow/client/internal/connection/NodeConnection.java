@@ -90,6 +90,17 @@ public abstract class NodeConnection<Q, R> {
     return stream;
   }
 
+  /**
+   * Ends a stream without open requests. That is no failure, and the next request opens another.
+   */
+  final void releaseStream() {
+    if (stream != null && openRequests.isEmpty()) {
+      stream.close();
+      stream = null;
+      streamNumber++;
+    }
+  }
+
   private void onTimeout(long requestId, long responseCountAtSend) {
     String message = "no response within " + REQUEST_TIMEOUT_MS + " ms";
     if (responseCount == responseCountAtSend) {

@@ -11,22 +11,35 @@ import org.wuhollow.protocol.SubmitResponse;
 
 /** A submit stream to one orderer. */
 public final class OrdererConnection extends NodeConnection<SubmitRequest, SubmitResponse> {
+  private static final long IDLE_TIMEOUT_MS = 60_000;
+
+  private final EventLoop loop;
   private final Connector connector;
   private final NodeDefinition orderer;
   private final Runnable disconnectListener;
+  private long lastSubmissionMs;
 
   public OrdererConnection(
       EventLoop loop, Connector connector, NodeDefinition orderer, Runnable disconnectListener) {
     super(loop);
+    this.loop = loop;
     this.connector = connector;
     this.orderer = orderer;
     this.disconnectListener = disconnectListener;
   }
 
   public void submitBundle(ByteString bundle, Consumer<SubmitResponse> handler) {
+    lastSubmissionMs = loop.getTimeMs();
     sendRequest(
         requestId -> SubmitRequest.newBuilder().setRequestId(requestId).setBundle(bundle).build(),
         handler);
+  }
+
+  /** Without this, every client would in time hold a connection to every orderer. */
+  public void releaseIfIdle() {
+    if (loop.getTimeMs() - lastSubmissionMs > IDLE_TIMEOUT_MS) {
+      releaseStream();
+    }
   }
 
   @Override

@@ -26,7 +26,10 @@ import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.Transport;
 import org.wuhollow.transport.UpdatesFile;
 
-/** Reaches nodes over gRPC with mutual TLS. Only a query session adds a second connection. */
+/**
+ * Reaches nodes over gRPC with mutual TLS. A query session and a submit stream own their
+ * connections.
+ */
 final class GrpcConnector implements Connector {
   private final AtomicReference<NetworkConfiguration> configuration;
   private final Transport transport;
@@ -49,20 +52,24 @@ final class GrpcConnector implements Connector {
   public RequestStream<SessionRequest> openQuerySession(
       NodeDefinition peer, StreamListener<SessionResponse> listener) {
     ManagedChannel channel = transport.createChannel(peer.getId());
-    return startSession(
-        channel,
-        new StreamListener<>() {
-          @Override
-          public void onResponse(SessionResponse response) {
-            listener.onResponse(response);
-          }
+    return startSession(channel, bindChannel(channel, listener));
+  }
 
-          @Override
-          public void onClose(String reason) {
-            channel.shutdownNow();
-            listener.onClose(reason);
-          }
-        });
+  /** Returns a listener that also shuts {@code channel} down when its only stream ends. */
+  private static <R> StreamListener<R> bindChannel(
+      ManagedChannel channel, StreamListener<R> listener) {
+    return new StreamListener<>() {
+      @Override
+      public void onResponse(R response) {
+        listener.onResponse(response);
+      }
+
+      @Override
+      public void onClose(String reason) {
+        channel.shutdownNow();
+        listener.onClose(reason);
+      }
+    };
   }
 
   private static RequestStream<SessionRequest> startSession(
@@ -77,8 +84,9 @@ final class GrpcConnector implements Connector {
   @Override
   public RequestStream<SubmitRequest> openSubmitStream(
       NodeDefinition orderer, StreamListener<SubmitResponse> listener) {
-    var stream = new GrpcStream<SubmitRequest, SubmitResponse>(listener);
-    OrderingServiceGrpc.newStub(transport.getChannel(orderer.getId()))
+    ManagedChannel channel = transport.createChannel(orderer.getId());
+    var stream = new GrpcStream<SubmitRequest, SubmitResponse>(bindChannel(channel, listener));
+    OrderingServiceGrpc.newStub(channel)
         .withOption(Transport.IS_IDLE_BETWEEN_REQUESTS, true)
         .submit(stream);
     return stream;

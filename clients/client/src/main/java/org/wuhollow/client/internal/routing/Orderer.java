@@ -58,6 +58,10 @@ public final class Orderer extends Node {
     return false;
   }
 
+  public void releaseIdleConnection() {
+    connection.releaseIfIdle();
+  }
+
   void openConnection() {
     connection.connect();
   }

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.wuhollow.client.internal.routing.LatencyEstimator;
+import org.wuhollow.client.internal.routing.Orderer;
 import org.wuhollow.client.internal.routing.Topology;
 
 /** Sends bundles to orderers, and holds what all bundles in flight share. */
@@ -41,6 +42,7 @@ final class BundleSubmitter {
     PendingBundle bundle =
         new PendingBundle(this, endorsedSet.encodeBundle(indexes), attempts, configurationNumber);
     bundle.submit();
+    topology.getOrdererRouter().getOrderers().forEach(Orderer::releaseIdleConnection);
     tracker.track(attempts, bundle::scheduleWatchHedge);
   }
 
