@@ -49,6 +49,16 @@ class ReferenceSetupTest {
     SimulatedClientTest.assertAllCommitted(timed.runLoad(PEAK_RATE, 12), 2_500);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5", "15", "30"})
+  void refusesNothingUntilASlowLeaderIsReplaced(int throughputPercent) {
+    int blockSize = (int) (PEAK_RATE * FakeLedger.BLOCK_INTERVAL_MS / 1_000);
+    timed.loop.schedule(
+        4_000, () -> network.ledger.blockCapacity = blockSize * throughputPercent / 100);
+    timed.loop.schedule(6_500, () -> network.ledger.blockCapacity = 2 * blockSize);
+    SimulatedClientTest.assertAllCommitted(timed.runLoad(PEAK_RATE, 11), 3_000);
+  }
+
   @Test
   void refusesNothingWhenItsFirstTwoOrderersCensor() {
     timed.loop.schedule(3_000, network.getOrderer(5_001)::censor);

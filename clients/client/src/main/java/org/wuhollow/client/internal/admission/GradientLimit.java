@@ -7,7 +7,7 @@ package org.wuhollow.client.internal.admission;
  * from 1 to 3.
  *
  * <p>A short delay thus leaves room for a stall, and a long one converges on the target. A stall
- * has no completions, so it does not change the limit.
+ * has few completions or none, and does not change the limit.
  */
 public final class GradientLimit {
   // The mean delay under overload. Up to this delay, nothing is refused.
@@ -18,6 +18,9 @@ public final class GradientLimit {
   private static final double MAX_GRADIENT = 3;
   // A node that is slow for a moment must not cause refusals.
   private static final double LIMIT_HALF_LIFE_MS = 1_500;
+  // A slow leader still commits a little until it is replaced.
+  private static final double STALL_THROUGHPUT_RATIO = 0.4;
+  private static final double PEAK_TIME_CONSTANT_MS = 20_000;
   // A sample this far below the mean shows a queue that drains, as after a stall.
   private static final double FALLING_DELAY_RATIO = 0.95;
   private static final double SAMPLE_TIME_CONSTANT_MS = 200;
@@ -39,6 +42,7 @@ public final class GradientLimit {
   private double sampleCount;
   private double delaySumMs;
   private double inFlightSum;
+  private double peakSampleCount;
   private long updateTimeMs;
   private int inFlightCount;
 
@@ -93,6 +97,8 @@ public final class GradientLimit {
     delaySumMs = weight * delaySumMs + (double) count * Math.max(1, delayMs);
     inFlightSum = weight * inFlightSum + (double) count * startInFlightCount;
     if (elapsedMs > 0) {
+      peakSampleCount =
+          Math.max(sampleCount, peakSampleCount * Math.exp(-elapsedMs / PEAK_TIME_CONSTANT_MS));
       updateBounds(elapsedMs, delayMs < FALLING_DELAY_RATIO * delaySumMs / sampleCount);
     }
     updateLimit();
@@ -109,9 +115,17 @@ public final class GradientLimit {
     // Before congestion, a long gap is a stall or idleness, and says nothing about capacity.
     double busyMs = Math.min((double) elapsedMs, isCongested ? targetMs : SAMPLE_TIME_CONSTANT_MS);
     double maxFactor = Math.pow(2, busyMs / LIMIT_HALF_LIFE_MS);
-    lowerBound = isDelayFalling ? limit : limit / maxFactor;
+    lowerBound = isDelayFalling || isStalled() ? limit : limit / maxFactor;
     // A sudden rise under congestion would admit a burst, which would recur in each round trip.
     upperBound = isCongested ? limit * maxFactor : Double.MAX_VALUE;
+  }
+
+  /** In a stall, the completion rate is far below its peak and the rate behind the limit. */
+  private boolean isStalled() {
+    double maxStallMs = MAX_GRADIENT * targetMs;
+    double normalCount = Math.min(peakSampleCount, limit * SAMPLE_TIME_CONSTANT_MS / maxStallMs);
+    return sampleCount < STALL_THROUGHPUT_RATIO * normalCount
+        && delaySumMs / sampleCount < maxStallMs;
   }
 
   private void updateLimit() {
