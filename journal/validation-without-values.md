@@ -50,6 +50,7 @@ None was kept. The profile blamed the code after each unlock, but the lock was n
 The plan was no allocation per transaction. Validation still allocates about 900 bytes of small objects,
 such as `ProposalView` and `KeyView`, but copies no value. Collection costs about 0.15 µs. Pooled arrays
 would need a second decoder, and a lifetime for all that commit listeners receive, so they were not built.
+A [later change](version-cache.md#allocation) reuses what stage 2 reads.
 
 ## Distance to the roofline
 
