@@ -11,7 +11,7 @@ and alternated between two refusing witnesses.
 | Lines of code | 1,539 | about 1,260 |
 | Named constants | 80 | 52 |
 
-**Up to the section on real machines, figures are simulated time**, from the `client` tests with one seed. They compare policies.
+**Up to the section "On real machines", figures are simulated time**, from the `client` tests with one seed. They compare policies.
 
 ## Libraries
 
@@ -72,7 +72,91 @@ One run of the reference setup offered 100,000 tx/s to a capacity of about 75,00
 In later runs, cold generators had refusals during ramps, at delays of 0.5 to 0.7 s. The likely cause is that the
 burst allowance ended at half the target. Up to the target, an organization's clients now share one allowance.
 
+## Peers that run out of CPU
+
+At 112,500 tx/s the reference setup committed 75,087, with an admitted p99 of 3.8 s and a refusal p99 of 1.5 s. Its metrics
+showed no common queue. Two warehouses and a trader had four saturated peers each, while most organizations had CPU left.
+
+### The model
+
+`CpuBoundOverloadTest` runs the real SDK against 56 simulated peers. Validation (13 µs a transaction) and four workers (24 µs
+a proposal) share 1.5 effective cores, whose speeds differ by up to 1.5 and vary each second. The peers' queues are a copy of the
+real logic, not the real classes. Orderers have no throttle, and clients cost no CPU. The costs come from the
+metrics of run 5, and were not tuned afterwards.
+
+| | Real machines | Model, seed 1 |
+|---|---|---|
+| 75,000 tx/s: p50; mean execution, endorsement and commit in ms | 481; 44, 78, 324 | 458; 39, 70, 318 |
+| 112,500 offered: tx/s; admitted p99 | 75,087; 3.8 s | 74,353; 2.9 to 6.0 s by period |
+| Refusals by peers; refusal p99 | 58%; 1.5 s | 90%; 4.6 s (seeds 2 and 3: 16 and 40%; 1.2 and 2.7 s) |
+
+Below, one simulated operation stands for five or ten, which gave about the same results. A seed also draws the processors.
+
+### Designs
+
+Simulated: 15 s at 112,000 tx/s after 75,000, with seeds 1, 2 and 3. Each design is by itself on top of 53990d72.
+
+| Design | Thousand tx/s | Admitted p99 of the worst 5 s | Refusal p99 | Worst small organization, % |
+|---|---|---|---|---|
+| None | 77, 89, 87 | 7.6, 2.8, 3.8 | 6.7, 1.1, 3.2 | 94.5, 99.4, 95.4 |
+| A. A tighter limit: target 600 ms, gradient 2 | 77, 90, 86 | 4.5, 2.2, 3.2 | 8.6, 0.9, 1.3 | 94.5, 99.6, 95.9 |
+| B. After a refusal, a peer drops requests older than 150 ms | 77, 88, 87 | 2.2, 2.5, 2.2 | 2.3, 1.3, 1.5 | 94.3, 99.5, 97.9 |
+| C. Adaptive throttling at the client | 77, 89, 87 | 2.7, 2.8, 2.3 | 1.4, 1.1, 1.3 | 97.9, 99.2, 97.3 |
+| D. A deadline of 650 ms at an overloaded organization | 74, 88, 85 | 1.4, 2.6, 1.9 | 1.6, 1.3, 1.2 | 91.8, 99.5, 96.1 |
+| E. A cubic validation priority, with an allowance for small organizations | 74, 87, 84 | 3.7, 4.1, 4.3 | 5.3, 3.6, 3.5 | 100, 99.8, 100 |
+| F. Routing by backlog age, with spillover divided by share | 77, 88, 87 | 6.0, 2.7, 3.7 | 5.8, 1.1, 3.6 | 93.7, 99.5, 95.8 |
+| G. Clients shed by the backlog age that peers report, with D | 77, 89, 87 | 1.1, 1.8, 1.3 | 0.9, 0.7, 0.5 | 100, 96.9, 97.5 |
+| Chosen: C to F, and B's drop at 250 ms during a pause and 50 ms for the own organization | 76, 89, 87 | 1.0, 1.5, 1.3 | 0.8, 0.9, 0.9 | 100, 99.8, 100 |
+
+- **The first guess, that the limit admitted too much, was mostly wrong** (A). The queues stood at other organizations' endorsers,
+  where an operation waited at one peer after another.
+- Backlog age is the earliest signal, and G the simplest design. But a backlog is not overload: G refused 0.85% around a leader change
+  at 30,000 tx/s, and 0.53% around a merge at 75,000. So backlog age only slows endorsement, and the queue that results decides.
+- Only E gives fairness. At a slow warehouse, a bank's demand is near the fair share of the little that is left.
+- C gains no goodput here, but takes the peers' share of the refusals from up to 93% to 14%.
+- F gains nothing in overload, but makes E affordable near saturation. With peers that drop to 55% of their speed for a second
+  now and then, it took refusals from 1.4, 0.7 and 2.4% to 0.2, 0.4 and 1.6%.
+
+| Variant that failed | Result |
+|---|---|
+| A linear priority that starts at 150 ms | 0.5 to 2.2% refused around a merge |
+| Each worker sleeps, less after a small organization's request | Those committed 94% on cold peers, probably because all four workers slept |
+| One refusing peer marks its organization as overloaded, and failover needs the hedge budget | 0.2, 0.4 and 1.6% refused near saturation, against 0.04, 0.4 and 1.5% |
+| No hedges to an overloaded organization | No consistent change |
+| The deadline is checked every 250 ms | Refusal p99 1,055 ms on the test's new seed; now every 125 ms |
+
+### Results of the chosen design
+
+Simulated, on four seeds that no tuning had used. Cold peers start at half speed, get the load at once, and are warm after 10 s.
+
+| Instances, offered tx/s | Thousand tx/s | Admitted p99 of the worst 5 s | Refusal p99 | Worst small organization, % |
+|---|---|---|---|---|
+| 14, 112,000 | 85 to 89 (before: 84 to 91) | 1.3 to 1.6 (2.5 to 3.5) | 0.9 (1.5) | 100 (59) |
+| The same, cold | 68 to 71 (68 to 73) | 1.8 to **2.2** (3.8 to 5.1) | **1.02** (1.4) | **93.9** (52) |
+| 1,008, 90,000 | 74 to 76 (76 to 80) | 1.2 to 1.4 (2.7 to 3.2) | 0.9 (2.1) | 100 (88) |
+| The same, cold | 61 to 63 (61 to 64) | 1.4 to 1.6 (4.0 to 4.6) | 0.97 (3.1) | **95.9** (69) |
+
+With 14 instances, each bold miss is one seed of four. With 1,008 on cold peers, all four miss 99%. Nothing was refused around a merge at
+75,000 tx/s, a leader change at 30,000, or a step from 100 to 12,000.
+
+One run on the reference setup (10bbf27c, with other changes, and before the three corrections below) committed 89,893 of 112,500 tx/s.
+Its worst 5 s had an admitted p99 of 1,363 ms, refusals took 812 ms, 9% of them came from a peer, and small organizations committed everything.
+
+### What real processes found
+
+| Finding | Cause | Correction |
+|---|---|---|
+| Goodput of four organizations fell by up to a quarter | There, endorsement is half of the CPU. Operations waited at their own peer until the deadline was near, and were refused after all endorsers had worked. | The own organization yields, and its queue stays under 50 ms. Simulated, at a capacity of 27,000 tx/s with 36,000 and 70,000 offered: from 22,800 and 16,900 to 25,500 and 22,800. The short queue alone: 24,800 and 20,900. Yielding alone: 24,000 and 20,600. |
+| Refusals went on for 4 s after an overload | The client's own refusals prolonged throttling. | It ends 1 s after a peer's last refusal. Simulated goodput of 14 instances on cold peers: 1 and 8% more. |
+| A slow `raft` leader caused 2,365 refusals at 12,000 tx/s | Its few late commits lowered the limit, as a test reproduced. | A completion rate under 40% of the normal one counts as a stall. Bounding the decrease per completion instead failed four overload tests. |
+
 ## What remains
+
+- Near saturation, the client now refuses some operations that would have taken over a second. Simulated at 80,000 tx/s with slow
+  seconds at single peers: 0, 0, 0.9 and 1.8%, against at most 0.2% before. Four cold peers without a warm-up, on a busy machine, refused
+  1,817 and 2,517 of 18,000 operations after a step, against about 1,260.
+- If ordering is the bottleneck, 1,008 instances have a simulated admitted p99 of 2.2 s, as before. 14 have 1.6 s.
+- No organization can slow the others, so one whose peers cannot validate the network's rate loses nearly all operations that need it.
 
 - The probe of an orderer is a real bundle. A censor thus delays one bundle by 1 s, at intervals that double up to 32 s.
 - An organization that suddenly becomes very slow still gets the burst allowance. At 200 proposals a second, the
