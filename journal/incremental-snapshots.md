@@ -51,3 +51,17 @@ appends block by block, since two peers' segments can have different boundaries.
 
 After `fetch-snapshot` with the organization's other peer down, a peer never became ready: its reference index
 needed the old blocks, and their backfill needed that other peer's word. The admin's word now covers the backfill.
+
+## Installing during the download
+
+An empty peer's cores were idle while its sources hashed. It now writes its tables from the prefetched chunks, and keeps
+them if the signed manifest has their hashes. [An earlier estimate](catch-up-time.md#what-did-not-pay) had rejected this,
+when uncompressed chunks filled the disk's bandwidth. A peer that has a state still installs afterwards, so that it never loses one.
+
+With 40 million keys on a shared machine, the installation after the download took 8.4 s before and 0.9 s after (one run each).
+On the reference machines with 160 million keys, at peak, a source hashed 3,422 MiB in 143 s during a merge
+into its base, and the installation ended 5 s later (one run).
+
+The sources' work is unchanged, about 150 ns a row on a shared machine. A third of it recodes values, and under a tenth is
+SHA-256. Hashing table blocks as they are would need boundaries that depend only on content, and after 5% of the rows have
+changed, 80% of the blocks would need recoding anyway. It was not built.
