@@ -65,3 +65,7 @@ into its base, and the installation ended 5 s later (one run).
 The sources' work is unchanged, about 150 ns a row on a shared machine. A third of it recodes values, and under a tenth is
 SHA-256. Hashing table blocks as they are would need boundaries that depend only on content, and after 5% of the rows have
 changed, 80% of the blocks would need recoding anyway. It was not built.
+
+The planner's rates were not adjusted, which may have been a mistake. In two runs on the reference setup, an emptied peer that still had
+`initial-state.bin` loaded it and fetched 480 MiB of changes, which its sources hashed in up to 27 s, at under half the assumed rate. It was
+ready after 62 and 65 s, against 51 s for a whole state in an earlier run. A peer 10.3 million transactions behind took 53 and 47 s.
