@@ -26,3 +26,16 @@ after 21 million transactions of the network. The gain is [measured separately](
 One assumption was wrong: that an organization's last running peer could always backfill its blocks. After
 `fetch-snapshot`, the backfill waited for a peer of its own organization, so the index never became complete. The admin's
 approval now covers the backfill too.
+
+## An empty peer
+
+The open index filled its gaps only after the snapshot, and each installation of one abandoned a running copy. The recovery
+now copies the runs while it builds the state, with four requests in flight. That also replaced the special case for a
+preloaded run at height 0.
+
+On the reference machines (one run), 9.9 GiB took 216 s, 63 s longer than the state. The replay took 57 s more, and the peer was ready
+after 276 s. The estimate had been 220 s: it assumed the source's limit of 60 MiB/s, and the copy reached 47. A higher limit, and
+replaying during the copy, were not tried.
+
+The two Bloom filters stay apart, since they share only the idea: the state's tests one word on the heap and passes 0.5% of absent
+keys, while this one takes a cache line for 0.1%. The merge rule is now shared with the status index.
