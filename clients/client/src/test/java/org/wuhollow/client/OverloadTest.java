@@ -29,6 +29,7 @@ class OverloadTest extends SimulatedClientTest {
         committed.stream().filter(item -> item.startTimeMs() >= 10_000).toList();
     assertAllCommitted(committed, 3_000);
     assertThat(steadyState).hasSizeGreaterThan(9 * CAPACITY_PER_SECOND);
+    assertAllCommitted(steadyState, 1_000);
 
     List<Completion> afterwards =
         network.runLoad(client, 2_000, 1_000, index -> createIncrement("l" + index));
@@ -61,8 +62,13 @@ class OverloadTest extends SimulatedClientTest {
         .allMatch(item -> item.latencyMs() <= 1_000);
     assertThat(steadyState)
         .filteredOn(item -> item.outcome() instanceof Outcome.Committed)
-        .hasSizeGreaterThan(4 * CAPACITY_PER_SECOND)
         .allMatch(item -> item.latencyMs() <= 3_000);
+    // A count by start time would report a queue that drains as lost goodput.
+    assertThat(completions)
+        .filteredOn(item -> item.outcome() instanceof Outcome.Committed)
+        .map(item -> item.startTimeMs() + item.latencyMs())
+        .filteredOn(endTimeMs -> endTimeMs >= 4_000 && endTimeMs < 9_000)
+        .hasSizeGreaterThan(5 * CAPACITY_PER_SECOND * 9 / 10);
   }
 
   @Test

@@ -80,7 +80,8 @@ public final class AdmissionQueue<T> {
     }
   }
 
-  private boolean isShedding() {
+  /** Returns whether an item has lately been refused. */
+  public boolean isShedding() {
     return loop.getTimeMs() < sheddingEndMs;
   }
 

@@ -14,6 +14,9 @@ public final class GradientLimit {
   private static final long TARGET_DELAY_MS = 1_000;
   private static final long MAX_TARGET_DELAY_MS = 1_700;
   private static final long TARGET_MS_PER_DEFICIT_PERCENT = 25;
+  // The slowest transactions of saturated orderers take over twice the mean.
+  private static final double SHEDDING_TARGET_RATIO = 0.6;
+  private static final double MIN_DELAY_DRIFT = 0.001;
   // Lets the transactions in flight outlast a leader change.
   private static final double MAX_GRADIENT = 3;
   // A node that is slow for a moment must not cause refusals.
@@ -43,6 +46,8 @@ public final class GradientLimit {
   private double delaySumMs;
   private double inFlightSum;
   private double peakSampleCount;
+  // The lowest mean delay. It drifts upwards, to follow a network that has become slower.
+  private double minDelayMs = Double.POSITIVE_INFINITY;
   private long updateTimeMs;
   private int inFlightCount;
 
@@ -57,6 +62,15 @@ public final class GradientLimit {
 
   public void setTargetMs(long targetMs) {
     this.targetMs = targetMs;
+  }
+
+  /**
+   * Returns the target while the limit refuses operations, when a queue adds no throughput. It
+   * stays well above the delay without a queue, or refusals would never end.
+   */
+  public long computeSheddingTargetMs(long normalTargetMs) {
+    return (long)
+        Math.clamp(2 * minDelayMs, SHEDDING_TARGET_RATIO * normalTargetMs, (double) normalTargetMs);
   }
 
   /** Sets the number of clients that the caller's organization runs. */
@@ -99,6 +113,7 @@ public final class GradientLimit {
     if (elapsedMs > 0) {
       peakSampleCount =
           Math.max(sampleCount, peakSampleCount * Math.exp(-elapsedMs / PEAK_TIME_CONSTANT_MS));
+      minDelayMs = Math.min(delaySumMs / sampleCount, minDelayMs + MIN_DELAY_DRIFT * elapsedMs);
       updateBounds(elapsedMs, delayMs < FALLING_DELAY_RATIO * delaySumMs / sampleCount);
     }
     updateLimit();

@@ -224,7 +224,10 @@ public final class PeerCall {
       peer.recordFailure();
     }
     Peer nextPeer = group.selectFailover(askedPeers);
-    if (isOverload && nextPeer != null && nextPeer.getLatencyMs() >= NodeSelector.FULL_QUEUE_MS) {
+    // A reroute signs the proposals again, which a client in overload has no CPU time for.
+    long maxLatencyMs =
+        route.allowsFailover() || !group.isOverloaded() ? NodeSelector.FULL_QUEUE_MS : 0;
+    if (isOverload && nextPeer != null && nextPeer.getLatencyMs() >= maxLatencyMs) {
       nextPeer = null;
     }
     if (request.hasEndorse() && (isOverload || group.areAllPeersBehind())) {

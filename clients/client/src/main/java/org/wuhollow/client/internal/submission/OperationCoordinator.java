@@ -40,7 +40,7 @@ import org.wuhollow.transport.BatchingWindow;
 public final class OperationCoordinator {
   private static final long CANCELLATION_WAIT_MS = 3_000;
   // Leaves time for the next check within the second in which overload must be reported.
-  private static final long OVERLOAD_DEADLINE_MS = 650;
+  private static final long OVERLOAD_DEADLINE_MS = 550;
   private static final long UNRESOLVED_TRACKING_MS = 240_000;
   private static final int MAX_PENDING_TRANSACTION_COUNT = 131_072;
   private static final int MAX_WINDOW_SIZE = 1_000;
@@ -190,8 +190,11 @@ public final class OperationCoordinator {
   private void startRounds(List<OpenOperation> operations, int peerIndex) {
     NetworkConfiguration configuration = topology.getConfiguration();
     limit.setClientCount(advice.getClientCount());
+    long targetMs = advice.getTargetDelayMs();
     limit.setTargetMs(
-        advice.getTargetDelayMs() + windowMs + configuration.getLimits().getBlockTimeoutMs());
+        (admission.isShedding() ? limit.computeSheddingTargetMs(targetMs) : targetMs)
+            + windowMs
+            + configuration.getLimits().getBlockTimeoutMs());
     List<OpenOperation> open = operations.stream().filter(item -> !item.isDone()).toList();
     open.forEach(operation -> applyEvent((MutableOperation) operation, Event.EXECUTE));
     for (List<OpenOperation> runtimeGroup :
