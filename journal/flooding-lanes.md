@@ -98,3 +98,10 @@ a flooding client got 30,253 tx/s against the test's limit of 30,000, and the us
 
 For the quota on ledger bytes, attribution by the bundle's content was rejected, since anybody can name another
 member there. Orderers exchange what they admit instead. A member's own faulty orderer escapes that quota.
+
+## The byte quota across orderers
+
+Ignoring the f highest reports gave a member that used three of seven orderers 3 times its quota. Believing all reports would let an
+idle liar limit a member to each orderer's minimum share. A report now counts up to the rate of its sender's lane, and in
+`LedgerQuotaTest` that member gets 1.0 times its quota. One that uses all seven still gets 1.4 times. A member's own faulty orderer
+still bypasses the quota, since only peers can attribute a bundle to its organization.

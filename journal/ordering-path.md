@@ -4,7 +4,7 @@
 
 On the reference setup, ordering, delivery and commit take a mean of 200 ms, and an operation's p99 is 346 ms against a
 goal of 250. Of the modelled savings, [early batches](batch-availability.md) are built under `bft`, which makes
-acknowledgements straight to the leader pointless there. `raft` has neither. `COMMIT` votes do not sign the header.
+acknowledgements straight to the leader pointless there. `raft` had neither. `COMMIT` votes do not sign the header.
 
 ## Each wait by itself
 
@@ -30,7 +30,20 @@ A leader at the most distant site costs 17 ms more than one at the most central 
 
 ## Decision
 
-Nothing was changed. I expected the timed batches to gain 20 ms of p99; with jitter they gain none. No other change gains
+Nothing was changed under `bft`. I expected the timed batches to gain 20 ms of p99; with jitter they gain none. No other change gains
 more than 13 ms, so the goal is out of reach of the ordering path alone. Header signatures are the only wait whose removal costs
 no messages. A `COMMIT` vote is no decision, so a block would need a quorum of them from one view instead of f + 1 signatures.
 That changes the finality rule in the peer, the proofs and the audit, and raises their signature checks from 3 to 5 per block.
+
+## Acknowledgements straight to a `raft` leader
+
+On the reference setup, the stage from admission to commit took 190 ms under `raft` and 165 under `bft`. The leader now gets a copy
+of each acknowledgement, at an estimated 1,500 more messages a second. In three alternating pairs of the
+[rehearsal](leader-replacement.md) on a busy shared machine, that stage had these means, in ms:
+
+| | Before | After |
+|---|---|---|
+| Best of the last 8 seconds | 121; 98; 102 | 103; 89; 80 |
+| Whole run | 298; 107; 138 | 148; 533; 86 |
+
+The runs with 298 and 533 each had a disturbance of several seconds, the second with three elections, whose cause was not found.
