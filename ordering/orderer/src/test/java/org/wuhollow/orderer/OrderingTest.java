@@ -39,6 +39,29 @@ class OrderingTest {
   }
 
   @Test
+  void raftLeaderOrdersABatchWithoutItsOwnersCertificate() {
+    SimulatedCluster cluster = new SimulatedCluster("raft", 5, 1, limits -> limits).startAll();
+    cluster.filter = (_, _, message) -> !message.hasCertificate();
+
+    cluster.submit(2, 1, 0);
+
+    cluster.assertAllAcceptedBundlesOrdered();
+    assertThat(cluster.acceptedBundles).hasSize(1);
+  }
+
+  @Test
+  void raftLeaderOrdersNoBatchWithoutAQuorumOfAcknowledgements() {
+    SimulatedCluster cluster = new SimulatedCluster("raft", 5, 1, limits -> limits).startAll();
+    cluster.filter = (_, recipientId, message) -> !message.hasBatch() || recipientId == 1;
+
+    cluster.submit(2, 1, 0);
+    cluster.events.runFor(5_000);
+
+    assertThat(cluster.acceptedBundles).hasSize(1);
+    assertThat(cluster.chain).isEmpty();
+  }
+
+  @Test
   void idleOrdererWaitsForNoWindowOrBlockTimeout() {
     SimulatedCluster cluster =
         new SimulatedCluster("raft", 1, 1, limits -> limits.setBlockTimeoutMs(1_000)).startAll();
