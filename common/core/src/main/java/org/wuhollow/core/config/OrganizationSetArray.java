@@ -45,9 +45,4 @@ public final class OrganizationSetArray {
       set(index, get(index).with(id));
     }
   }
-
-  /** Empties the first {@code count} sets. */
-  public void clearSets(int count) {
-    Arrays.fill(words, 0, count, 0);
-  }
 }

@@ -48,7 +48,7 @@ class OrganizationSetTest {
 
       array.set(0, set);
       assertThat(array.copyWithLength(2).get(0)).isEqualTo(set);
-      array.clearSets(1);
+      array.set(0, OrganizationSet.EMPTY);
       ids.forEach(id -> array.addId(0, id));
       assertThat(array.get(0)).isEqualTo(set);
     }
