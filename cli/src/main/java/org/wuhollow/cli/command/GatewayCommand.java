@@ -57,7 +57,7 @@ final class GatewayCommand implements Callable<Integer> {
       paramLabel = "S",
       defaultValue = "20",
       description =
-          "Seconds of synthetic load before an idle gateway is ready; 0 for none. Default: ${DEFAULT-VALUE}.")
+          "An idle gateway is ready after S to 2S seconds of synthetic load; 0 for none. Default: ${DEFAULT-VALUE}.")
   private int warmUpSeconds;
 
   @Override

@@ -39,7 +39,7 @@ public abstract class NodeCommand implements Callable<Integer> {
       paramLabel = "S",
       defaultValue = "30",
       description =
-          "Seconds of synthetic load before an idle node is ready; 0 for none (default: ${DEFAULT-VALUE}).")
+          "An idle node is ready after S to 2S seconds of synthetic load; 0 for none (default: ${DEFAULT-VALUE}).")
   private int warmUpSeconds;
 
   @Option(names = "--train", hidden = true, description = "The training run of an AOT cache.")
