@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.wuhollow.core.rate.DecayingRate;
 
-/** Tells when the JIT compiler has worked through its backlog. */
+/** Measures the JIT compiler's recent compilation time per second. */
 final class CompilerActivity {
   private static final long TIME_CONSTANT_MS = 2_000;
   private static final double IDLE_COMPILATION_MS_PER_SECOND = 250;
@@ -19,7 +19,7 @@ final class CompilerActivity {
     earliestEndMs = getTimeMs() + minDuration.toMillis();
   }
 
-  /** Call this about every second. It is false for {@code minDuration}. */
+  /** Call this about every second. It returns false during {@code minDuration}. */
   boolean isNearlyIdle() {
     long nowMs = getTimeMs();
     CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();

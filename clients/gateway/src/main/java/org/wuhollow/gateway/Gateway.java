@@ -78,8 +78,8 @@ public final class Gateway implements AutoCloseable {
   }
 
   /**
-   * The gateway is not ready until {@code sdkWarmUp} has returned. That gets a counter of the real
-   * commits and queries.
+   * The gateway is not ready until {@code sdkWarmUp} has returned. Its argument counts the commits
+   * and queries that the gateway has answered.
    */
   public static Gateway start(
       OrganizationDirectory organization,

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.wuhollow.core.config.ConfigurationException;
@@ -122,13 +123,9 @@ public record UpdateProposal(
   /** Appends an approval by an admin key or the recovery key. */
   public UpdateProposal approve(String organizationName, SigningKey key) {
     Organization signer =
-        streamOrganizations()
-            .filter(organization -> organization.getName().equals(organizationName))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        organizationName + " is not a member, and the proposal does not add it"));
+        requireOrganization(
+            organization -> organization.getName().equals(organizationName),
+            organizationName + " is not a member, and the proposal does not add it");
     if (!hasKey(signer, key.getVerifyingKey().getBytes())) {
       throw new IllegalArgumentException(
           String.format(
@@ -145,13 +142,9 @@ public record UpdateProposal(
   public UpdateProposal addApproval(Approval approval) {
     int signerId = approval.getOrganizationId();
     Organization signer =
-        streamOrganizations()
-            .filter(organization -> organization.getId() == signerId)
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "an approval names the unknown organization ID " + signerId));
+        requireOrganization(
+            organization -> organization.getId() == signerId,
+            "an approval names the unknown organization ID " + signerId);
     if (!hasKey(signer, approval.getPublicKey())
         || !VerifyingKey.fromBytes(approval.getPublicKey())
             .verify(
@@ -224,6 +217,13 @@ public record UpdateProposal(
     } catch (ConfigurationException e) {
       return Optional.of(String.valueOf(e.getMessage()));
     }
+  }
+
+  private Organization requireOrganization(Predicate<Organization> filter, String errorMessage) {
+    return streamOrganizations()
+        .filter(filter)
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException(errorMessage));
   }
 
   private Stream<Organization> streamOrganizations() {

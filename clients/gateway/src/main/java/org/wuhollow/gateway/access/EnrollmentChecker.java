@@ -106,7 +106,7 @@ public final class EnrollmentChecker {
             });
   }
 
-  /** The identity signs the query itself, so a peer refuses it after a revocation. */
+  /** The query has the identity's own credential, so a peer refuses it after a revocation. */
   private CompletableFuture<Enrollment> fetchEnrollment(
       ClientIdentity identity, long minHeight, Duration timeout) {
     boolean isAdmin = identity.name().equals(ClientIdentity.ADMIN_NAME);

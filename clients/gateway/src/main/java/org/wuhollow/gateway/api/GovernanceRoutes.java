@@ -109,11 +109,13 @@ final class GovernanceRoutes {
     }
     String change = fields.getOrDefault("change", "");
     String name = fields.getOrDefault("organization", "");
-    String allowance = fields.getOrDefault("allow_transactions", "false");
-    boolean mayTransact = allowance.equals("true") && change.equals("suspend");
-    if (!mayTransact && !allowance.equals("false")) {
+    String allowTransactions = fields.getOrDefault("allow_transactions", "false");
+    boolean mayTransact = allowTransactions.equals("true") && change.equals("suspend");
+    if (!mayTransact && !allowTransactions.equals("false")) {
       throw Problem.ofInvalidRequest(
-          "allow_transactions is '" + allowance + "', but must be false, or true with suspend");
+          "allow_transactions is '"
+              + allowTransactions
+              + "', but must be false, or true with suspend");
     }
     switch (change) {
       case "suspend" -> draft.suspendOrganization(name, mayTransact);

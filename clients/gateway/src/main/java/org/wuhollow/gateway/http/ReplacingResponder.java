@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Lets another response take the place of a route's, until the route has started its own. */
+/** Lets another response replace a route's, until the route has started its own. */
 public class ReplacingResponder implements Responder {
   private final Responder delegate;
   private final AtomicBoolean hasStarted = new AtomicBoolean();

@@ -1,2 +1,2 @@
-/** Lets an orderer prove, with markers at its organization's peers, that its disk is not old. */
+/** Lets an orderer prove, with markers at own and foreign peers, that its disk is not old. */
 package org.wuhollow.orderer.marker;
