@@ -4,6 +4,8 @@ A model that wrote none of the release reviewed its ordering changes, and checke
 **No history broke a promise.** The review found one safety gap, which is fixed, and reproduced a fork that the
 design accepts. All runs shared one machine of 32 cores at load averages of 25 to 160, so the times are no benchmark.
 
+A [second check](#second-check-on-the-frozen-code) covers the later changes, which also closed that fork.
+
 ## Review of ordering
 
 | Subject | Result |
@@ -77,7 +79,7 @@ Chaos brings every orderer back after `restart-all`. So a script ran these steps
 A separate script checked every history without the ledger: one outcome per reference, one operation per position,
 equal answers at equal heights, and no falling height of a read. It found nothing.
 
-## Not exercised
+## Not exercised in the first check
 
 - Lying orderers or peers, including the brief's 2 of 7. Only `SimulationTest` and `OrderingLivenessTest` ran, and passed.
 - Peak load, overload, 40 million keys, 14 organizations, separate machines, and a peer that returns after a day.
@@ -87,3 +89,85 @@ equal answers at equal heights, and no falling height of a read. It found nothin
   chaos checks the SDK's repeated deposits by their sum.
 - Events, reports, proofs, imports, installed contracts, revocation and malformed input.
 - What [chaos cannot inject](../docs/chaos.md#limits), such as the loss of Ratis's unsynced writes.
+
+## Second check, on the frozen code
+
+Another model, which wrote none of the code either, reviewed the changes from `53990d72` to `f31406e0`, and the reference,
+delegation and duplicate index code as a whole. It did not read the warm-up, the load generator or the delivery changes.
+
+### Findings
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| **A wrong flag.** A probe read the version cache's completeness only after its bucket. If the fill put the key and ended in between, an existing key was absent on that peer. | A test with two threads failed in its fifth round. The store's model test had passed. | `b76137ed` |
+| **No unattended restart without one site.** In the default consortium, three of an orderer's eight `bft` marker holders lay in one other site, and a start needs six. | `MarkerQuorumsTest` failed for three of four sites. | `cf1e9241` |
+| The gateway did not treat a proposal of a later rules version as an invalid request. | Mutation 2,989 of a new fuzz test | `0806031f` |
+| The fixtures of 0.2.0 lacked foreign markers, the initial state's index and the stored invariants, and had an earlier index manifest. | A comparison with new ones | Regenerated |
+
+Reading found no fault in these:
+
+| Subject | What was checked |
+|---|---|
+| Markers, and the `raft` return without an election | The guards of `restart-markers.pml` and `resume-term.pml` match the code, and `ordering/models/check quick` passes. Neither models an epoch change, that appends wait only for the committed log's marker, or the nonce in votes. |
+| Leader timeouts, acknowledgements sent to a `raft` leader, the byte quota | They change no vote. A certificate still needs a quorum of durable copies. |
+| Version cache | Flush, deletion, eviction, old snapshots, snapshot installation and long keys. The hash family is strongly universal, so a look-up errs about once in 2^65. |
+| Validation in reused memory | Every field is reset, and values are copied before a slice is reused. The order of the checks equals the audit's. |
+| Early results, load shedding, resubmission | No salt leaves before the own root is verified, and no refusal is reported for an operation that can still commit. |
+| Reader credentials and delegations | Each cache is bound to the identity's version, so a revocation applies from its block. |
+| Snapshot installed while it arrives, copied reference runs, stored invariants, the audit's runs | Tables become a store only under the signed hashes. A gap in the runs refuses endorsements. |
+| Governance in the gateway | Only a governance token signs. A member's keys change only with its approval, or that of the successor it named. |
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `OrdererNodeTest`, the bound of 16 streams | Replaced by a stricter bound of one stream per node. The bound per organization remains in the code **without a test**. |
+| `AuditCheckpointTest` | It allows 2 to 4 files instead of 2, and no longer compares file names. **Looser on leftover files**, but it now bounds their bytes. |
+| `resume-term.pml` | The mutation `NO_NONCE` is gone, since the bounds cannot expose it. The model now assumes the nonce. |
+| `DeliverySimulationTest` | Slower peers under a refitted cost model, with the same assertions and more seeds. The workloads are not comparable. |
+| `SubmissionTest`, the duplicate | Deleted with its hook. `SdkTest` still sends a duplicate. |
+| `OverloadTest`, goodput | Counts commits by their end time instead of their start time, and requires 90% of the capacity instead of 80%. As strict. |
+| `RestartTest`, `LedgerQuotaTest`, `ReferenceRecoveryTest` | Stricter. |
+| `SimulatedCluster.orderBlocks` | Declares more transactions in the same bytes, to avoid the pacing. As strict. |
+
+### Fuzzing
+
+These decoders had no seeded fuzz test:
+
+| Content | Test |
+|---|---|
+| Reference runs: the file, its pages behind checksums, and a peer's responses | `ReferenceRunFuzzTest` |
+| Saved tables of the duplicate index | `DuplicateIndexFuzzTest` |
+| Session signatures, delegations, reader credentials and identity records, at an endorser | `AuthenticatorFuzzTest` |
+| Vote markers; suspension records | `MarkerFileFuzzTest`; `SuspensionRecordFuzzTest` |
+| The initial state's index | `StateFileIndexFuzzTest` |
+| Audit checkpoints, summaries and orderers' headers | `AuditInputFuzzTest` |
+| Proposals and approvals at the gateway | `ProposalDocumentsFuzzTest` |
+
+The mutation tests of all 35 classes then ran with `-Dfuzz.scale=20`, at `efc2cbbd`. Only the gateway's failed.
+The duplicate index's tables and the audit's checkpoints are not fuzzed behind their checksums. Neither are the chunks of an
+incremental snapshot. The audit's temporary files and the load generator's HTTP client are not fuzzed at all.
+
+### Upgrade and documented commands
+
+All ran at `f31406e0`.
+
+| Check | Result |
+|---|---|
+| The changelog's steps, under both plugins. Release `1733ee2` built a network of five members, with loans, a presented credit, an offer, a shipment and a contract JAR. All its nodes were killed during an import of 20,000 tickets. | Passed. The repeated import issued each ticket once, an old reference stayed used, the agreements continued, a backup of 0.1.0 was restored, and the audit passed. |
+| `cluster up` on a cluster of `1733ee2`, under both plugins. Then that commit's examples of the gateway, grain, CSV, reports, events, proofs, snapshots, the audit and the SDK, and its whole operator's guide. | Passed |
+| The README's commands except `bin/test`, in a fresh clone and from the archive | Passed. The Maven cache was not empty. |
+| The 20 scripts that reproduce the faults of 0.1.0, and three variants that use the peer's own organization | None shows its fault. |
+
+Nodes started without warm-up and without systemd. The examples for benchmarks, chaos, simulation and TypeScript, and the
+Java event loop, were not run.
+
+### Recorded requests
+
+A separate program recorded two gateways' requests and responses: transactions with references, concurrent repeats,
+cancellations, look-ups, reads and events. Another compared them with a peer's blocks, through a decoder of its own.
+On 15 local nodes, with a pause of the quorum, the removal of an orderer and a kill of all nodes, 1,500 operations broke
+none of 16 properties. The checker caught each of five planted violations.
+
+It first reported three rejections without a record. The checker was wrong: `DELTA_OUT_OF_BOUNDS` also takes a
+reference, as [validity.md](../docs/validity.md) says.
