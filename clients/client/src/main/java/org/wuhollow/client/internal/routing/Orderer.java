@@ -29,9 +29,12 @@ public final class Orderer extends Node {
 
   public void submitBundle(ByteString bundle, Consumer<SubmitResponse> handler) {
     silenceStartMs = Math.min(silenceStartMs, loop.getTimeMs());
+    // Unanswered submissions show a queue a second before any commit does.
+    NodeScore.Measurement measurement = score.startMeasurement(loop.getTimeMs());
     connection.submitBundle(
         bundle,
         response -> {
+          measurement.discard();
           silenceStartMs = Long.MAX_VALUE;
           handler.accept(response);
         });
