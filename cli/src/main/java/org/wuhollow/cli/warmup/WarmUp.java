@@ -38,6 +38,9 @@ public final class WarmUp {
   private static final double LOADED_CALLS_PER_SECOND = 800;
   private static final int RECEIVED_BYTES_PER_CALL = 250;
 
+  /** After an outage of the whole network, every node is idle until the clients reconnect. */
+  private static final Duration LOAD_RESUMPTION_TIMEOUT = Duration.ofSeconds(5);
+
   /** An {@link OutOfMemoryError} in the scratch network would end the process. */
   private static final long MIN_HEAP_BYTES = 500L << 20;
 
@@ -107,12 +110,11 @@ public final class WarmUp {
 
   private void warmNode(NodeContext context) {
     try {
-      boolean isLoaded;
       do {
         Thread.sleep(POLL_INTERVAL);
-        isLoaded = detectLoad();
+        detectLoad();
       } while (!context.isServing());
-      if (!isLoaded) {
+      if (!waitForLoad()) {
         runNetworkUntilLoaded(() -> context.setWarmingUp(false));
       }
       Optional<AotCache> cache = AotCache.findMissing(context.getSettings().role());
@@ -124,6 +126,18 @@ public final class WarmUp {
     } finally {
       context.setWarmingUp(false);
     }
+  }
+
+  /** Returns false if there is no load within {@link #LOAD_RESUMPTION_TIMEOUT}. */
+  private boolean waitForLoad() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + LOAD_RESUMPTION_TIMEOUT.toNanos();
+    while (!detectLoad()) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        return false;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    return true;
   }
 
   /** Without load the node is not ready until this ends, so that its first restart is fast too. */

@@ -26,8 +26,8 @@ import org.wuhollow.peer.state.EncodedRow;
 final class VersionCacheManager implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(VersionCacheManager.class);
 
-  /** A restarted peer needs all its CPU time to catch up. */
-  private static final Duration FILL_DELAY_AFTER_RESTART = Duration.ofSeconds(15);
+  /** A restarted peer needs all its CPU time to catch up and to compile its code. */
+  private static final Duration FILL_DELAY_AFTER_RESTART = Duration.ofSeconds(60);
 
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
 
