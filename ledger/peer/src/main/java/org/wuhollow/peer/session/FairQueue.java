@@ -23,7 +23,7 @@ import org.wuhollow.transport.TimeBudget;
 final class FairQueue {
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** With validation behind, the queue does not drain by itself, so its oldest requests go. */
+  /** A queue that is paused for validation does not drain, so older requests are refused. */
   private static final long MAX_PAUSED_WAIT_NANOS = MAX_WAIT_NANOS / 2;
 
   /** After a refusal, a longer wait would only make operations miss their clients' deadline. */

@@ -21,6 +21,9 @@ final class ValidationPriority {
   private static final double PREFERRED_FACTOR_DIVISOR = 8;
   private static final long MAX_PAUSE_NANOS = Duration.ofMillis(500).toNanos();
 
+  private static final int DEFAULT_CLASS = 0;
+  private static final int PREFERRED_CLASS = 1;
+
   private final LongSupplier backlogAgeNanos;
   private final IntPredicate isPreferred;
   private final long[] pauseEndNanosByClass;
@@ -40,7 +43,7 @@ final class ValidationPriority {
     int index = getClassIndex(organizationId);
     double factor =
         Math.min(MAX_FACTOR, Math.pow(backlogAgeNanos.getAsLong() / ONE_THREAD_AGE_NANOS, 3))
-            / (index == 0 ? 1 : PREFERRED_FACTOR_DIVISOR);
+            / (index == PREFERRED_CLASS ? PREFERRED_FACTOR_DIVISOR : 1);
     long pauseNanos =
         Math.max(pauseEndNanosByClass[index] - nowNanos, -elapsedNanos)
             + (long) (factor * elapsedNanos);
@@ -48,6 +51,6 @@ final class ValidationPriority {
   }
 
   private int getClassIndex(int organizationId) {
-    return isPreferred.test(organizationId) ? 1 : 0;
+    return isPreferred.test(organizationId) ? PREFERRED_CLASS : DEFAULT_CLASS;
   }
 }
