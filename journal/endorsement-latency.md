@@ -87,6 +87,20 @@ fails between its two responses, the salts are still secret, and the round is ab
 The price is one message per bundle, about 50 a second for a busy client. The peer omits it if it would save less than 3 ms plus an
 eighth of the advised bundling window, which spares a network of many small clients.
 
+Measured by itself on an idle machine with 32 cores, in alternating runs of `tools/bench/scripts/run-pinned`: 14 organizations of one
+peer, 4 orderers, the first-tier compiler only, and 2,000 tx/s for 12 s after 23 s of warm-up. All operations committed and passed the audit.
+
+| | 8fd5f1e2, before | e8891ee3, after |
+|---|---|---|
+| p50, ms | 75.6; 74.3; 70.1 | 66.7; 67.8; 64.6 |
+| p99, ms | 123; 111; 103 | 103; 100; 95 |
+| Mean time at the own peer, ms | 9.6; 9.6; 9.3 | 2.5; 2.6; 2.4 |
+| Peer CPU, µs per transaction | 269; 267; 245 | 270; 271; 253 |
+| Thousands of messages that nodes sent | 311; 313; 314 | 332; 333; 334 |
+
+It saves half a root window, 7 ms at this size. So it cannot bring the reference setup from 346 to 250 ms; ordering and the
+round trips between sites take most of that.
+
 ## Relays that lack CPU
 
 A lagging peer's children now move to their standbys, so it does less work until it has recovered. In `DeliverySimulationTest`, a relay at 0.47
