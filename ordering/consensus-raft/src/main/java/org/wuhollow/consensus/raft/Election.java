@@ -31,7 +31,7 @@ final class Election {
   // Shorter than the first candidate's timeout by more than a heartbeat interval, so that it finds
   // the others ready to vote.
   private static final long LEADER_LIVENESS_MS = 400;
-  // Longer than a pre-vote plus the way of a vote request, between sites 60 ms apart.
+  // Longer than a pre-vote plus the delay of a vote request, between sites 60 ms apart.
   private static final long RANK_STEP_MS = 150;
   private static final long RETRY_INTERVAL_MS = 300;
   private static final int MAX_RETRY_MULTIPLIER = 8;
@@ -132,7 +132,7 @@ final class Election {
           slownessReportTimesMs.keySet());
       slownessReportTimesMs.clear();
       stepDownIfLeader(term);
-      // It stands again only after all others have had their turn.
+      // Its election timeout ends after those of all other orderers.
       deadlineMs = nowMs + LEADER_TIMEOUT_MS + membership.ordererIds().size() * RANK_STEP_MS;
     }
   }

@@ -13,7 +13,7 @@ import org.wuhollow.protocol.replication.StorageAck;
 
 /**
  * Under raft, lets the leader form the other lanes' certificates from copies of the
- * acknowledgements. That saves their way through the lane's owner, who still sends its certificate.
+ * acknowledgements. That saves the hop through the lane's owner, which still sends its certificate.
  */
 public final class AcknowledgementCollector {
   private static final int MAX_BATCH_COUNT = 1_024;
