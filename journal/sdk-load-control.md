@@ -150,6 +150,34 @@ Its worst 5 s had an admitted p99 of 1,363 ms, refusals took 812 ms, 9% of them 
 | Refusals went on for 4 s after an overload | The client's own refusals prolonged throttling. | It ends 1 s after a peer's last refusal. Simulated goodput of 14 instances on cold peers: 1 and 8% more. |
 | A slow `raft` leader caused 2,365 refusals at 12,000 tx/s | Its few late commits lowered the limit, as a test reproduced. | A completion rate under 40% of the normal one counts as a stall. Bounding the decrease per completion instead failed four overload tests. |
 
+`tools/bench/scripts/run-overload` compared dccf64a0 with the design and these corrections, in three alternating runs on an otherwise
+idle 32-core VM. Eight peers without a warm-up shared eight cores. All audits passed.
+
+| Instances, offered tx/s | | Thousand tx/s | Admitted p99, s | Refusal p99, s |
+|---|---|---|---|---|
+| 4, 52,000 | Before | 12.7, 16.6, 29.4 | 6.3, 5.3, 3.2 | 2.7, 2.4, 2.0 |
+| | After | 14.9, 26.8, 21.4 | 1.4, 1.3, 1.1 | **1.19**, 0.97, 0.82 |
+| 200, 32,000 | Before | 3.6, 4.2, 5.1 | 5.4, 5.7, 5.6 | 2.1, 3.4, 3.0 |
+| | After | 5.8, 7.2, 7.6 | 1.2, 1.0, 1.3 | 0.53, 0.59, 0.94 |
+
+With four instances, goodput varies too much to compare. In an earlier series without the corrections it was 13.0, 11.4 and 16.1
+against 12.7, 15.3 and 22.0.
+
+### Orderers that run out of CPU
+
+**At f31406e0 the reference setup missed again.** The worst 5 s had an admitted p99 of 2,882 ms under `bft` and 1,957 ms under `raft`,
+and refusals took 1,095 and 1,132 ms. Under `bft` the leader was saturated, so little but the in-flight limit acted. The model's single
+ordering queue had hidden that the slowest transactions then take over twice the mean.
+
+| Finding | Change, not yet measured on real processes | Simulated |
+|---|---|---|
+| The limit held the mean delay at its target of 1 s | While it refuses, the target is up to 40% lower | With ordering as the bottleneck, from 1.6 s to 1.1 to 1.3 s after the first 5 s. The first 5 s stay at 1.6 s. A faster decrease of the limit lost most of the gain. |
+| 20,600 slow operations waited longest for an orderer to accept them | Unanswered submissions count in its score | Not modelled |
+| Under `raft`, only the largest generator refused late, and it was short of CPU | A deadline of 550 ms, and no reroute within an overloaded own organization | Refusal p99 from 1,013 to 867 ms on one seed |
+
+The `raft` run also refused 19,000 operations within 4 s at 75,000 tx/s. Those had waited at one bank, whose peers were saturated, or at
+one shipper. That is probably the trade-off in the first item below.
+
 ## What remains
 
 - Near saturation, the client now refuses some operations that would have taken over a second. Simulated at 80,000 tx/s with slow
