@@ -1,10 +1,9 @@
 package org.wuhollow.peer.sync;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.protocol.StoredBlock;
@@ -22,12 +21,23 @@ final class HistoryReader implements AutoCloseable {
   /** Reads may run this far ahead of the rate, which saves a sleep per small block. */
   private static final long BURST_NANOS = 20_000_000;
 
-  private final Ledger ledger;
-  private final ExecutorService executor = Threads.createPool("history", 1);
-  private long nextReadNanos = System.nanoTime();
+  /** Blocks the calling thread. */
+  @FunctionalInterface
+  interface Sleeper {
+    void sleepNanos(long durationNanos) throws InterruptedException;
+  }
 
-  HistoryReader(Ledger ledger) {
+  private final Ledger ledger;
+  private final LongSupplier nanoTime;
+  private final Sleeper sleeper;
+  private final ExecutorService executor = Threads.createPool("history", 1);
+  private long nextReadNanos;
+
+  HistoryReader(Ledger ledger, LongSupplier nanoTime, Sleeper sleeper) {
     this.ledger = ledger;
+    this.nanoTime = nanoTime;
+    this.sleeper = sleeper;
+    nextReadNanos = nanoTime.getAsLong();
   }
 
   void readBlock(long height, Consumer<StoredBlock> onBlock, Consumer<RuntimeException> onError) {
@@ -56,12 +66,12 @@ final class HistoryReader implements AutoCloseable {
   }
 
   private void limitRate(long sizeBytes) throws InterruptedException {
-    long nowNanos = System.nanoTime();
+    long nowNanos = nanoTime.getAsLong();
     long debtNanos =
         Math.max(0, nextReadNanos - nowNanos) + sizeBytes * 1_000_000_000 / MAX_BYTES_PER_SECOND;
     nextReadNanos = nowNanos + debtNanos;
     if (debtNanos > BURST_NANOS) {
-      NANOSECONDS.sleep(debtNanos);
+      sleeper.sleepNanos(debtNanos);
     }
   }
 }

@@ -8,6 +8,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.DeliverRequest;
@@ -24,16 +25,18 @@ final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplB
 
   private final Ledger ledger;
   private final IntSupplier sourceId;
-  private final BacklogMeter backlog = new BacklogMeter(NANOSECONDS.toMillis(System.nanoTime()));
+  private final BacklogMeter backlog;
   private final HistoryReader history;
   private final BlockPublisher<Block> verifiedBlocks;
   private final BlockPublisher<StoredBlock> committedBlocks;
 
   /** {@code maxRecentBytes} is needed once: both publishers refer to the same payloads. */
-  PeerDeliveryService(int peerId, Ledger ledger, long maxRecentBytes, IntSupplier sourceId) {
+  PeerDeliveryService(
+      int peerId, Ledger ledger, long maxRecentBytes, IntSupplier sourceId, LongSupplier clockMs) {
     this.ledger = ledger;
     this.sourceId = sourceId;
-    history = new HistoryReader(ledger);
+    backlog = new BacklogMeter(clockMs.getAsLong());
+    history = new HistoryReader(ledger, System::nanoTime, NANOSECONDS::sleep);
     verifiedBlocks =
         new BlockPublisher<>(peerId, ledger, history, maxRecentBytes, StoredBlock::getBlock);
     committedBlocks =
@@ -43,8 +46,7 @@ final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplB
     ledger.addCommitListener(
         _ ->
             backlog.recordAge(
-                NANOSECONDS.toMillis(ledger.getBacklogAgeNanos()),
-                NANOSECONDS.toMillis(System.nanoTime())));
+                NANOSECONDS.toMillis(ledger.getBacklogAgeNanos()), clockMs.getAsLong()));
   }
 
   /** Sends a block to subscribers before it is validated: it authenticates itself. */

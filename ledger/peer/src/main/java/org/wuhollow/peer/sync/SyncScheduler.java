@@ -8,4 +8,7 @@ interface SyncScheduler {
   long getWallTimeMs();
 
   void schedule(long delayMs, Runnable task);
+
+  /** Discards all scheduled and later tasks. */
+  default void stop() {}
 }

@@ -45,7 +45,7 @@ public final class Synchronizer implements AutoCloseable {
   private final SourceMonitor sourceMonitor;
   private final HeadMonitor monitor;
   private final CommitHashComparator comparator = new CommitHashComparator();
-  private final ThreadSyncScheduler scheduler;
+  private final SyncScheduler scheduler;
   private final Thread receiverThread;
   private final Consumer<NetworkConfiguration> onConfiguration;
   private long lastChangeHeight;
@@ -65,15 +65,37 @@ public final class Synchronizer implements AutoCloseable {
       MeterRegistry meters,
       Consumer<NetworkConfiguration> onConfiguration,
       Consumer<Throwable> onFatalError) {
+    this(
+        peerId,
+        ledger,
+        client,
+        new ThreadSyncScheduler(wallClock, onFatalError),
+        maxRecentBytes,
+        meters,
+        onConfiguration,
+        onFatalError);
+  }
+
+  Synchronizer(
+      int peerId,
+      Ledger ledger,
+      DeliveryClient client,
+      SyncScheduler scheduler,
+      long maxRecentBytes,
+      MeterRegistry meters,
+      Consumer<NetworkConfiguration> onConfiguration,
+      Consumer<Throwable> onFatalError) {
     this.onConfiguration = onConfiguration;
     var head = ledger.getHead();
     this.client = client;
     this.meters = meters;
-    scheduler = new ThreadSyncScheduler(wallClock, onFatalError);
+    this.scheduler = scheduler;
     receiver =
         new BlockReceiver(
             ledger, client, scheduler::getTimeMs, this::announceBlock, 4 * maxRecentBytes);
-    service = new PeerDeliveryService(peerId, ledger, maxRecentBytes, receiver::getSourceId);
+    service =
+        new PeerDeliveryService(
+            peerId, ledger, maxRecentBytes, receiver::getSourceId, scheduler::getTimeMs);
     sourceMonitor = new SourceMonitor(peerId, receiver, client, scheduler, this::recordChange);
     var recentWaste = new RecentWaste();
     ledger.addCommitListener(block -> recentWaste.recordBlock(block.height(), block.storedBlock()));
@@ -89,11 +111,6 @@ public final class Synchronizer implements AutoCloseable {
 
   public BindableService getDeliveryService() {
     return service;
-  }
-
-  /** Starts with one stream as the only source of blocks. */
-  public void start() {
-    start(HistorySource.NONE);
   }
 
   public void start(HistorySource history) {
@@ -116,7 +133,7 @@ public final class Synchronizer implements AutoCloseable {
 
   @Override
   public void close() {
-    scheduler.close();
+    scheduler.stop();
     Threads.stopLoop(receiverThread);
     client.close();
     service.close();

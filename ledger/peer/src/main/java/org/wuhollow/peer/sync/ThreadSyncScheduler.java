@@ -10,8 +10,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import org.wuhollow.peer.concurrent.Threads;
 
-/** Runs tasks in real time, and discards them once it is closed. */
-final class ThreadSyncScheduler implements SyncScheduler, AutoCloseable {
+/** Runs tasks in real time, and discards them once it is stopped. */
+final class ThreadSyncScheduler implements SyncScheduler {
   private final ScheduledExecutorService executor =
       new ScheduledThreadPoolExecutor(
           1, Threads.createFactory("head-monitor"), new ThreadPoolExecutor.DiscardPolicy());
@@ -47,7 +47,7 @@ final class ThreadSyncScheduler implements SyncScheduler, AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void stop() {
     executor.shutdownNow();
     executor.close();
   }

@@ -22,7 +22,6 @@ final class ScriptedNetwork implements DeliveryClient {
     volatile long firstHeight = 1;
     volatile UnaryOperator<Block> blockFilter = UnaryOperator.identity();
     volatile UnaryOperator<HeadResponse.Builder> headFilter = UnaryOperator.identity();
-    volatile UnaryOperator<HeadResponse.Builder> receivedHeadFilter = UnaryOperator.identity();
     volatile long reportedHeight = -1;
     final AtomicInteger headRequestCount = new AtomicInteger();
     final AtomicInteger openedStreamCount = new AtomicInteger();
@@ -31,9 +30,18 @@ final class ScriptedNetwork implements DeliveryClient {
   private final TestChain chain;
   private final Map<Integer, Node> nodeById = new ConcurrentHashMap<>();
   private final List<Stream> streams = new CopyOnWriteArrayList<>();
+  private final Runnable onBlockRequest;
+  private volatile Stream lastStream;
 
-  ScriptedNetwork(TestChain chain) {
+  /** {@code onBlockRequest} runs whenever the receiver has asked for more blocks. */
+  ScriptedNetwork(TestChain chain, Runnable onBlockRequest) {
     this.chain = chain;
+    this.onBlockRequest = onBlockRequest;
+  }
+
+  /** Returns null before the first stream. */
+  Stream findLastStream() {
+    return lastStream;
   }
 
   Node getNode(int nodeId) {
@@ -47,7 +55,8 @@ final class ScriptedNetwork implements DeliveryClient {
 
   @Override
   public BlockStream openStream(int nodeId, long startHeight, BlockObserver observer) {
-    var stream = new Stream(getNode(nodeId), startHeight, observer);
+    var stream = new Stream(nodeId, startHeight, observer);
+    lastStream = stream;
     streams.add(stream);
     stream.node.openedStreamCount.incrementAndGet();
     return stream;
@@ -69,28 +78,41 @@ final class ScriptedNetwork implements DeliveryClient {
     if (chain.getHeight() > 0) {
       response.setHead(chain.getBlock(chain.getHeight()).getSignedHeader());
     }
-    if (request.getNeedsReceivedHead()) {
-      response = node.receivedHeadFilter.apply(response);
-    }
     return CompletableFuture.completedFuture(node.headFilter.apply(response).build());
   }
 
-  private final class Stream implements BlockStream {
+  final class Stream implements BlockStream {
+    final int nodeId;
     private final Node node;
     private final BlockObserver observer;
     private long nextHeight;
     private int requestedCount;
+    private int windowBlockCount;
+    private boolean hasEnded;
 
-    Stream(Node node, long nextHeight, BlockObserver observer) {
-      this.node = node;
+    Stream(int nodeId, long nextHeight, BlockObserver observer) {
+      this.nodeId = nodeId;
+      node = getNode(nodeId);
       this.nextHeight = nextHeight;
       this.observer = observer;
     }
 
+    /** The receiver requests one more block for each one that it has submitted to the ledger. */
+    synchronized boolean isDrained() {
+      return !hasEnded && windowBlockCount > 0 && requestedCount == windowBlockCount;
+    }
+
     @Override
-    public synchronized void requestBlocks(int count) {
+    public void requestBlocks(int count) {
+      sendBlocks(count);
+      onBlockRequest.run();
+    }
+
+    private synchronized void sendBlocks(int count) {
+      windowBlockCount = Math.max(windowBlockCount, count);
       requestedCount += count;
       if (node.isDown || nextHeight < node.firstHeight) {
+        hasEnded = true;
         observer.onEnd("unavailable");
         return;
       }

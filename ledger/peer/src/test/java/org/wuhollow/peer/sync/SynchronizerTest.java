@@ -1,13 +1,12 @@
 package org.wuhollow.peer.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -24,13 +23,15 @@ import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.HeadResponse;
 
-/** Runs peer 6, whose parent is orderer 11, against scripted nodes. */
+/** Runs peer 6, whose parent is orderer 11, against scripted nodes in simulated time. */
 class SynchronizerTest {
   private static final int PARENT_ID = 11;
   private static final int STANDBY_ID = 2;
+  private static final long TIMEOUT_MS = 90_000;
 
   private final TestChain chain = new TestChain();
-  private final ScriptedNetwork network = new ScriptedNetwork(chain);
+  private final SimulatedSyncScheduler scheduler = new SimulatedSyncScheduler(chain);
+  private final ScriptedNetwork network = scheduler.getNetwork();
   private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private TestLedger ledger;
   private Synchronizer synchronizer;
@@ -43,7 +44,7 @@ class SynchronizerTest {
             6,
             ledger.get(),
             network,
-            Clock.systemUTC(),
+            scheduler,
             1 << 20,
             meters,
             _ -> {},
@@ -66,6 +67,22 @@ class SynchronizerTest {
           new TestTransaction(3, height));
     }
     network.deliverBlocks();
+  }
+
+  /** Time advances only while the receiver and the ledger, which have real threads, are idle. */
+  private void waitUntil(String description, BooleanSupplier condition)
+      throws InterruptedException {
+    long deadlineMs = scheduler.getTimeMs() + TIMEOUT_MS;
+    while (true) {
+      scheduler.awaitIdleReceiver(synchronizer.getStatus().sourceId());
+      ledger.get().awaitCommit();
+      if (condition.getAsBoolean()) {
+        return;
+      }
+      assertThat(scheduler.runNextTask(deadlineMs))
+          .as("%s within %d ms", description, TIMEOUT_MS)
+          .isTrue();
+    }
   }
 
   private void waitUntilCurrent() throws InterruptedException {
@@ -109,7 +126,7 @@ class SynchronizerTest {
     network.getNode(PARENT_ID).blockFilter = alteration;
     appendBlocks(5);
 
-    synchronizer.start();
+    synchronizer.start(HistorySource.NONE);
 
     waitUntilCurrent();
     assertThat(synchronizer.getStatus().sourceId()).isNotEqualTo(PARENT_ID);
@@ -119,7 +136,7 @@ class SynchronizerTest {
   void withholdingSourceIsReplaced() throws Exception {
     network.getNode(PARENT_ID).maxDeliveredHeight = 3;
     appendBlocks(3);
-    synchronizer.start();
+    synchronizer.start(HistorySource.NONE);
     waitUntilCurrent();
 
     appendBlocks(3);
@@ -131,7 +148,7 @@ class SynchronizerTest {
   void standbyReplacesAStalledParentUntilThatIsLevelAgain() throws Exception {
     network.getNode(PARENT_ID).maxDeliveredHeight = 3;
     appendBlocks(3);
-    synchronizer.start();
+    synchronizer.start(HistorySource.NONE);
     waitUntilCurrent();
     List.of(12, 13, 14).forEach(ordererId -> network.getNode(ordererId).isDown = true);
 
@@ -152,7 +169,7 @@ class SynchronizerTest {
         head -> head.setHead(fork.getBlock(50).getSignedHeader().toBuilder().removeSignatures(1));
     appendBlocks(2);
 
-    synchronizer.start();
+    synchronizer.start(HistorySource.NONE);
 
     waitUntil("the standby is asked repeatedly", () -> standby.headRequestCount.get() > 8);
     assertThat(getSourceChangeCount("lagging")).isZero();
@@ -170,7 +187,7 @@ class SynchronizerTest {
       orderer.maxDeliveredHeight = 0;
     }
     appendBlocks(3);
-    synchronizer.start();
+    synchronizer.start(HistorySource.NONE);
     waitUntil("the standby is tried", () -> standby.openedStreamCount.get() > 0);
     waitUntil("the standby is left", () -> synchronizer.getStatus().sourceId() != STANDBY_ID);
 
@@ -192,7 +209,7 @@ class SynchronizerTest {
     List.of(11, 12, 13, 14)
         .forEach(id -> network.getNode(id).headFilter = head -> head.setIsCurrent(false));
     appendBlocks(2);
-    synchronizer.start();
+    synchronizer.start(HistorySource.NONE);
     waitUntil("the standby is the source", () -> synchronizer.getStatus().sourceId() == STANDBY_ID);
 
     chain.appendUpdate(
@@ -217,7 +234,7 @@ class SynchronizerTest {
     chain.appendWindowUpdate(30);
     appendBlocks(2);
 
-    synchronizer.start();
+    synchronizer.start(HistorySource.NONE);
 
     waitUntilCurrent();
   }
@@ -225,7 +242,7 @@ class SynchronizerTest {
   @Test
   void deadSourceIsReplacedAndPreferredAgainOnceItReturns() throws Exception {
     appendBlocks(2);
-    synchronizer.start();
+    synchronizer.start(HistorySource.NONE);
     waitUntilCurrent();
 
     network.getNode(PARENT_ID).isDown = true;
@@ -245,7 +262,7 @@ class SynchronizerTest {
     List.of(11, 12, 13, 14).forEach(ordererId -> network.getNode(ordererId).firstHeight = 8);
     appendBlocks(10);
 
-    synchronizer.start();
+    synchronizer.start(HistorySource.NONE);
 
     waitUntilCurrent();
   }
@@ -264,7 +281,7 @@ class SynchronizerTest {
     network.getNode(13).isDown = true;
     network.getNode(14).headFilter = filter;
     appendBlocks(2);
-    synchronizer.start();
+    synchronizer.start(HistorySource.NONE);
 
     waitUntil(
         "the orderer is asked repeatedly", () -> network.getNode(14).headRequestCount.get() > 3);
@@ -283,7 +300,7 @@ class SynchronizerTest {
         head -> head.setHead(fork.getBlock(50).getSignedHeader().toBuilder().removeSignatures(1));
     appendBlocks(2);
 
-    synchronizer.start();
+    synchronizer.start(HistorySource.NONE);
 
     waitUntilCurrent();
     assertThat(synchronizer.getStatus().knownHeight()).isEqualTo(2);
@@ -294,7 +311,7 @@ class SynchronizerTest {
   @ValueSource(ints = {2, 3, 4, 50})
   void finalHeaderOfAnotherChainRaisesAnAlarm(int otherHeight) throws Exception {
     appendBlocks(3);
-    synchronizer.start();
+    synchronizer.start(HistorySource.NONE);
     waitUntilCurrent();
     assertThat(synchronizer.getStatus().fork()).isNull();
     var other = new TestChain();
@@ -319,7 +336,7 @@ class SynchronizerTest {
     List.of(2, 4).forEach(peerId -> network.getNode(peerId).isDown = true);
     network.getNode(3).headFilter = head -> head.setCommitHash(ByteString.copyFromUtf8("other"));
     appendBlocks(2);
-    synchronizer.start();
+    synchronizer.start(HistorySource.NONE);
 
     waitUntil(
         "the alarm is raised", () -> !synchronizer.getStatus().commitHashMismatches().isEmpty());
