@@ -9,7 +9,6 @@ import java.lang.foreign.ValueLayout;
 public final class HugePages {
   public static final int PAGE_BYTES = 2 << 20;
 
-  private static final int MADV_HUGEPAGE = 14;
   private static final int MIN_ALIGNMENT_BYTES = 128;
 
   private HugePages() {}
@@ -26,7 +25,7 @@ public final class HugePages {
     }
     MemorySegment memory =
         pointer.get(ValueLayout.ADDRESS, 0).reinterpret(sizeBytes, arena, Functions.FREE::invoke);
-    Functions.MADVISE.invoke(memory, sizeBytes, MADV_HUGEPAGE);
+    PageCacheAdvice.adviseHugePages(memory);
     // One page at a time, since a call of fill delays safepoints.
     for (long offset = 0; offset < sizeBytes; offset += PAGE_BYTES) {
       memory.asSlice(offset, Math.min(PAGE_BYTES, sizeBytes - offset)).fill((byte) 0);
@@ -39,9 +38,6 @@ public final class HugePages {
     static final NativeFunction POSIX_MEMALIGN =
         new NativeFunction(
             "posix_memalign", ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG);
-    static final NativeFunction MADVISE =
-        new NativeFunction(
-            "madvise", ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT);
     static final NativeFunction FREE = new NativeFunction("free", ValueLayout.ADDRESS);
   }
 }

@@ -6,11 +6,13 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 
 /**
- * Tells Linux how files will be used, through C library calls that the JDK does not offer. Advice
- * never changes a result, so failures are ignored, and on other systems nothing happens.
+ * Tells Linux how files and memory will be used, through C library calls that the JDK does not
+ * offer. Advice never changes a result, so failures are ignored, and on other systems nothing
+ * happens.
  */
 public final class PageCacheAdvice {
   private static final int MADV_RANDOM = 1;
+  private static final int MADV_HUGEPAGE = 14;
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int O_RDONLY_CLOEXEC = 0x80000;
 
@@ -18,12 +20,23 @@ public final class PageCacheAdvice {
 
   /** Makes a page fault read one page, instead of the pages around it too. */
   public static void adviseRandomReads(MemorySegment mapping) {
+    adviseMemory(mapping, MADV_RANDOM);
+  }
+
+  static void adviseHugePages(MemorySegment memory) {
+    adviseMemory(memory, MADV_HUGEPAGE);
+  }
+
+  private static void adviseMemory(MemorySegment mapping, int advice) {
     if (NativeFunction.IS_LINUX && mapping.byteSize() > 0) {
-      Functions.MADVISE.invoke(mapping, mapping.byteSize(), MADV_RANDOM);
+      Functions.MADVISE.invoke(mapping, mapping.byteSize(), advice);
     }
   }
 
-  /** Keeps a mapping resident until it is unmapped. Returns false if the limits forbid that. */
+  /**
+   * Keeps a mapping resident until it is unlocked or unmapped. Returns false if the limits forbid
+   * that.
+   */
   public static boolean lockInMemory(MemorySegment mapping) {
     return NativeFunction.IS_LINUX && Functions.MLOCK.invoke(mapping, mapping.byteSize()) == 0;
   }

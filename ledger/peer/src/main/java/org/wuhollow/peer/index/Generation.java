@@ -59,7 +59,7 @@ final class Generation {
   private long sealedPostingCount;
   private long bufferedTransactionCount;
 
-  /** These two apply to invariants. */
+  /** Applies only to invariants, as does {@link #expiryMs}. */
   private int contractVersion;
 
   private long expiryMs = Long.MAX_VALUE;
@@ -170,12 +170,10 @@ final class Generation {
       if (entry != null && buffer.mayCover(entry.result())) {
         Proposal proposal = Proposal.decode(entry.proposal());
         if (proposal.contractId() == contract.getId()) {
-          String function =
-              proposal.functionId() < contract.getFunctionsCount()
-                  ? contract.getFunctions(proposal.functionId()).getName()
-                  : "";
           buffer.addTransaction(
-              function, TransactionResult.decode(proposal, entry.result()), timeMs);
+              KeyChange.getFunctionName(contract, proposal),
+              TransactionResult.decode(proposal, entry.result()),
+              timeMs);
         }
       }
     }
@@ -203,9 +201,7 @@ final class Generation {
       ByteString endKey = createEndKey(prefix);
       for (List<StateRow> rows = scanRows(prefix, endKey);
           !rows.isEmpty();
-          rows =
-              scanRows(
-                  rows.getLast().stateKey().concat(ByteString.copyFrom(new byte[1])), endKey)) {
+          rows = scanRows(StateKeys.createSuccessor(rows.getLast().stateKey()), endKey)) {
         for (StateRow row : rows) {
           scanned.addEntry(row.stateKey(), row.entry().value());
         }

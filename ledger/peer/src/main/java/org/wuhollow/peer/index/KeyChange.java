@@ -33,15 +33,19 @@ public record KeyChange(String function, KeyEntry entry, ByteString returnValue)
       TransactionResult result = TransactionResult.decode(proposal, transaction.result());
       for (KeyEntry entry : result.keys()) {
         if (entry.change() != null && entry.stateKey().startsWith(stateKeyPrefix)) {
-          String function =
-              proposal.functionId() < contract.getFunctionsCount()
-                  ? contract.getFunctions(proposal.functionId()).getName()
-                  : "";
-          changes.add(new KeyChange(function, entry, result.returnValue()));
+          changes.add(
+              new KeyChange(getFunctionName(contract, proposal), entry, result.returnValue()));
         }
       }
     }
     return changes;
+  }
+
+  /** Returns an empty string if {@code contract} has no function with the proposal's ID. */
+  static String getFunctionName(ContractDefinition contract, Proposal proposal) {
+    return proposal.functionId() < contract.getFunctionsCount()
+        ? contract.getFunctions(proposal.functionId()).getName()
+        : "";
   }
 
   public Indexer.KeyEffect toEffect() {

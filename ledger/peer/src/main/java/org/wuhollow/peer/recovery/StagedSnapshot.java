@@ -159,12 +159,10 @@ final class StagedSnapshot implements AutoCloseable {
     return fileSystem.exists(directory.resolve(COMPLETE_NAME)) && listMissingBlocks().isEmpty();
   }
 
-  /** Throws {@link DamagedFileException} if a part is missing or damaged. */
-  void install(LedgerEnvironment environment, RecoveryProgress progress) throws IOException {
-    install(environment, progress, null);
-  }
-
-  /** {@code store} holds the snapshot's rows, or is null if they are still to be written. */
+  /**
+   * Throws {@link DamagedFileException} if a part is missing or damaged. {@code store} holds the
+   * snapshot's rows, or is null if they are still to be written.
+   */
   void install(
       LedgerEnvironment environment,
       RecoveryProgress progress,

@@ -114,7 +114,7 @@ class SnapshotFuzzTest {
       if (staged == null || !staged.isMarkedComplete()) {
         return false;
       }
-      staged.install(environment, new RecoveryProgress());
+      staged.install(environment, new RecoveryProgress(), /* store= */ null);
       return true;
     } catch (DamagedFileException | UnsupportedVersionException e) {
       assertThat(e).hasMessageContaining(DIRECTORY.toString());

@@ -189,8 +189,7 @@ final class RunCatalog implements AutoCloseable {
         edit.accept(runs, tables);
         saveRuns(runs, newSavepoint == null ? savepoint : newSavepoint);
         runs.forEach(run -> run.getTables().forEach(removedTables::remove));
-        // A snapshot can keep these mapped throughout a merge, which would double the locked
-        // memory.
+        // A snapshot can keep these mapped during a merge, doubling the locked memory.
         removedTables.forEach(table -> table.getKeyFile().unlockMemory());
         publishRuns(runs);
       }
