@@ -14,7 +14,7 @@ A [second check](#second-check-on-the-frozen-code) covers the later changes, whi
 | An orderer restored together with its peers | **Forks a `raft` network**, as [rejoin.md](../docs/rejoin.md#vote-markers) says. Of 3 orderers, one was restored with both its peers, one was down and one behind. The two built another chain, where the rule of 0.1.0 would wait. The peers refused it and stayed at their height, but logged that only at INFO, and the audit passed, since it compares peers. |
 | Two restored orderers whose markers were suspended | They can confirm each other under `raft`, also documented. `restart-markers.pml` fails with `LIARS=1`, which stands for a restored recorder, for 3 orderers with 2 peers and 7 with 1. |
 | One peer per organization | The model holds for 3 `raft` orderers, and for 4 `bft` orderers without a liar. With a liar it fails: the old disk counts against f. |
-| f orderers down, and another loses its peers | Reproduced under both plugins: no block, and markers `blocked`, until the peers return. The brief promises only safety, but this stall happens with a live quorum, which 0.1.0 survived. |
+| f orderers down, and another loses its peers | Reproduced under both plugins: no block, and markers `blocked`, until the peers return. The requirements promise only safety, but this stall happens with a live quorum, which 0.1.0 survived. |
 | Votes only for held batches | By reading, no decided batch is lost if each replaced orderer is `ready` before the next loses its disk. Being established is not enough, because a later view decides a prepared value without its batches. The manual now says so. |
 | Block time | By reading, no fault. Validation does not assume that time rises. |
 
@@ -67,7 +67,7 @@ Chaos brings every orderer back after `restart-all`. So a script ran these steps
 
 ## Promises
 
-| Promise of the brief or [the manual](../docs/promises.md) | Check |
+| Promise of the requirements or [the manual](../docs/promises.md) | Check |
 |---|---|
 | Equal blocks and flags at all peers | The audit compares all peers |
 | Committed means valid in a block, and survives crashes | Every acknowledged commit is at its reported position |
@@ -81,7 +81,7 @@ equal answers at equal heights, and no falling height of a read. It found nothin
 
 ## Not exercised in the first check
 
-- Lying orderers or peers, including the brief's 2 of 7. Only `SimulationTest` and `OrderingLivenessTest` ran, and passed.
+- Lying orderers or peers, including the required 2 of 7. Only `SimulationTest` and `OrderingLivenessTest` ran, and passed.
 - Peak load, overload, 40 million keys, 14 organizations, separate machines, and a peer that returns after a day.
 - Configuration changes, with markers across epochs; rules version 1 and the upgrade; backups, archives and SIGTERM under load.
 - A step back of block time on real processes.
@@ -121,7 +121,7 @@ Reading found no fault in these:
 
 | Test | Verdict |
 |---|---|
-| `OrdererNodeTest`, the bound of 16 streams | Replaced by a stricter bound of one stream per node. The bound per organization remains in the code **without a test**. |
+| `OrdererNodeTest`, the bound of 16 streams | Replaced by a stricter bound of one stream per node. That left the bound per organization without a test; one with nine nodes of an organization was added afterwards. |
 | `AuditCheckpointTest` | It allows 2 to 4 files instead of 2, and no longer compares file names. **Looser on leftover files**, but it now bounds their bytes. |
 | `resume-term.pml` | The mutation `NO_NONCE` is gone, since the bounds cannot expose it. The model now assumes the nonce. |
 | `DeliverySimulationTest` | Slower peers under a refitted cost model, with the same assertions and more seeds. The workloads are not comparable. |

@@ -52,6 +52,7 @@ import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.OrderingServiceGrpc;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
@@ -80,11 +81,13 @@ class OrdererNodeTest {
   private NetworkConfiguration genesis;
   private Transport client;
   private Transport peer;
+  private final List<Transport> subscriberTransports = new ArrayList<>();
 
   @AfterEach
   void stopAll() {
     client.close();
     peer.close();
+    subscriberTransports.forEach(Transport::close);
     List.copyOf(nodes.keySet()).forEach(this::stopNode);
     assertThat(fatalErrors).isEmpty();
   }
@@ -166,6 +169,28 @@ class OrdererNodeTest {
     assertThat(Batches.decode(streams.removeLast().next().getPayloads(0)))
         .contains(createBundle(2));
     streams.forEach(stream -> assertStatus(Status.Code.ABORTED, stream::next));
+  }
+
+  @Test
+  void boundsTheSubscribersOfAnOrganization() throws Exception {
+    // Each organization has 8 orderers, and each of those may have two streams.
+    generateNetwork("raft", 32);
+    int sourceId = 2;
+    startNode(sourceId);
+    DeliverRequest openEnded = DeliverRequest.newBuilder().setStartHeight(1).build();
+    DeliverRequest range = openEnded.toBuilder().setEndHeight(1).build();
+    for (NodeDefinition orderer : genesis.getOrderers()) {
+      if (orderer.getOrganizationId() == 1) {
+        openStreams(orderer.getId(), sourceId, List.of(openEnded, range));
+      }
+    }
+    waitUntil(() -> getSubscriberCount(sourceId) == 16);
+
+    assertThatThrownBy(() -> createDeliveryStub(sourceId).deliver(openEnded).next())
+        .hasMessageContainingAll("RESOURCE_EXHAUSTED", "16 per organization");
+
+    openStreams(/* ordererId= */ 3, sourceId, List.of(openEnded));
+    waitUntil(() -> getSubscriberCount(sourceId) == 17);
   }
 
   @Test
@@ -298,6 +323,13 @@ class OrdererNodeTest {
   }
 
   private void startNetwork(String plugin, int ordererCount) throws IOException {
+    generateNetwork(plugin, ordererCount);
+    for (int id = 1; id <= ordererCount; id++) {
+      startNode(id);
+    }
+  }
+
+  private void generateNetwork(String plugin, int ordererCount) throws IOException {
     cluster =
         NetworkGenerator.generate(
             directory,
@@ -309,9 +341,31 @@ class OrdererNodeTest {
     genesis = cluster.loadGenesisConfiguration();
     client = cluster.loadOrganization(genesis.getOrganizationName(1)).openTransport(() -> genesis);
     peer = openNodeTransport(cluster.getNode(genesis.getPeers(1).getFirst().getName()));
-    for (int id = 1; id <= ordererCount; id++) {
-      startNode(id);
+  }
+
+  private void openStreams(int ordererId, int sourceId, List<DeliverRequest> requests)
+      throws IOException {
+    Transport transport = openNodeTransport(getNodeDirectory(ordererId));
+    subscriberTransports.add(transport);
+    var stub =
+        DeliveryServiceGrpc.newBlockingStub(transport.getChannel(sourceId)).withWaitForReady();
+    // A blocking stub starts an unread stream only on an established connection.
+    var _ = stub.getHead(HeadRequest.getDefaultInstance());
+    for (DeliverRequest request : requests) {
+      var _ = stub.deliver(request);
     }
+  }
+
+  private int getSubscriberCount(int ordererId) {
+    return (int)
+        nodes
+            .get(ordererId)
+            .context()
+            .getMeterRegistry()
+            .get("wuhollow.orderer.backlog")
+            .tag("queue", "subscribers")
+            .gauge()
+            .value();
   }
 
   private NodeDirectory getNodeDirectory(int id) {
