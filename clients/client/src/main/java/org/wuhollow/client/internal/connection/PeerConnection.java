@@ -29,11 +29,15 @@ public final class PeerConnection extends NodeConnection<SessionRequest, Session
     this.disconnectListener = disconnectListener;
   }
 
+  /** Returns whether a final response follows. {@code is_partial} counts only on request. */
+  public static boolean isPartialResponse(SessionRequest request, SessionResponse response) {
+    return response.getIsPartial() && request.getEndorse().getAcceptsEarlyResults();
+  }
+
   public void send(SessionRequest request, Consumer<SessionResponse> handler) {
-    boolean acceptsPartial = request.getEndorse().getAcceptsEarlyResults();
     sendRequest(
         requestId -> request.toBuilder().setRequestId(requestId).build(),
-        response -> acceptsPartial && response.getIsPartial(),
+        response -> isPartialResponse(request, response),
         handler);
   }
 

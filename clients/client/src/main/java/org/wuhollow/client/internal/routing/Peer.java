@@ -82,7 +82,7 @@ public final class Peer extends Node {
     connection.send(
         request,
         response -> {
-          if (response.getIsPartial() && request.getEndorse().getAcceptsEarlyResults()) {
+          if (PeerConnection.isPartialResponse(request, response)) {
             handler.accept(response);
             return;
           }

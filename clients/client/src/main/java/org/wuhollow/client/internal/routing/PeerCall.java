@@ -3,6 +3,7 @@ package org.wuhollow.client.internal.routing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.wuhollow.client.internal.connection.PeerConnection;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.SessionRequest;
@@ -191,7 +192,7 @@ public final class PeerCall {
   }
 
   private void onResponse(Peer peer, long sendTimeMs, SessionResponse response) {
-    if (response.getIsPartial() && request.getEndorse().getAcceptsEarlyResults()) {
+    if (PeerConnection.isPartialResponse(request, response)) {
       if (!isDone) {
         listener.onPartialResponse(peer, response);
       }
