@@ -41,7 +41,10 @@ from the arguments, and the peer reads up to 64 keys in step.
 
 Converting the UUID without branches, and comparing argument names by identity, each addressed 2% of the profile. Neither was timed by itself.
 
-Before those two changes, a CPU-time profile with native and kernel frames had, at 22 proposals a request:
+On the reference setup at 75,000 tx/s, the workers took 27.1 and 27.8 µs per proposal in two runs before all three changes, and 25.1 in one
+after them. Those runs had other machines and other changes too. The aim of 20 µs is still missed.
+
+Before the two small changes, a CPU-time profile with native and kernel frames had, at 22 proposals a request:
 
 | Part | Share |
 |---|---|

@@ -138,6 +138,19 @@ cores, and `run-short` now uses lower rates and a longer warm-up. The p99 with m
 That comparison also offered both releases 60,000 tx/s. 1733ee2 collapsed to 14,900, which gave a ratio of 3.8 that was no
 ratio of capacities.
 
+The manual has the later, alternating runs. Without the compiler, many signers still cost 5% more than at 1733ee2, and many clients 10%.
+
+## Other runs of release 0.2.0
+
+At f31406e0, the idle network ran with its peers pinned to 3 of the 8 cores. Its p99 was 55 ms under both plugins, and one idle peer
+took 3.0% of a core. The script then went back to shared cores, as in all earlier runs. One of the manual's three runs also misses 50 ms, and
+the median under `bft` has risen from 17 ms in 0.1.0 to 24. The cause was not isolated. In two of the four `raft` runs, the cold cluster
+refused operations in the first 5 s of the warm-up at 200 tx/s.
+
+The audit was not timed again. Near `ab3d1619`, `audit --history` of 4 peers with 1.0 million transactions, 339,000 reads and 2 million keys took 27; 17; 29 s
+and 184; 171; 159 CPU-seconds, on 24 cores of a shared machine at a load average near 45. Its sequential threads took 14 of those
+CPU-seconds. `--write-summary` took 1.8; 2.5; 2.0 s.
+
 ## Figures of release 0.1.0
 
 From `run-pinned` on 32 virtual AMD EPYC cores, with 4 peers and 4 `bft` orderers, and without references.
