@@ -33,11 +33,9 @@ record MetricsSample(long height, double transactions, double ledgerBytes, doubl
     return Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1));
   }
 
-  /** An interval in which a figure fell, as after a restart, contributes only its lag. */
+  /** An interval in which a counter fell, as after a restart, contributes only its lag. */
   PeerUsage computeUsageSince(MetricsSample previous, double lagMs) {
-    if (transactions < previous.transactions
-        || ledgerBytes < previous.ledgerBytes
-        || cpuSeconds < previous.cpuSeconds) {
+    if (transactions < previous.transactions || cpuSeconds < previous.cpuSeconds) {
       return new PeerUsage(0, 0, 0, lagMs, 0);
     }
     return new PeerUsage(

@@ -30,6 +30,13 @@ class MetricsSampleTest {
   }
 
   @Test
+  void subtractsTheBytesThatAnIndexMergeFrees() {
+    var before = new MetricsSample(10, 1000, 400_000, 9);
+    assertThat(new MetricsSample(12, 1100, 390_000, 10).computeUsageSince(before, 3))
+        .isEqualTo(new PeerUsage(100, -10_000, 1, 3, 0));
+  }
+
+  @Test
   void lagStartsWhenAHigherBlockWasFirstSeen() {
     var timeline = new HeadTimeline();
     timeline.recordHeight(5, 1_000_000);
