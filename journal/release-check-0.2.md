@@ -171,3 +171,8 @@ none of 16 properties. The checker caught each of five planted violations.
 
 It first reported three rejections without a record. The checker was wrong: `DELTA_OUT_OF_BOUNDS` also takes a
 reference, as [validity.md](../docs/validity.md) says.
+
+The same programs then recorded three banks' gateways during [runs 15, 16 and 21](reference-runs.md#second-series), on the reference setup
+at 12,000 tx/s. They found no violation in 40,614 operations under `bft`, 23,986 under `raft`, and 4,641 under `bft` at 324ee359. Runs 15 and 16 had killed, paused and slow
+nodes, three power losses with two orderers absent, the partition of a site, old disks of an orderer and a peer, an empty orderer and the removal of an orderer. Run 15
+also had two lying orderers and the faulty member. Run 21 had only the power losses, after which a reference from block 1 was still recognized.
