@@ -15,5 +15,10 @@
       <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-storage</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>
