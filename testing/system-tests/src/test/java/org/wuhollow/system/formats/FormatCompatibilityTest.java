@@ -223,7 +223,8 @@ final class FormatCompatibilityTest {
 
       assertThat(network.fetchBalance()).isEqualTo(expected.depositCount() + ".00");
 
-      boolean needsUpgrade = fixture.getCluster().loadGenesisConfiguration().getRulesVersion() == 1;
+      int rulesVersion = fixture.getCluster().loadGenesisConfiguration().getRulesVersion();
+      boolean needsUpgrade = rulesVersion < NetworkConfiguration.RULES_VERSION;
       long upgradedHeight = expected.height() + (needsUpgrade ? 1 : 0);
       ReleaseUpgrade.upgradeCluster(fixture.getCluster(), _ -> {});
       network.waitUntilAll(status -> status.height() >= upgradedHeight);
@@ -236,7 +237,7 @@ final class FormatCompatibilityTest {
           .isInstanceOf(Outcome.Committed.class);
       assertThat(network.fetchBalance()).isEqualTo((expected.depositCount() + 1) + ".00");
       network.waitUntilAll(status -> status.height() > upgradedHeight);
-      if (!needsUpgrade) {
+      if (rulesVersion > 1) {
         Operation deposit = network.createDeposit(0);
         assertThat(client.submit(deposit.withReference(Fixture.CANCELLED_REFERENCE)).join())
             .isInstanceOf(Outcome.Rejected.class);
