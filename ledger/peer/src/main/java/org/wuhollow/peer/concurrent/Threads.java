@@ -1,6 +1,5 @@
 package org.wuhollow.peer.concurrent;
 
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -24,7 +23,7 @@ public final class Threads {
   }
 
   /** Returns a pool whose threads end when idle. The caller bounds the tasks that it submits. */
-  public static ExecutorService createPool(String name, int threadCount) {
+  public static ThreadPoolExecutor createPool(String name, int threadCount) {
     var pool =
         new ThreadPoolExecutor(
             threadCount,

@@ -123,13 +123,14 @@ final class BlockPublisher<T extends MessageLite> {
     private final StreamWriter<T> writer;
     private long nextHeight;
     private boolean isReadingHistory;
+    private volatile Runnable readCanceller = () -> {};
 
     Subscription(CallerIdentity caller, DeliverRequest request, StreamObserver<T> responses) {
       this.account = Account.of(caller, request);
       this.nodeId = caller.nodeId();
       this.nextHeight = request.getStartHeight();
       this.endHeight = request.getEndHeight();
-      this.writer = StreamWriter.forServer(responses, 0, () -> subscriptions.remove(this));
+      this.writer = StreamWriter.forServer(responses, 0, this::unsubscribe);
       writer.setOnDrained(this::sendBlocks);
     }
 
@@ -141,7 +142,13 @@ final class BlockPublisher<T extends MessageLite> {
 
     void abortStream() {
       writer.fail(Status.ABORTED.withDescription(StreamAdmission.REPLACEMENT));
+      unsubscribe();
+    }
+
+    /** The stream limits bound the queued reads only if each read ends with its subscription. */
+    private void unsubscribe() {
       subscriptions.remove(this);
+      readCanceller.run();
     }
 
     synchronized void sendBlocks() {
@@ -149,7 +156,11 @@ final class BlockPublisher<T extends MessageLite> {
         T block = recentBlocks.getBlock(nextHeight);
         if (block == null) {
           isReadingHistory = true;
-          history.readBlock(nextHeight, this::sendStoredBlock, this::failStream);
+          readCanceller = history.readBlock(nextHeight, this::sendStoredBlock, this::failStream);
+          // Another thread can have unsubscribed before the assignment.
+          if (writer.isClosed()) {
+            readCanceller.run();
+          }
         } else {
           sendBlock(block);
         }
@@ -166,7 +177,7 @@ final class BlockPublisher<T extends MessageLite> {
       boolean isLast = nextHeight++ == endHeight;
       if (!writer.offer(block) || isLast) {
         writer.complete();
-        subscriptions.remove(this);
+        unsubscribe();
       }
     }
 
@@ -175,7 +186,7 @@ final class BlockPublisher<T extends MessageLite> {
       Status status =
           nextHeight < ledger.getFirstHeight() ? Status.OUT_OF_RANGE : Status.UNAVAILABLE;
       writer.fail(status.withDescription("this peer cannot read block " + nextHeight));
-      subscriptions.remove(this);
+      unsubscribe();
     }
   }
 }

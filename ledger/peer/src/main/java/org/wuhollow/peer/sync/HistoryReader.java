@@ -1,7 +1,7 @@
 package org.wuhollow.peer.sync;
 
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.wuhollow.peer.commit.Ledger;
@@ -30,7 +30,7 @@ final class HistoryReader implements AutoCloseable {
   private final Ledger ledger;
   private final LongSupplier nanoTime;
   private final Sleeper sleeper;
-  private final ExecutorService executor = Threads.createPool("history", 1);
+  private final ThreadPoolExecutor executor = Threads.createPool("history", 1);
   private long nextReadNanos;
 
   HistoryReader(Ledger ledger, LongSupplier nanoTime, Sleeper sleeper) {
@@ -40,23 +40,27 @@ final class HistoryReader implements AutoCloseable {
     nextReadNanos = nanoTime.getAsLong();
   }
 
-  void readBlock(long height, Consumer<StoredBlock> onBlock, Consumer<RuntimeException> onError) {
+  /** Returns the action that removes the read from the queue, if it has not started. */
+  Runnable readBlock(
+      long height, Consumer<StoredBlock> onBlock, Consumer<RuntimeException> onError) {
+    Runnable read =
+        () -> {
+          try {
+            StoredBlock block = ledger.readBlock(height);
+            onBlock.accept(block);
+            limitRate(block.getSerializedSize() + BLOCK_OVERHEAD_BYTES);
+          } catch (RuntimeException e) {
+            onError.accept(e);
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        };
     try {
-      executor.execute(
-          () -> {
-            try {
-              StoredBlock block = ledger.readBlock(height);
-              onBlock.accept(block);
-              limitRate(block.getSerializedSize() + BLOCK_OVERHEAD_BYTES);
-            } catch (RuntimeException e) {
-              onError.accept(e);
-            } catch (InterruptedException e) {
-              Thread.currentThread().interrupt();
-            }
-          });
+      executor.execute(read);
     } catch (RejectedExecutionException e) {
       onError.accept(e);
     }
+    return () -> executor.remove(read);
   }
 
   @Override

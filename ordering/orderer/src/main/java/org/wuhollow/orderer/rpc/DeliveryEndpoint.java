@@ -5,7 +5,9 @@ import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -83,10 +85,13 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
   }
 
   private static ScheduledExecutorService createExecutor(String name) {
-    return new ScheduledThreadPoolExecutor(
-        1,
-        Thread.ofPlatform().name(name).daemon().factory(),
-        new ThreadPoolExecutor.DiscardPolicy());
+    var executor =
+        new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().name(name).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    executor.setRemoveOnCancelPolicy(true);
+    return executor;
   }
 
   /** Sends the source's new blocks to the subscribers that wait for them. */
@@ -215,6 +220,7 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
     private final StreamWriter<Block> writer;
     private long nextHeight;
     private boolean isReading;
+    private volatile Future<?> scheduledRead = CompletableFuture.completedFuture(null);
 
     Subscriber(CallerIdentity caller, DeliverRequest request, StreamObserver<Block> responses) {
       organizationId = caller.organizationId();
@@ -255,9 +261,13 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
               fail(Status.UNAVAILABLE.withDescription("cannot read block " + height).withCause(e));
             }
           };
-      var _ =
+      scheduledRead =
           historyExecutor.schedule(
               read, historyRate.getDelayMs(scheduler.getMonotonicTimeMs()), TimeUnit.MILLISECONDS);
+      // Another thread can have unsubscribed before the assignment.
+      if (writer.isClosed()) {
+        scheduledRead.cancel(false);
+      }
     }
 
     private void finishRead(@Nullable Block block) {
@@ -296,7 +306,9 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
       unsubscribe();
     }
 
+    /** The subscriber limits bound the reads only if each read ends with its subscriber. */
     private void unsubscribe() {
+      scheduledRead.cancel(false);
       subscribers.remove(this);
       metrics.setBacklog(OrdererMetrics.Backlog.SUBSCRIBERS, subscribers.size());
     }
