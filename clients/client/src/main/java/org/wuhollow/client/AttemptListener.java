@@ -11,6 +11,14 @@ import org.wuhollow.protocol.TransactionStatus;
 public interface AttemptListener {
   AttemptListener NONE = new AttemptListener() {};
 
+  /**
+   * Called before each transaction first leaves in a bundle. If it returns false or throws, the
+   * operation ends as {@link Outcome.Failed} with {@link ErrorCode#UNAUTHORIZED}.
+   */
+  default boolean isAuthorized() {
+    return true;
+  }
+
   /** Called once per transaction, before it first leaves in a bundle. */
   default void onSubmit(Hash transactionId, long expiryHeight) {}
 

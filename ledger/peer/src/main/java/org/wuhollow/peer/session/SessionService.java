@@ -106,6 +106,10 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     claims = new KeyClaims(organizationId, conflicts, System::nanoTime, this::scheduleTask);
     loadMeter = new LoadMeter(organizationId);
     watcher = new StatusWatcher(ledger);
+    long sweepIntervalMs = StatusWatcher.SWEEP_INTERVAL.toMillis();
+    var _ =
+        timer.scheduleWithFixedDelay(
+            watcher::removeStaleWatches, sweepIntervalMs, sweepIntervalMs, TimeUnit.MILLISECONDS);
     Function<ContractRuntime, RequestHandler> handlerFactory =
         contracts -> {
           FunctionRunner runner = new FunctionRunner(contracts);

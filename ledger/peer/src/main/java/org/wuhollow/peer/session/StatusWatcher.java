@@ -1,5 +1,6 @@
 package org.wuhollow.peer.session;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,13 +24,19 @@ import org.wuhollow.protocol.ValidityFlag;
  * Answers status requests, and notifies the sessions that watch a transaction of its final status.
  */
 final class StatusWatcher {
-  private static final int MAX_WATCHES = 500_000;
+  /** A watch ends one to two intervals after its last request. */
+  static final Duration SWEEP_INTERVAL = Duration.ofMinutes(1);
 
-  private record Watch(Session session, long expiryHeight) {}
+  private static final int WATCH_BYTES = 160;
+  private static final long MAX_WATCHES =
+      Math.min(500_000, Runtime.getRuntime().maxMemory() / 8 / WATCH_BYTES);
+
+  private record Watch(Session session, long expiryHeight, int sweepNumber) {}
 
   private final LedgerView ledger;
   private final Map<Hash, List<Watch>> watchesById = new HashMap<>();
   private int watchCount;
+  private int sweepNumber;
 
   /** At most the lowest expiry height of any watch. */
   private long minExpiryHeight = Long.MAX_VALUE;
@@ -101,6 +108,12 @@ final class StatusWatcher {
     removeWatches((_, watch) -> watch.session().equals(session));
   }
 
+  /** Without blocks no watch expires, although its client may have stopped waiting. */
+  synchronized void removeStaleWatches() {
+    removeWatches((_, watch) -> watch.sweepNumber() != sweepNumber);
+    sweepNumber++;
+  }
+
   synchronized int size() {
     return watchCount;
   }
@@ -116,13 +129,15 @@ final class StatusWatcher {
     }
     for (int i = 0; i < ids.size(); i++) {
       long expiryHeight = request.getTransactions(i).getExpiryHeight();
-      Watch watch = new Watch(session, expiryHeight == 0 ? Long.MAX_VALUE : expiryHeight);
+      Watch watch =
+          new Watch(session, expiryHeight == 0 ? Long.MAX_VALUE : expiryHeight, sweepNumber);
       List<Watch> watches = watchesById.computeIfAbsent(ids.get(i), _ -> new ArrayList<>(1));
-      if (!watches.contains(watch)) {
-        watches.add(watch);
-        watchCount++;
-        minExpiryHeight = Math.min(minExpiryHeight, watch.expiryHeight());
-      }
+      removeMatching(
+          watches,
+          old -> old.session().equals(session) && old.expiryHeight() == watch.expiryHeight());
+      watches.add(watch);
+      watchCount++;
+      minExpiryHeight = Math.min(minExpiryHeight, watch.expiryHeight());
     }
   }
 

@@ -15,6 +15,8 @@ import org.wuhollow.protocol.SignedProposal;
 
 /** One transaction of an operation, with the result that the client's own organization endorsed. */
 final class Attempt {
+  private static final int OVERHEAD_BYTES = 2_048;
+
   final OpenOperation operation;
   final SaltedProposal proposal;
   final ByteString resultBytes;
@@ -96,6 +98,11 @@ final class Attempt {
       }
     }
     return false;
+  }
+
+  /** Counts the copies in the arguments, the messages, the bundle and its cancellation. */
+  long estimateRetainedBytes() {
+    return OVERHEAD_BYTES + 4L * proposal.bytes().size() + 3L * resultBytes.size();
   }
 
   boolean isPending() {

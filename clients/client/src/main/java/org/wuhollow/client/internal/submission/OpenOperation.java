@@ -1,6 +1,7 @@
 package org.wuhollow.client.internal.submission;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.client.AttemptListener;
@@ -31,6 +32,12 @@ interface OpenOperation {
 
   /** Returns the organizations that have not endorsed an attempt, the most recent one last. */
   List<Integer> getRefusingOrganizationIds();
+
+  default boolean isAuthorized() {
+    var isAuthorized = new AtomicBoolean();
+    notifyListener(listener -> isAuthorized.set(listener.isAuthorized()));
+    return isAuthorized.get();
+  }
 
   default void notifyListener(Consumer<AttemptListener> notification) {
     try {

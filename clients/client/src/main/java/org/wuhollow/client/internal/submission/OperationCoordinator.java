@@ -43,6 +43,8 @@ public final class OperationCoordinator {
   private static final long OVERLOAD_DEADLINE_MS = 550;
   private static final long UNRESOLVED_TRACKING_MS = 240_000;
   private static final int MAX_PENDING_TRANSACTION_COUNT = 131_072;
+  private static final long MAX_UNRESOLVED_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 16, 64 << 20);
   private static final int MAX_WINDOW_SIZE = 1_000;
   private static final Duration RETRY_WINDOW = Duration.ofMillis(10);
   private static final RetryCause NO_RESPONSE =
@@ -64,6 +66,8 @@ public final class OperationCoordinator {
   private final Set<MutableOperation> openOperations = new LinkedHashSet<>();
   private int endorsingCount;
   private long windowMs;
+  // Their callers have an outcome, so neither their budgets nor the in-flight limit count these.
+  private long unresolvedBytes;
 
   public OperationCoordinator(
       Topology topology,
@@ -96,6 +100,14 @@ public final class OperationCoordinator {
       refuseOperation(operation);
       return;
     }
+    if (unresolvedBytes >= MAX_UNRESOLVED_BYTES) {
+      String message =
+          "not settled: earlier transactions are not being ordered, and hold the client's limit of "
+              + MAX_UNRESOLVED_BYTES
+              + " bytes";
+      reportOutcome(operation, new Outcome.Refused(ErrorCode.UNAVAILABLE, message, 0));
+      return;
+    }
     operation.timer =
         timeouts.scheduleAt(
             request.startTimeMs() + request.timeoutMs(), () -> handleTimeout(operation));
@@ -122,6 +134,11 @@ public final class OperationCoordinator {
       throw new IllegalStateException("event " + event + " is illegal in state " + previous);
     }
     operation.state = next;
+    if (next == OperationState.UNRESOLVED) {
+      unresolvedBytes += operation.attemptBytes;
+    } else if (previous == OperationState.UNRESOLVED) {
+      unresolvedBytes -= operation.attemptBytes;
+    }
     endorsingCount +=
         Boolean.compare(next == OperationState.ENDORSING, previous == OperationState.ENDORSING);
     if (next.isInFlight() && !previous.isInFlight()) {
@@ -291,7 +308,12 @@ public final class OperationCoordinator {
     // An idle network never reaches the expiry height, so the cancellation goes on.
     operation.timer =
         timeouts.scheduleAt(
-            loop.getTimeMs() + UNRESOLVED_TRACKING_MS, () -> tracker.forget(attempt));
+            loop.getTimeMs() + UNRESOLVED_TRACKING_MS, () -> forgetOperation(operation, attempt));
+  }
+
+  private void forgetOperation(MutableOperation operation, Attempt attempt) {
+    tracker.forget(attempt);
+    unresolvedBytes -= operation.attemptBytes;
   }
 
   private void reportTimeout(MutableOperation operation) {
@@ -339,13 +361,26 @@ public final class OperationCoordinator {
 
     @Override
     public void submitBundle(EndorsedSet endorsedSet, BitSet indexes, long configurationNumber) {
-      for (Attempt attempt : endorsedSet.getAttempts(indexes)) {
+      BitSet authorizedIndexes = new BitSet();
+      for (int index : indexes.stream().toArray()) {
+        Attempt attempt = endorsedSet.getAttempt(index);
         MutableOperation operation = (MutableOperation) attempt.operation;
+        if (!operation.isAuthorized()) {
+          String message = "the caller's authorization ended before the transaction was submitted";
+          reportOutcome(
+              operation,
+              new Outcome.Failed(ErrorCode.UNAUTHORIZED, message, operation.orderedCount));
+          continue;
+        }
+        authorizedIndexes.set(index);
         applyEvent(operation, Event.SUBMIT);
+        operation.attemptBytes = attempt.estimateRetainedBytes();
         operation.pendingAttempt = attempt;
         operation.orderedCount++;
       }
-      submitter.submitTransactions(endorsedSet, indexes, configurationNumber);
+      if (!authorizedIndexes.isEmpty()) {
+        submitter.submitTransactions(endorsedSet, authorizedIndexes, configurationNumber);
+      }
     }
 
     @Override
@@ -389,6 +424,7 @@ public final class OperationCoordinator {
     List<Integer> refusingOrganizationIds = List.of();
     // The attempt's time in flight so far, minus the time of entry while it is in flight.
     long inFlightMs;
+    long attemptBytes;
     int startInFlightCount;
     int orderedCount;
     int retryCount;

@@ -26,6 +26,8 @@ final class PendingBundle {
   private static final long SILENCE_TIMEOUT_MS = 500;
   // Validators refuse a timestamp after 6 minutes, and that refusal is not final.
   private static final long MAX_AGE_MS = 240_000;
+  // A peer drops a watch that has not been repeated for a minute.
+  private static final long WATCH_RENEWAL_MS = 20_000;
   // Two censoring orderers in a row cost two timeouts, and no backoff.
   private static final int IMMEDIATE_RESUBMISSION_COUNT = 2;
 
@@ -43,6 +45,7 @@ final class PendingBundle {
   private EventLoop.Timer watchHedgeTimer = EventLoop.Timer.NONE;
   private String lastResponse = "has not answered";
   private long sendTimeMs;
+  private long watchTimeMs;
   // Identifies the latest copy, so that an answer about an earlier one starts no second timer.
   private int sendCount;
   private int refusalCount;
@@ -51,6 +54,7 @@ final class PendingBundle {
   private long heightAtLastCheck = -1;
   private boolean isCommitRecorded;
   private boolean isCheckingStatus;
+  private boolean isRenewingWatch;
 
   /** Takes {@code attempts} over from the bundles that hold them now. */
   PendingBundle(
@@ -66,6 +70,7 @@ final class PendingBundle {
     this.attempts = new LinkedHashSet<>(attempts);
     this.configurationNumber = configurationNumber;
     this.firstSendTimeMs = loop.getTimeMs();
+    this.watchTimeMs = firstSendTimeMs;
     this.orderer = router.selectOrderer();
     for (Attempt attempt : attempts) {
       if (attempt.bundle != null) {
@@ -179,6 +184,7 @@ final class PendingBundle {
   private void checkStatus() {
     int sendNumber = sendCount;
     isCheckingStatus = true;
+    watchTimeMs = loop.getTimeMs();
     submitter.tracker.watch(
         List.copyOf(attempts),
         ++checkCount,
@@ -226,5 +232,20 @@ final class PendingBundle {
     attempts.forEach(attempt -> attempt.operation.getTrace().countEvents(Event.RESUBMISSION, 1));
     orderer = router.selectAlternative(orderer);
     submit();
+    renewWatch();
+  }
+
+  /** While orderers refuse the bundle, no status check repeats the watch. */
+  private void renewWatch() {
+    if (!isRenewingWatch && loop.getTimeMs() - watchTimeMs > WATCH_RENEWAL_MS) {
+      isRenewingWatch = true;
+      submitter.tracker.watch(
+          List.copyOf(attempts),
+          0,
+          peer -> {
+            isRenewingWatch = false;
+            watchTimeMs = loop.getTimeMs();
+          });
+    }
   }
 }

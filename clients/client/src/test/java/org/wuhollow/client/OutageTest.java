@@ -1,0 +1,67 @@
+package org.wuhollow.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.wuhollow.client.FakeNetwork.createIncrement;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class OutageTest extends SimulatedClientTest {
+  @Test
+  void unresolvedOperationsAreBoundedInBytesAndServiceResumes() {
+    network.getOrderers().forEach(FakeOrderer::kill);
+    int valueBytes = 60_000;
+    long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), 1L << 30);
+    int operationCount = (int) (heapBytes / 16 / valueBytes);
+    List<FakeNetwork.Completion> completions =
+        network.runLoad(
+            client,
+            operationCount,
+            10,
+            index ->
+                createIncrement("k" + index, "value_bytes", Integer.toString(valueBytes))
+                    .withTimeout(Duration.ofSeconds(1)));
+
+    assertThat(completions.getFirst().outcome()).isInstanceOf(Outcome.Unresolved.class);
+    assertThat(completions.getLast().outcome()).isInstanceOf(Outcome.Refused.class);
+
+    network.getOrderers().forEach(FakeOrderer::restart);
+    loop.advanceTime(15_000);
+    runExpecting(Outcome.Committed.class, createIncrement("after"));
+  }
+
+  @Test
+  void watchIsRenewedWhileAllOrderersRefuse() {
+    network.getOrderers().forEach(FakeOrderer::kill);
+    var _ = network.submit(client, createIncrement("a").withTimeout(Duration.ofMinutes(3)));
+    loop.advanceTime(30_000);
+    network.getPeers(1).forEach(peer -> peer.requestCount = 0);
+    loop.advanceTime(50_000);
+    assertThat(network.getPeers(1)).anyMatch(peer -> peer.requestCount > 0);
+  }
+
+  @Test
+  void operationWhoseAuthorizationEndsDuringAnOutageIsNotSubmitted() {
+    var isAuthorized = new AtomicBoolean(true);
+    AttemptListener listener =
+        new AttemptListener() {
+          @Override
+          public boolean isAuthorized() {
+            return isAuthorized.get();
+          }
+        };
+    network.getPeers(1).forEach(FakePeer::kill);
+    var completion = network.submit(client, createIncrement("a").withListener(listener));
+    loop.advanceTime(5_000);
+    isAuthorized.set(false);
+    network.getPeers(1).forEach(FakePeer::restart);
+
+    assertThat(loop.await(completion).outcome())
+        .isInstanceOfSatisfying(
+            Outcome.Failed.class,
+            failed -> assertThat(failed.code()).isEqualTo(ErrorCode.UNAUTHORIZED));
+    assertThat(network.countSubmissions()).isZero();
+  }
+}
