@@ -1,6 +1,7 @@
 package org.wuhollow.csv;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -25,6 +26,11 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
   private static final int MAX_ROW_COUNT = 250_000;
   private static final int MAX_HEADER_ROW_NUMBER = 50;
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+  private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
+  private static final Splitter VALUE_SPLITTER =
+      Splitter.on(CharMatcher.forPredicate(DELIMITERS::contains).or(LINE_BREAK))
+          .trimResults(CharMatcher.whitespace().or(CharMatcher.is('"')))
+          .omitEmptyStrings();
 
   /** One row, whose {@code cells} are trimmed and keyed by column. */
   public record Row(long number, Map<String, String> cells) {}
@@ -36,7 +42,9 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
     var table = new CsvTable(new ArrayList<>(), new ArrayList<>());
     try (CSVParser parser = openParser(text, header.delimiter())) {
       for (CSVRecord record : parser) {
-        if (record.getRecordNumber() > header.rowNumber()
+        if (record.getRecordNumber() < header.rowNumber()) {
+          table.checkTitle(record, header, options);
+        } else if (record.getRecordNumber() > header.rowNumber()
             && !record.stream().map(CsvTable::trimCell).allMatch(String::isEmpty)) {
           table.addRow(record, header, options);
         }
@@ -54,6 +62,22 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
 
   static String trimCell(String cell) {
     return CharMatcher.whitespace().trimFrom(cell);
+  }
+
+  /** A row above the header is skipped only if it cannot be data, under any delimiter. */
+  private void checkTitle(CSVRecord record, Header header, ReadOptions options) {
+    List<String> values = record.stream().flatMap(VALUE_SPLITTER::splitToStream).toList();
+    if (2L * values.size() > header.countRequiredCells(options.kind())
+        && values.stream()
+            .anyMatch(value -> DecimalSeparator.POINT.parseNumber(value).isPresent())) {
+      errors.add(
+          new RowError(
+              record.getRecordNumber(),
+              "",
+              "it has values like a row of data, but is above the header in row "
+                  + header.rowNumber()
+                  + "; keep one header above all rows, or delete this row if it is a title"));
+    }
   }
 
   private void addRow(CSVRecord record, Header header, ReadOptions options) {
@@ -81,6 +105,14 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
     for (int index = 0; index < columns.size(); index++) {
       String cell = trimCell(record.get(index));
       List<String> names = columns.get(index);
+      if (containsRow(record.get(index), header)) {
+        errors.add(
+            new RowError(
+                rowNumber,
+                String.valueOf(index + 1),
+                "the cell starts with a quote (\"), and extends over a line break and the cells of a whole row; replace ditto marks by their text, or remove the cell's line breaks"));
+        return;
+      }
       if (names.contains("") && !cell.isEmpty()) {
         errors.add(
             new RowError(
@@ -94,6 +126,12 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
           .forEach(column -> cells.put(column, cell.replace("\r\n", "\n")));
     }
     rows.add(new Row(rowNumber, Map.copyOf(cells)));
+  }
+
+  /** Two stray quotes in one column make a single cell of everything between them. */
+  private static boolean containsRow(String cell, Header header) {
+    return LINE_BREAK.matchesAnyOf(cell)
+        && CharMatcher.is(header.delimiter()).countIn(cell) >= header.columns().size() - 1;
   }
 
   /** The header is the row, under any delimiter, that names the most columns. */

@@ -1,6 +1,7 @@
 package org.wuhollow.csv;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -24,6 +25,13 @@ record Header(long rowNumber, char delimiter, List<List<String>> columns) {
   long countKnownColumns(ImportKind kind) {
     return kind.getColumns().stream()
         .filter(name -> columns.stream().anyMatch(names -> names.contains(name)))
+        .count();
+  }
+
+  /** Returns how many cells of a valid row cannot be empty. */
+  long countRequiredCells(ImportKind kind) {
+    return columns.stream()
+        .filter(names -> !Collections.disjoint(names, kind.getRequiredColumns()))
         .count();
   }
 

@@ -2,22 +2,27 @@ package org.wuhollow.csv;
 
 import java.math.BigDecimal;
 import java.util.EnumSet;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses the numbers of one file. Only a number such as 1,234 or 1.234 has two values. Its mark
- * separates thousands if the file's other numbers prove that, and decimals only if those of the
- * same column do: one mistyped moisture must not divide every weight by 1,000.
+ * Parses the numbers of one file. Only a number such as 1,234 or 1.234 has two values. Its notation
+ * is known if its column has the same mark before three digits in a number with one value, such as
+ * 1,234.5 or 1234.500, and the file has no number in the other notation. Weaker evidence, such as
+ * 18,5 or 79,50, could be one typing error, and would change every weight by a factor of 1,000.
  */
 final class NumberParser {
+  private static final Pattern MARK_BEFORE_THREE_DIGITS = Pattern.compile("[.,](?=\\d{3}(?!\\d))");
+
+  private record ColumnMark(String column, String mark) {}
+
   private final @Nullable DecimalSeparator declaredSeparator;
   private final Set<DecimalSeparator> fileSeparators = EnumSet.noneOf(DecimalSeparator.class);
-  private final Map<String, DecimalSeparator> separatorsByColumn = new HashMap<>();
+  private final Set<ColumnMark> provenMarks = new HashSet<>();
 
   NumberParser(@Nullable DecimalSeparator declaredSeparator) {
     this.declaredSeparator = declaredSeparator;
@@ -29,7 +34,7 @@ final class NumberParser {
     if (isPoint != DecimalSeparator.COMMA.parseNumber(text).isPresent()) {
       DecimalSeparator separator = isPoint ? DecimalSeparator.POINT : DecimalSeparator.COMMA;
       fileSeparators.add(separator);
-      separatorsByColumn.put(column, separator);
+      provenMarks.addAll(findMarks(column, text));
     }
   }
 
@@ -52,14 +57,17 @@ final class NumberParser {
     return values.size() == 1 ? values.getFirst() : resolveAmbiguity(column, text, values);
   }
 
+  private static List<ColumnMark> findMarks(String column, String text) {
+    return MARK_BEFORE_THREE_DIGITS
+        .matcher(text)
+        .results()
+        .map(match -> new ColumnMark(column, match.group()))
+        .toList();
+  }
+
   private BigDecimal resolveAmbiguity(String column, String text, List<BigDecimal> values) {
-    if (fileSeparators.size() == 1) {
-      DecimalSeparator separator = fileSeparators.iterator().next();
-      BigDecimal value = separator.parseNumber(text).orElseThrow();
-      if (separatorsByColumn.containsKey(column)
-          || value.compareTo(values.getFirst().max(values.getLast())) == 0) {
-        return value;
-      }
+    if (fileSeparators.size() == 1 && provenMarks.containsAll(findMarks(column, text))) {
+      return fileSeparators.iterator().next().parseNumber(text).orElseThrow();
     }
     throw new CellException(
         column,

@@ -28,7 +28,7 @@ public final class ReportWriter {
           Map.entry(
               "offers",
               RECEIPT_COLUMNS
-                  + " offer.buyer offer.price offer.currency offer.bank offer.account offer.expires note"),
+                  + " offer.buyer offer.price offer.currency offer.bank offer.account offer.expires note site_shortfall"),
           Map.entry(
               "collateral",
               RECEIPT_COLUMNS
@@ -133,7 +133,7 @@ public final class ReportWriter {
     for (JsonNode row : page.path("rows")) {
       List<String> cells = new ArrayList<>();
       for (String path : columns) {
-        JsonNode value = row.at("/" + path.replace('.', '/'));
+        JsonNode value = row.at("/" + getSourcePath(row, path).replace('.', '/'));
         cells.add(
             formatCell(
                 path.substring(path.indexOf('.') + 1),
@@ -144,12 +144,18 @@ public final class ReportWriter {
     return page.path("rows").size();
   }
 
+  /** A lot's net weight is its {@code quantity}. */
+  private static String getSourcePath(JsonNode row, String path) {
+    return path.equals("net") && row.has("gross") ? "quantity" : path;
+  }
+
   private String formatCell(String fieldName, JsonNode value) {
     String text = value.isContainerNode() ? value.toString() : value.asText();
     if (NUMBER_FIELDS.contains(fieldName)) {
       return separator == DecimalSeparator.COMMA ? text.replace('.', ',') : text;
     }
-    if (TIME_FIELDS.contains(fieldName) || value.isBoolean()) {
+    // A year after 9999 starts with a plus sign.
+    if ((TIME_FIELDS.contains(fieldName) && !text.startsWith("+")) || value.isBoolean()) {
       return text;
     }
     String escaped = EMBEDDED_FORMULA.matcher(text).replaceAll("$1'");

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,8 +34,8 @@ final class ImportPlannerTest {
   @ValueSource(
       strings = {
         "ticket,serial,gross,tare,moisture\nT1,1,80000,26480,18.5",
-        "\uFEFF\"ticket\",serial,gross,tare,moisture\r\nT1,1,\"80,000\",\"26,480\",18.5%\r\n",
-        "Scale tickets, October;;;;\n\n Ticket ;SERIAL;Gross;Tare;Moisture\n;;;;\nT1;1;80.000;26.480;18,5\n\n",
+        "\uFEFF\"ticket\",serial,gross,tare,moisture\r\nT1,1,\"80,000.0\",\"26,480.0\",18.5%\r\n",
+        "Scale tickets, October;;;;\n\n Ticket ;SERIAL;Gross;Tare;Moisture\n;;;;\nT1;1;80.000,0;26.480,0;18,5\n\n",
         "sep=;\n" + HEADER + "T1;1.0;80\u00a0000 lb;26'480.00;18.50 %",
         "moisture\ttare\tgross\tserial\tticket\t\n18.5\t26480\t80000\t1\tT1\t\n"
       })
@@ -55,6 +57,7 @@ final class ImportPlannerTest {
         "T2;2;80,000;26480;18 | gross: '80,000' is ambiguous",
         "T2;2;80.000;26;18.5 | gross: '80.000' is ambiguous",
         "T2;2;80,000;26480,5;18.5 | gross: '80,000' is ambiguous",
+        "T2;2;80.000;26;18,5 | gross: '80.000' is ambiguous",
         "T2;2;80000;26480;0.18 | moisture: '0.18' is ambiguous",
         "T2;2;8E+04;26480;18 | gross: '8E+04' is not a number",
         "T2;2;80000;-5;18 | tare: '-5' is not a number",
@@ -138,6 +141,78 @@ final class ImportPlannerTest {
         .containsEntry("ticket", "20101")
         .containsEntry("serial", "20101")
         .containsEntry("moisture", "0.50");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "T1;1;80000;26480;18\n",
+        "T1;;80000;26480;\n",
+        "T1,1,80000,26480\n",
+        "ticket;serial;gross;tare\nT1;1;80000;26480\n",
+        "\"October\nT1;1;80000;26480;18\n\"\n"
+      })
+  void refusesDataAboveTheHeader(String rows) throws IOException {
+    assertThat(createPlan(rows + HEADER + "T2;2;80000;26480;18", OPTIONS).errors())
+        .map(RowError::formatMessage)
+        .singleElement()
+        .asString()
+        .contains("is above the header");
+  }
+
+  @Test
+  void ignoresTitlesWithSeveralCells() throws IOException {
+    String titles = "Acme Grain, Inc., 100 Main St, Ames, IA\nYear;2026\n";
+    assertThat(createPlan(titles + HEADER + "T2;2;80000;26480;18", OPTIONS).errors()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ticket\tserial\tgross\ttare\tmemo\nT1\t1\t80\t26\t\"\nT2\t2\t80\t26\tbin\nT3\t3\t80\t26\t\"\n",
+        "ticket,serial,memo,gross,tare\rT1,1,\",80,26\rT2,2,\",90,26\r"
+      })
+  void refusesRowsBetweenDittoMarks(String text) throws IOException {
+    assertThat(createPlan(text, OPTIONS).errors())
+        .map(RowError::formatMessage)
+        .singleElement()
+        .asString()
+        .contains("row 2", "ditto marks");
+  }
+
+  @Test
+  void keepsMemoOfSeveralLines() throws IOException {
+    String text = "ticket,serial,gross,tare,memo\nT1,1,80,26,\"bin 4, east\nwet\"\n";
+    assertThat(createPlan(text, OPTIONS).receipts().getFirst().arguments())
+        .containsEntry("memo", "bin 4, east\nwet");
+  }
+
+  @Test
+  void constantProvesNoNotation() throws IOException {
+    Map<String, String> constants = new HashMap<>(CONSTANTS);
+    constants.put("shrink", "1.4");
+    var options = new ReadOptions(ImportKind.TICKETS, UTF_8, null, Map.of(), List.of(), constants);
+    assertThat(createPlan(HEADER + "T1;1;908,880 bu;0;18", options).errors())
+        .map(RowError::formatMessage)
+        .singleElement()
+        .asString()
+        .contains("'908,880' is ambiguous");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"1,080,000 | 80000", "79,500.5 | 80000", "1079,500 | 80", "79,50 |", "79.5 |"})
+  void onlyTheSameUseOfTheMarkInTheColumnProvesNotation(String otherGross, String expected)
+      throws IOException {
+    ImportPlanner.Plan plan =
+        createPlan(HEADER + "T1;1;" + otherGross + ";0;18\nT2;2;80,000;0;18", OPTIONS);
+    assertThat(
+            plan.receipts().stream()
+                .skip(1)
+                .map(receipt -> receipt.arguments().get("gross"))
+                .findFirst())
+        .isEqualTo(Optional.ofNullable(expected));
   }
 
   @Test

@@ -54,6 +54,26 @@ final class ReportWriterTest {
         .contains(";-1200,500;");
   }
 
+  @Test
+  void exportsShortfallOfOfferAndNetWeightOfLot() throws IOException {
+    assertThat(writeRow("offers", DecimalSeparator.POINT, Map.of("site_shortfall", "40000.000")))
+        .contains(",site_shortfall\r\n")
+        .endsWith(",40000.000\r\n");
+    assertThat(
+            writeRow(
+                "provenance",
+                DecimalSeparator.POINT,
+                Map.of("gross", "8.000", "tare", "3.000", "quantity", "5.000")))
+        .endsWith(",8.000,3.000,5.000\r\n");
+  }
+
+  @Test
+  void marksTimeThatStartsWithPlusSign() throws IOException {
+    assertThat(
+            writeRow("loans", DecimalSeparator.POINT, Map.of("maturity", "+10000-01-01T00:00:00Z")))
+        .contains(",'+10000-");
+  }
+
   private static String exportMemo(String memo) throws IOException {
     String text = writeRow("holdings", DecimalSeparator.POINT, Map.of("memo", memo));
     try (CSVParser parser = CSVParser.parse(text, CSVFormat.RFC4180.builder().setHeader().get())) {
