@@ -2,13 +2,11 @@ package org.wuhollow.cli.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -131,21 +129,10 @@ final class EventsCommand implements Callable<Integer> {
 
   private void printEvent(LedgerEvent event, TransactionDocuments documents) {
     PrintWriter output = specification.commandLine().getOut();
-    Instant time = Instant.ofEpochMilli(event.timeMs());
-    if (isJson) {
-      ObjectNode document =
-          Output.JSON
-              .createObjectNode()
-              .put("cursor", event.cursor().toString())
-              .put("height", event.cursor().height())
-              .put("index", event.cursor().index())
-              .put("time", time.toString());
-      document.setAll(documents.describeContent(event.content()));
-      output.println(document);
-    } else {
-      output.println(
-          event.cursor() + " " + time + " " + TransactionText.formatCall(event.content()));
-    }
+    output.println(
+        isJson
+            ? TransactionText.formatJsonEvent(event, documents)
+            : TransactionText.formatEvent(event));
     // The stored cursor must not pass an event that nobody received.
     Output.checkWritten(output);
   }

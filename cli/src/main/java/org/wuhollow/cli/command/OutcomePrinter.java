@@ -83,6 +83,9 @@ final class OutcomePrinter {
   private int printCommit(String prefix, ObjectNode document, ByteString returnValue)
       throws IOException {
     String value = returnValue.toStringUtf8();
+    if (!returnValue.isValidUtf8()) {
+      document.put("return_value_base64", returnValue.toByteArray());
+    }
     output.printResult(
         document.put("return_value", value),
         "%s %s at height %s, index %s%s"

@@ -33,16 +33,18 @@ public final class Output {
   public void printResult(Object document, String text) throws IOException {
     PrintWriter output = specification.commandLine().getOut();
     if (isJson) {
-      output.println(JSON.writerWithDefaultPrettyPrinter().writeValueAsString(document));
+      output.println(
+          ControlCharacters.escapeLines(
+              JSON.writerWithDefaultPrettyPrinter().writeValueAsString(document)));
     } else if (!text.isEmpty()) {
-      output.println(text);
+      output.println(ControlCharacters.escapeLines(text));
     }
   }
 
   /** Prints one row of a result that is too large to hold. */
   void printLine(String line) {
     PrintWriter output = specification.commandLine().getOut();
-    output.println(line);
+    output.println(ControlCharacters.escapeLine(line));
     checkWritten(output);
   }
 
@@ -55,7 +57,7 @@ public final class Output {
   }
 
   public void printProgress(String text) {
-    specification.commandLine().getErr().println(text);
+    specification.commandLine().getErr().println(ControlCharacters.escapeLines(text));
   }
 
   /** Prints {@code text} unless the last such line is recent. */

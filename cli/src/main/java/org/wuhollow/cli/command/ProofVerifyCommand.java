@@ -1,6 +1,5 @@
 package org.wuhollow.cli.command;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -76,14 +75,14 @@ final class ProofVerifyCommand implements Callable<Integer> {
                 TransactionText.formatCall(content));
           }
           case VerifiedProof.ReportAnswer answer -> {
-            JsonNode value = Output.JSON.readTree(answer.json());
+            var value = new ExactJson(answer.json());
             ObjectNode report =
                 document
                     .putObject("report")
                     .put("contract", answer.contract())
                     .put("name", answer.report());
             answer.arguments().forEach(report.putObject("arguments")::put);
-            report.set("value", value);
+            report.putPOJO("value", value);
             yield "At %s, %s.%s %s is:%n%s"
                 .formatted(
                     position,

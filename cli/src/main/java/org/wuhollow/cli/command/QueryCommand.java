@@ -1,6 +1,5 @@
 package org.wuhollow.cli.command;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Locale;
@@ -35,9 +34,9 @@ final class QueryCommand implements Callable<Integer> {
   }
 
   static void printQueryResult(Output output, QueryResult result) throws IOException {
-    JsonNode value = Output.JSON.readTree(result.getText());
+    var value = new ExactJson(result.getText());
     ObjectNode document = Output.JSON.createObjectNode().put("height", result.height());
-    document.set("value", value);
+    document.putPOJO("value", value);
     output.printResult(
         document,
         String.format(Locale.ROOT, "At height %d:%n%s", result.height(), value.toPrettyString()));

@@ -1,6 +1,5 @@
 package org.wuhollow.cli.command;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -59,9 +58,9 @@ final class ReportCommand implements Callable<Integer> {
     try (LedgerReader reader = clientOptions.openReader(identityOption)) {
       page = reader.runReport(query, output::printPeriodicProgress);
     }
-    JsonNode value = Output.JSON.readTree(page.json());
+    var value = new ExactJson(page.json());
     ObjectNode document = Output.JSON.createObjectNode().put("height", page.height());
-    document.set("value", value);
+    document.putPOJO("value", value);
     String text =
         String.format(Locale.ROOT, "At height %d:%n%s", page.height(), value.toPrettyString());
     if (!page.isLast()) {

@@ -1,19 +1,46 @@
 package org.wuhollow.cli.command;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import java.time.Instant;
+import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.TransactionContent;
+import org.wuhollow.gateway.api.TransactionDocuments;
+import org.wuhollow.gateway.http.Json;
 
-/** The text form of a transaction. */
+/** Formats a transaction as one line, whatever bytes its creator and its endorsers chose. */
 final class TransactionText {
   private TransactionText() {}
 
-  /** Returns one line. The arguments are JSON, so that their text cannot add lines. */
   static String formatCall(TransactionContent content) {
-    return "%s (%s) %s.%s %s"
-        .formatted(
-            content.organization(),
-            content.identity(),
-            content.contract(),
-            content.function(),
-            Output.JSON.valueToTree(content.arguments()));
+    return ControlCharacters.escapeLine(
+        "%s (%s) %s.%s %s"
+            .formatted(
+                content.organization(),
+                content.identity(),
+                content.contract(),
+                content.function(),
+                Output.JSON.valueToTree(content.arguments())));
+  }
+
+  static String formatEvent(LedgerEvent event) {
+    return event.cursor()
+        + " "
+        + Instant.ofEpochMilli(event.timeMs())
+        + " "
+        + formatCall(event.content());
+  }
+
+  static String formatJsonEvent(LedgerEvent event, TransactionDocuments documents) {
+    ObjectNode document =
+        Output.JSON
+            .createObjectNode()
+            .put("cursor", event.cursor().toString())
+            .put("height", event.cursor().height())
+            .put("index", event.cursor().index())
+            .put("time", Instant.ofEpochMilli(event.timeMs()).toString());
+    document.setAll(documents.describeContent(event.content()));
+    return ControlCharacters.escapeLine(
+        Json.toSingleLine(ByteString.copyFromUtf8(document.toString())).toStringUtf8());
   }
 }

@@ -128,7 +128,7 @@ public final class WuhollowCommand {
     while (isWrapper(failure) && failure.getCause() != null) {
       failure = failure.getCause();
     }
-    error.println("error: " + describeFailure(failure));
+    error.println("error: " + ControlCharacters.escapeLines(describeFailure(failure)));
     boolean isExpected =
         failure instanceof IOException
             || failure instanceof IllegalArgumentException
