@@ -2,23 +2,35 @@ package org.wuhollow.governance;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.transport.CertificateAuthority;
 import org.wuhollow.transport.OrganizationDirectory;
+import org.wuhollow.transport.PemFiles;
+import org.wuhollow.transport.PublicFiles;
 import org.wuhollow.transport.SigningKeyFiles;
 import org.wuhollow.transport.TlsCredential;
 
 /**
- * Replaces a member's keys. A new key waits in {@code next/keys/} until a configuration lists it,
- * and the old one then moves to {@code retired/}, so that an abandoned proposal loses nothing.
+ * Replaces a member's keys. Every proposal gets keys of its own, which wait in {@code next/keys/}
+ * until a configuration lists them. A file is replaced or deleted only once its copy is durable.
  */
 public final class KeyRotation {
+  /** Reads the public part of a key file, as a configuration lists it. */
+  private interface PublicKeyReader {
+    ByteString readPublicKey(Path file) throws IOException;
+  }
+
   private final Member member;
 
   public KeyRotation(Member member) {
@@ -34,56 +46,99 @@ public final class KeyRotation {
   }
 
   public ByteString prepareTlsRoot() throws IOException {
-    Path file = getNextFile(OrganizationDirectory.AUTHORITY_FILE);
-    if (!Files.exists(file)) {
-      CertificateAuthority.generate(member.getName(), Instant.now()).root().write(file);
-    }
-    return ByteString.copyFrom(TlsCredential.read(file).encodeCertificate());
+    Path file = generateWaitingPath(OrganizationDirectory.AUTHORITY_FILE);
+    CertificateAuthority.generate(member.getName(), Instant.now()).root().write(file);
+    return readCertificate(file);
   }
 
   private ByteString prepareSigningKey(String name) throws IOException {
-    if (!Files.exists(getNextFile(name))) {
-      SigningKeyFiles.writeKey(getNextFile(name), SigningKey.generate());
-    }
-    return SigningKeyFiles.readKey(getNextFile(name)).getVerifyingKey().getBytes();
+    Path file = generateWaitingPath(name);
+    SigningKeyFiles.writeKey(file, SigningKey.generate());
+    return readVerifyingKey(file);
   }
 
-  /** Activates the waiting keys that {@code entry} lists, and returns a line for each. */
+  /**
+   * Activates the waiting keys that {@code entry} lists, and returns a line for each. It can be
+   * repeated after an interruption at any point.
+   */
   List<String> activateKeys(Organization entry, long configurationNumber) throws IOException {
     List<String> activated = new ArrayList<>();
-    if (isWaiting(OrganizationDirectory.ADMIN_KEY_FILE)
-        && entry.getAdminKeysList().contains(prepareAdminKey())) {
-      activated.add(activateFile(OrganizationDirectory.ADMIN_KEY_FILE, configurationNumber));
+    for (var keysOfFile :
+        List.of(
+            Map.entry(OrganizationDirectory.ADMIN_KEY_FILE, entry.getAdminKeysList()),
+            Map.entry(OrganizationDirectory.RECOVERY_KEY_FILE, List.of(entry.getRecoveryKey())))) {
+      String name = keysOfFile.getKey();
+      for (Path file :
+          findWaitingFiles(name, keysOfFile.getValue(), KeyRotation::readVerifyingKey)) {
+        activated.add(activateFile(file, name, configurationNumber));
+      }
     }
-    if (isWaiting(OrganizationDirectory.RECOVERY_KEY_FILE)
-        && entry.getRecoveryKey().equals(prepareRecoveryKey())) {
-      activated.add(activateFile(OrganizationDirectory.RECOVERY_KEY_FILE, configurationNumber));
-    }
-    if (isWaiting(OrganizationDirectory.AUTHORITY_FILE)
-        && entry.getTlsRootsList().contains(prepareTlsRoot())) {
-      var authority =
-          new CertificateAuthority(
-              TlsCredential.read(getNextFile(OrganizationDirectory.AUTHORITY_FILE)));
+    String name = OrganizationDirectory.AUTHORITY_FILE;
+    for (Path file :
+        findWaitingFiles(name, entry.getTlsRootsList(), KeyRotation::readCertificate)) {
+      var authority = new CertificateAuthority(TlsCredential.read(file));
       member
           .renewCertificates(authority, CertificateAuthority.DEFAULT_VALIDITY)
-          .forEach(file -> activated.add("Renewed " + file));
-      activated.add(activateFile(OrganizationDirectory.AUTHORITY_FILE, configurationNumber));
+          .forEach(renewedFile -> activated.add("Renewed " + renewedFile));
+      activated.add(activateFile(file, name, configurationNumber));
     }
     return activated;
   }
 
-  private String activateFile(String name, long configurationNumber) throws IOException {
-    Path file = member.getPath().resolve(name);
-    if (Files.exists(file)) {
-      Path retired = Files.createDirectories(member.getPath().resolve("retired"));
-      Files.move(file, retired.resolve(configurationNumber + "-" + file.getFileName()));
+  /** Returns the files in the order of {@code listedKeys}, in which the newest key is the last. */
+  private List<Path> findWaitingFiles(
+      String name, List<ByteString> listedKeys, PublicKeyReader reader) throws IOException {
+    Path unprefixedFile = getNextFile(name);
+    Path directory = unprefixedFile.resolveSibling("");
+    if (Files.notExists(directory)) {
+      return List.of();
     }
-    Files.move(getNextFile(name), file);
+    Map<ByteString, Path> filesByKey = new HashMap<>();
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory, "*" + unprefixedFile.getFileName())) {
+      for (Path file : files) {
+        filesByKey.put(reader.readPublicKey(file), file);
+      }
+    }
+    return listedKeys.stream().flatMap(key -> Stream.ofNullable(filesByKey.get(key))).toList();
+  }
+
+  private String activateFile(Path waitingFile, String name, long configurationNumber)
+      throws IOException {
+    Path file = member.getPath().resolve(name);
+    if (hasOtherContent(file, waitingFile)) {
+      retireFile(file, configurationNumber);
+    }
+    PemFiles.copyFile(waitingFile, file);
+    Files.delete(waitingFile);
+    PublicFiles.forceToDisk(waitingFile.resolveSibling(""));
     return "Replaced " + file;
   }
 
-  private boolean isWaiting(String name) {
-    return Files.exists(getNextFile(name));
+  private void retireFile(Path file, long configurationNumber) throws IOException {
+    Path directory = member.getPath().resolve("retired");
+    Path target = directory.resolve(configurationNumber + "-" + file.getFileName());
+    for (int index = 1; hasOtherContent(target, file); index++) {
+      target = directory.resolve(configurationNumber + "." + index + "-" + file.getFileName());
+    }
+    PemFiles.copyFile(file, target);
+  }
+
+  private static boolean hasOtherContent(Path target, Path source) throws IOException {
+    return !Files.notExists(target) && Files.mismatch(target, source) >= 0;
+  }
+
+  private static ByteString readVerifyingKey(Path file) throws IOException {
+    return SigningKeyFiles.readKey(file).getVerifyingKey().getBytes();
+  }
+
+  private static ByteString readCertificate(Path file) throws IOException {
+    return ByteString.copyFrom(TlsCredential.read(file).encodeCertificate());
+  }
+
+  private Path generateWaitingPath(String name) {
+    Path file = getNextFile(name);
+    return file.resolveSibling(UUID.randomUUID() + "-" + file.getFileName());
   }
 
   private Path getNextFile(String name) {

@@ -2,8 +2,10 @@ package org.wuhollow.governance;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -27,6 +29,8 @@ import org.wuhollow.transport.UpdatesFile;
  * repeated.
  */
 public final class NetworkInstaller {
+  private static final String LOCK_FILE = "member.lock";
+
   private final Member member;
 
   public NetworkInstaller(Member member) {
@@ -47,13 +51,12 @@ public final class NetworkInstaller {
           "%s holds network %s, not %s"
               .formatted(publicDirectory, configuration.getNetworkId(), expectedId));
     }
-    if (member.hasJoined()) {
-      NetworkConfiguration known = UpdatesFile.readConfiguration(member.getPath());
-      configuration = configuration.isReachedBy(known.listUpdates()) ? known : configuration;
-    } else if (Files.exists(member.getGenesisApprovalFile()) && expectedId == null) {
-      checkFounderApprovals(configuration, publicDirectory);
-    } else {
-      approveRunningNetwork(configuration, expectedId);
+    if (!member.hasJoined()) {
+      if (Files.exists(member.getGenesisApprovalFile()) && expectedId == null) {
+        checkFounderApprovals(configuration, publicDirectory);
+      } else {
+        approveRunningNetwork(configuration, expectedId);
+      }
     }
     importInitialState(configuration, publicDirectory);
     return installConfiguration(configuration);
@@ -131,6 +134,22 @@ public final class NetworkInstaller {
    * Activates the nodes and keys that {@code configuration} admits, and returns a line for each.
    */
   public List<String> installConfiguration(NetworkConfiguration configuration) throws IOException {
+    // An overlapping command could retire the keys that this one activates.
+    try (FileChannel lockFile =
+            FileChannel.open(
+                member.getPath().resolve(LOCK_FILE),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+        var _ = lockFile.lock()) {
+      NetworkConfiguration known =
+          member.hasJoined() ? UpdatesFile.readConfiguration(member.getPath()) : configuration;
+      return activateConfiguration(
+          configuration.isReachedBy(known.listUpdates()) ? known : configuration);
+    }
+  }
+
+  private List<String> activateConfiguration(NetworkConfiguration configuration)
+      throws IOException {
     writeNetworkFiles(member.getPath(), configuration);
     writeNetworkFiles(member.nodes().path(), configuration);
     Organization entry = configuration.findOrganization(member.getName());
@@ -142,9 +161,12 @@ public final class NetworkInstaller {
         new ArrayList<>(new KeyRotation(member).activateKeys(entry, configuration.getNumber()));
     for (NodeDirectory node : member.listAdmittedNodes()) {
       writeNetworkFiles(node.path(), configuration);
-      if (findDefinition(node, configuration) == null) {
+      NodeDefinition definition = findDefinition(node, configuration);
+      if (definition == null) {
         effects.add(
             node.path() + " is not in the configuration; stop it and move its directory away");
+      } else if (definition.getId() != node.loadSettings().nodeId()) {
+        effects.add(readmitNode(node, definition));
       }
     }
     for (NodeDirectory node : member.listPendingNodes()) {
@@ -167,6 +189,21 @@ public final class NetworkInstaller {
                     .equals(node.loadSigningKey().getVerifyingKey().getBytes()))
         ? definition
         : null;
+  }
+
+  /** A readmitted node is a new node, which must not use the votes or markers of its former ID. */
+  private static String readmitNode(NodeDirectory node, NodeDefinition definition)
+      throws IOException {
+    Path dataDirectory = node.getDataDirectory();
+    if (Files.exists(dataDirectory)
+        && !LocalFileSystem.INSTANCE.listNames(dataDirectory).isEmpty()) {
+      throw new IOException(
+          "%s is admitted again, with the new node ID %s; stop it, move %s away, and repeat this command"
+              .formatted(definition.getName(), definition.getId(), dataDirectory));
+    }
+    node.updateSettings(Map.of("node_id", definition.getId()));
+    return "%s has the new node ID %s; replace any copy of it, and start it without its old data"
+        .formatted(node.path(), definition.getId());
   }
 
   private Path admitNode(

@@ -36,6 +36,7 @@ import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.StateFileReader;
 import org.wuhollow.storage.StateFileWriter;
 import org.wuhollow.storage.StateRecord;
+import org.wuhollow.transport.PublicFiles;
 
 /**
  * Builds an initial state by running contract calls in memory, so that it holds only records that
@@ -43,6 +44,10 @@ import org.wuhollow.storage.StateRecord;
  */
 public final class OpeningState {
   private static final String CALLS_FILE = "opening.jsonl";
+
+  /** Tells a built state file, whose organization IDs can be outdated, from a supplied one. */
+  private static final String MARKER_FILE = "initial-state.generated";
+
   private static final ObjectMapper JSON =
       new ObjectMapper()
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
@@ -82,10 +87,18 @@ public final class OpeningState {
   static ByteString prepareStateFile(Path directory, Configuration configuration)
       throws IOException {
     Path stateFile = directory.resolve(NodeDirectory.INITIAL_STATE_FILE_NAME);
+    Path markerFile = directory.resolve(MARKER_FILE);
     if (Files.exists(directory.resolve(CALLS_FILE))) {
       var state = new OpeningState(configuration);
       state.runCalls(directory.resolve(CALLS_FILE));
+      PublicFiles.writeFile(markerFile, new byte[0]);
       state.writeStateFile(stateFile);
+    } else if (!Files.exists(stateFile)) {
+      Files.deleteIfExists(markerFile);
+    } else if (Files.exists(markerFile)) {
+      throw new IOException(
+          "%s was built from %s, which is gone; restore that file, or delete %s and %s"
+              .formatted(stateFile, CALLS_FILE, stateFile.getFileName(), MARKER_FILE));
     }
     return Files.exists(stateFile) ? computeHash(stateFile).toByteString() : ByteString.EMPTY;
   }

@@ -41,14 +41,15 @@ public final class UpdateSubmitter {
       throws IOException, InterruptedException {
     member.checkNetwork(base);
     NetworkConfiguration next = base.applyUpdate(update);
-    if (!canConnect(next)) {
-      throw new IllegalArgumentException(
-          "the certificate of %s is not valid under this update, so no answer could reach it; another member must submit it"
-              .formatted(member.getName()));
-    }
     NetworkConfiguration current = member.fetchConfiguration(base.getNumber());
     if (!next.isReachedBy(current.listUpdates())) {
-      checkRunningOrderers(current, current.applyUpdate(update));
+      NetworkConfiguration updated = current.applyUpdate(update);
+      if (!canConnect(updated)) {
+        throw new IllegalArgumentException(
+            "the certificate of %s is not valid under this update, so no answer could reach it; another member must submit it"
+                .formatted(member.getName()));
+      }
+      checkRunningOrderers(current, updated);
     }
     long height;
     try (LedgerClient client = LedgerClient.open(member.getPath())) {

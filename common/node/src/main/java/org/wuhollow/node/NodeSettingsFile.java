@@ -37,7 +37,7 @@ final class NodeSettingsFile {
 
   /** Writes the commented template, with {@code values} in place of the defaults. */
   static void write(Path file, Map<String, Object> values) throws IOException {
-    Files.writeString(file, replaceValues(readTemplate(), values));
+    PublicFiles.writeFile(file, replaceValues(readTemplate(), values).getBytes(UTF_8));
   }
 
   static void update(Path file, Map<String, Object> values) throws IOException {

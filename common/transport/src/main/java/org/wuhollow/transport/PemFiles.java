@@ -16,7 +16,7 @@ import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
 
 /** Reads and writes PEM files that hold private keys. */
-final class PemFiles {
+public final class PemFiles {
   static final String PRIVATE_KEY = "PRIVATE KEY";
   static final String CERTIFICATE = "CERTIFICATE";
 
@@ -53,11 +53,20 @@ final class PemFiles {
         writer.writeObject(section);
       }
     }
-    Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+    writeBytes(file, mayReplace, text.toString().getBytes(US_ASCII));
+  }
+
+  /** Creates or replaces {@code target} atomically and durably, also on another file system. */
+  public static void copyFile(Path source, Path target) throws IOException {
+    writeBytes(target, true, Files.readAllBytes(source));
+  }
+
+  private static void writeBytes(Path file, boolean mayReplace, byte[] bytes) throws IOException {
+    Path directory = PublicFiles.createParentDirectories(file);
     // A temporary file is created with mode 0600.
     Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
     try {
-      Files.writeString(temporaryFile, text.toString(), US_ASCII);
+      Files.write(temporaryFile, bytes);
       PublicFiles.forceToDisk(temporaryFile);
       if (mayReplace) {
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

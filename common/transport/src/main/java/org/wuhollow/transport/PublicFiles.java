@@ -23,7 +23,7 @@ public final class PublicFiles {
 
   /** Creates or replaces {@code file} atomically and durably. */
   public static void writeFile(Path file, Contents contents) throws IOException {
-    Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+    Path directory = createParentDirectories(file);
     Path temporaryFile =
         Files.createTempFile(
             directory,
@@ -40,6 +40,17 @@ public final class PublicFiles {
       Files.deleteIfExists(temporaryFile);
     }
     forceToDisk(directory);
+  }
+
+  /** Returns the directory of {@code path}. A file is durable only if all its directories are. */
+  static Path createParentDirectories(Path path) throws IOException {
+    Path directory = path.toAbsolutePath().resolveSibling("");
+    if (!Files.isDirectory(directory)) {
+      Path parent = createParentDirectories(directory);
+      Files.createDirectories(directory);
+      forceToDisk(parent);
+    }
+    return directory;
   }
 
   /** Blocks until the content of a file, or the entries of a directory, are durable. */

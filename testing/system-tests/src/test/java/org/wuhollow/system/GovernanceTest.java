@@ -52,8 +52,8 @@ class GovernanceTest {
       try (var load =
           new DepositLoad(consortium.getPrivatePath("alder"), root.resolve("client"), "birch")) {
         load.assertProgress("formation");
-        changeLimitsAndPolicies(consortium, load);
-        rotateKeys(consortium, load);
+        String appliedChange = changeLimitsAndPolicies(consortium, load);
+        rotateKeys(consortium, load, appliedChange);
         replaceGenesisNodes(consortium, load, founders);
         addOrganization(consortium, load);
         moveNode(consortium, load);
@@ -90,7 +90,8 @@ class GovernanceTest {
         .orElseThrow();
   }
 
-  private static void changeLimitsAndPolicies(Consortium consortium, DepositLoad load)
+  /** Returns one of the proposals that it has applied. */
+  private static String changeLimitsAndPolicies(Consortium consortium, DepositLoad load)
       throws Exception {
     String stale = consortium.proposeChange("birch", "limits max_range_rows=500");
     consortium.collectSignatures("birch", stale, "alder", "birch", "cedar");
@@ -112,10 +113,13 @@ class GovernanceTest {
             "contract grain policy: AnyOf(2)",
             "roles [trader, shipper]");
     load.assertProgress("policies");
+    return change;
   }
 
-  private static void rotateKeys(Consortium consortium, DepositLoad load) throws Exception {
+  private static void rotateKeys(Consortium consortium, DepositLoad load, String appliedChange)
+      throws Exception {
     consortium.applyChange("rotate-keys --admin --recovery --tls-root", "alder", "birch");
+    consortium.submitProposal("alder", appliedChange).assertSuccess();
     load.copyFile("keys/tls.pem");
     String change = consortium.proposeChange("alder", "retire-tls-roots alder");
     Path alder = consortium.getPrivatePath("alder");
