@@ -23,6 +23,12 @@ public interface ContractContext {
   /** Returns the members in ascending order of ID. */
   List<Organization> listOrganizations();
 
+  /**
+   * Returns the organizations that have left, in ascending order of ID, with their last names and
+   * roles. Their records remain, and another organization can have taken a name since.
+   */
+  List<Organization> listFormerOrganizations();
+
   /** Returns the time that the caller states. Endorsers accept a skew of five minutes. */
   long getTimestampMs();
 

@@ -39,13 +39,18 @@ final class GrainArguments {
   private final ContractContext context;
   private final Arguments arguments;
 
-  GrainArguments(ContractContext context) {
-    this(context, context.getArguments());
+  /** Reads can name a former member, whose records remain. Transactions cannot. */
+  private final boolean acceptsFormerMembers;
+
+  GrainArguments(ContractContext context, boolean acceptsFormerMembers) {
+    this(context, context.getArguments(), acceptsFormerMembers);
   }
 
-  private GrainArguments(ContractContext context, Arguments arguments) {
+  private GrainArguments(
+      ContractContext context, Arguments arguments, boolean acceptsFormerMembers) {
     this.context = context;
     this.arguments = arguments;
+    this.acceptsFormerMembers = acceptsFormerMembers;
   }
 
   boolean isPresent(String name) {
@@ -295,7 +300,8 @@ final class GrainArguments {
   }
 
   private GrainArguments withValue(String name, String value) {
-    return new GrainArguments(context, new Arguments(List.of(name), List.of(value)));
+    return new GrainArguments(
+        context, new Arguments(List.of(name), List.of(value)), acceptsFormerMembers);
   }
 
   static boolean isOrganizationId(String text) {
@@ -305,8 +311,9 @@ final class GrainArguments {
   private Organization getOrganization(String name) {
     String text = arguments.getText(name, MAX_TEXT_BYTES);
     return (isOrganizationId(text)
-            ? context.findOrganization(Integer.parseInt(text))
-            : context.findOrganization(text))
+            ? Parties.findParty(context, Integer.parseInt(text))
+            : Parties.findParty(context, text))
+        .filter(party -> acceptsFormerMembers || context.findOrganization(party.id()).isPresent())
         .orElseThrow(() -> rejectValue(name, "the name or ID of an organization of the network"));
   }
 

@@ -80,7 +80,7 @@ final class GrainReports {
     ContractContext context = request.context();
     String text = request.arguments().getIdentifier("text");
     Set<String> keys = new LinkedHashSet<>();
-    for (Organization warehouse : context.listOrganizations()) {
+    for (Organization warehouse : Parties.listParties(context)) {
       if (SERIAL.matcher(text).matches()) {
         keys.add(GrainKeys.buildReceiptKey(warehouse.id(), Long.parseLong(text)));
       }

@@ -12,7 +12,6 @@ import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.DeltaRejection;
 import org.wuhollow.contract.IntegerValues;
-import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.OrganizationNames;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.grain.model.Goods;
@@ -36,13 +35,9 @@ final class GrainState implements OrganizationNames {
     this.context = context;
   }
 
-  /** Returns the organization's name, or its ID if it has left the network. */
   @Override
   public String getName(int organizationId) {
-    return context
-        .findOrganization(organizationId)
-        .map(Organization::name)
-        .orElseGet(() -> Integer.toString(organizationId));
+    return Parties.formatParty(context, organizationId);
   }
 
   String describeTitle(Title title) {

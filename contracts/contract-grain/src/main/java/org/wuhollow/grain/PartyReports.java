@@ -35,7 +35,7 @@ final class PartyReports {
     GrainArguments arguments = request.arguments();
     int partyId = GrainReports.getOrganizationIdOrCaller(request, "party");
     List<StateEntry> accounts = new ArrayList<>();
-    for (Organization bank : request.context().listOrganizations()) {
+    for (Organization bank : Parties.listParties(request.context())) {
       int ownerId = arguments.isPresent("owner") ? arguments.getOrganizationId("owner") : partyId;
       if (!matchesArgument(request, "bank", bank.id())
           || (bank.id() != partyId && ownerId != partyId)) {

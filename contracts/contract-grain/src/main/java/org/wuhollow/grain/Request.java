@@ -15,7 +15,8 @@ record Request(ContractContext context, GrainArguments arguments, GrainState sta
 
   static ContractFunction defineTransaction(
       String name, Consumer<Request> operation, String... parameterNames) {
-    return ContractFunction.ofTransaction(name, context -> run(operation, context), parameterNames);
+    return ContractFunction.ofTransaction(
+        name, context -> run(operation, context, false), parameterNames);
   }
 
   static ContractFunction defineQuery(
@@ -74,9 +75,15 @@ record Request(ContractContext context, GrainArguments arguments, GrainState sta
     context.setReturnValue(JsonObject.encode(content));
   }
 
+  /** Runs an operation that changes nothing. */
   static void run(Consumer<Request> operation, ContractContext context) {
+    run(operation, context, true);
+  }
+
+  private static void run(Consumer<Request> operation, ContractContext context, boolean isRead) {
     try {
-      operation.accept(new Request(context, new GrainArguments(context), new GrainState(context)));
+      operation.accept(
+          new Request(context, new GrainArguments(context, isRead), new GrainState(context)));
     } catch (ArithmeticException e) {
       throw new ContractRejection("overflow: a weight or an amount does not fit in 64 bits");
     }

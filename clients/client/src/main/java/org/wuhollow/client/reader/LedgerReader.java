@@ -145,7 +145,9 @@ public final class LedgerReader implements AutoCloseable {
             query.timeout(),
             progressConsumer,
             (unusedPeer, channel, timeout) ->
-                PeerCaller.createStub(channel, timeout).runReport(request));
+                PeerCaller.createStub(channel, timeout)
+                    .runReport(
+                        request.toBuilder().setTimestampMs(System.currentTimeMillis()).build()));
     return new ReportPage(
         response.getHeight(),
         response.getValue().toStringUtf8(),

@@ -84,8 +84,13 @@ public final class ProofVerifier {
               + configuration.getNumber()
               + ", the last one in the file");
     }
+    if (statement.hasReport() && !statement.hasHeightConfigurationNumber()) {
+      LegacyStatements.checkReport(statement.getReport().getCall(), configurations);
+    }
+    List<NetworkConfiguration> configurationsAtHeight =
+        selectConfigurations(statement, configurations);
     if (statement.getTransaction().hasChain()) {
-      new AuthorizationVerifier(genesisHash, statement.getTransaction(), configurations)
+      new AuthorizationVerifier(genesisHash, statement.getTransaction(), configurationsAtHeight)
           .verifyChain();
     }
     return new VerifiedProof(
@@ -97,7 +102,25 @@ public final class ProofVerifier {
         statement.getHeight(),
         Hash.fromBytes(statement.getBlockHash()),
         statement.getBlockTimeMs(),
-        decodeClaim(statement, configuration));
+        decodeClaim(statement, configurationsAtHeight.getLast()));
+  }
+
+  /**
+   * Returns the configurations up to the statement's height, or all if it does not name the last.
+   */
+  private static List<NetworkConfiguration> selectConfigurations(
+      Statement statement, List<NetworkConfiguration> configurations) {
+    if (!statement.hasHeightConfigurationNumber()) {
+      return configurations;
+    }
+    long number = statement.getHeightConfigurationNumber();
+    if (number < 0 || number >= configurations.size()) {
+      throw new MalformedDataException(
+          "the file lacks configuration "
+              + Long.toUnsignedString(number)
+              + " of the statement's height");
+    }
+    return configurations.subList(0, (int) number + 1);
   }
 
   private static List<String> verifySignatures(ProofFile file, NetworkConfiguration configuration) {

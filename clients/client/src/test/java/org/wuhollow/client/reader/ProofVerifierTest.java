@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.client.LedgerException;
@@ -24,6 +26,7 @@ import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.NodeSignature;
+import org.wuhollow.protocol.ReportCall;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.Statement;
 import org.wuhollow.protocol.Suspension;
@@ -42,6 +45,26 @@ class ProofVerifierTest {
     assertThat(proof.signers()).hasSize(3);
     assertThat(proof.configurationNumber()).isEqualTo(1);
     assertThat(proof.claim()).isEqualTo(new VerifiedProof.ReportAnswer("", "", Map.of(), "{}"));
+  }
+
+  @Test
+  void refusesAnEarlierReleasesAnswerThatDependedOnTheCaller() throws IOException {
+    Statement.Builder statement = Statement.parseFrom(createStatement(UPDATED)).toBuilder();
+    ReportCall.Builder call =
+        statement.getReportBuilder().getCallBuilder().setContract("grain").setReport("loans");
+    Supplier<byte[]> signProof =
+        () ->
+            signStatement(
+                PEER_REMOVAL,
+                statement.build().toByteString(),
+                SignatureDomain.ATTESTATION,
+                12,
+                21,
+                31);
+    assertRefused(signProof.get(), "without the argument party");
+
+    call.addArgumentsBuilder().setName("party").setValue("1");
+    assertThat(verify(signProof.get()).signers()).hasSize(3);
   }
 
   @Test

@@ -8,11 +8,10 @@ import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
+import java.io.StreamCorruptedException;
 import java.util.List;
 import java.util.Locale;
 import java.util.ServiceLoader;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
@@ -21,10 +20,12 @@ import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.SimulationResult;
-import org.wuhollow.contract.spi.StateReader;
 
 /** Runs the one contract on the class path, one call at a time, over standard input and output. */
-public final class ContractHost implements StateReader {
+public final class ContractHost {
+  /** An error interrupted a read of the state, so that no further message can be exchanged. */
+  public static final int INTERRUPTED_READ_EXIT_CODE = 113;
+
   private static final int MAX_MESSAGE_LENGTH = 2_000;
 
   private final MessageReader reader =
@@ -45,27 +46,9 @@ public final class ContractHost implements StateReader {
       new ContractHost().serveCalls();
     } catch (EOFException e) {
       Runtime.getRuntime().halt(0);
-    }
-  }
-
-  @Override
-  public @Nullable Row get(byte[] key) {
-    try {
-      writer.sendGet(key);
-      List<Row> rows = reader.readRows();
-      return rows.isEmpty() ? null : rows.getFirst();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  @Override
-  public List<Row> scan(byte[] startKey, byte[] endKey, int rowLimit) {
-    try {
-      writer.sendScan(startKey, endKey, rowLimit);
-      return reader.readRows();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } finally {
+      // A thread of the contract would keep the process alive.
+      Runtime.getRuntime().halt(1);
     }
   }
 
@@ -85,11 +68,13 @@ public final class ContractHost implements StateReader {
     writer.sendDescriptor(descriptor);
     OrganizationDirectory organizations = new OrganizationDirectory(List.of());
     while (true) {
-      if (reader.readKind() == MessageKind.ORGANIZATIONS) {
-        organizations = reader.readOrganizations();
-      } else {
-        ContractFunction function = descriptor.functions().get(reader.readInt());
-        runFunction(function, reader.readInvocation(organizations));
+      MessageKind kind = reader.readKind();
+      switch (kind) {
+        case ORGANIZATIONS -> organizations = reader.readOrganizations();
+        case INVOCATION ->
+            runFunction(
+                descriptor.functions().get(reader.readInt()), reader.readInvocation(organizations));
+        default -> throw new StreamCorruptedException("message kind " + kind + " is unexpected");
       }
     }
   }
@@ -110,16 +95,29 @@ public final class ContractHost implements StateReader {
   private void runFunction(ContractFunction function, Invocation invocation) throws IOException {
     SimulationResult result;
     try {
-      result = Simulation.run(function, invocation, this);
+      result = simulateCall(function, invocation);
     } catch (ContractRejection e) {
       sendMessage(MessageKind.REJECTION, String.valueOf(e.getMessage()));
       return;
     } catch (Exception | Error e) {
       StackTraceElement[] frames = e.getStackTrace();
-      sendMessage(MessageKind.FAILURE, e + (frames.length == 0 ? "" : " at " + frames[0]));
+      sendMessage(
+          e instanceof Error ? MessageKind.FATAL_FAILURE : MessageKind.FAILURE,
+          e + (frames.length == 0 ? "" : " at " + frames[0]));
       return;
     }
     writer.sendResult(result);
+  }
+
+  private SimulationResult simulateCall(ContractFunction function, Invocation invocation) {
+    var state = new CallStateReader(reader, writer);
+    try {
+      return Simulation.run(function, invocation, state);
+    } finally {
+      if (!state.finishCall()) {
+        Runtime.getRuntime().halt(INTERRUPTED_READ_EXIT_CODE);
+      }
+    }
   }
 
   private void sendMessage(MessageKind kind, String text) throws IOException {

@@ -9,7 +9,7 @@ public enum MessageKind {
   DESCRIPTOR,
   /** From the peer, before the first invocation and after each change. */
   ORGANIZATIONS,
-  /** From the peer. The child reads state until it sends RESULT, REJECTION or FAILURE. */
+  /** From the peer. The child reads state until it sends RESULT, REJECTION or a failure. */
   INVOCATION,
   /** From the child. The peer answers with a list of at most one row. */
   GET,
@@ -17,5 +17,7 @@ public enum MessageKind {
   SCAN,
   RESULT,
   REJECTION,
-  FAILURE
+  FAILURE,
+  /** An Error ended the call. It can leave a class uninitialized, so the child is replaced. */
+  FATAL_FAILURE
 }

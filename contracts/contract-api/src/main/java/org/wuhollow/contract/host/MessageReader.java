@@ -113,8 +113,8 @@ public final class MessageReader {
   }
 
   OrganizationDirectory readOrganizations() throws IOException {
-    return new OrganizationDirectory(
-        readList(() -> new Organization(readInt(), readText(), readRoles())));
+    Decoder<Organization> decoder = () -> new Organization(readInt(), readText(), readRoles());
+    return new OrganizationDirectory(readList(decoder), readList(decoder));
   }
 
   Invocation readInvocation(OrganizationDirectory organizations) throws IOException {

@@ -12,6 +12,7 @@ import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.spi.Change;
 import org.wuhollow.contract.spi.Invocation;
+import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
 
@@ -34,15 +35,16 @@ public final class MessageWriter {
     this.output = new DataOutputStream(output);
   }
 
-  public void sendOrganizations(Collection<Organization> organizations) throws IOException {
+  public void sendOrganizations(OrganizationDirectory organizations) throws IOException {
     output.writeByte(MessageKind.ORGANIZATIONS.ordinal());
-    writeList(
-        organizations,
+    Encoder<Organization> encoder =
         organization -> {
           output.writeInt(organization.id());
           writeText(organization.name());
           writeList(organization.roles(), this::writeText);
-        });
+        };
+    writeList(organizations.listOrganizations(), encoder);
+    writeList(organizations.listFormerOrganizations(), encoder);
     output.flush();
   }
 

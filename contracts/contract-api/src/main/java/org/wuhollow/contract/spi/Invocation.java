@@ -1,8 +1,10 @@
 package org.wuhollow.contract.spi;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.Organization;
 
 /**
  * The input of a simulation, apart from the state.
@@ -17,4 +19,8 @@ public record Invocation(
     long timestampMs,
     byte[] transactionId,
     OrganizationDirectory organizations,
-    int maxRangeRows) {}
+    int maxRangeRows) {
+  /** The caller of an attested report, whose answer must not depend on who asked for it. */
+  public static final Caller NO_CALLER =
+      new Caller(new Organization(0, "", Set.of()), "", Set.of());
+}

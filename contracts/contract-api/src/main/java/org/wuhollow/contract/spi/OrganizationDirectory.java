@@ -8,16 +8,23 @@ import java.util.Map;
 import java.util.Optional;
 import org.wuhollow.contract.Organization;
 
-/** The organizations of the configuration in force. */
+/** The organizations of one configuration, and those that left before it. */
 public final class OrganizationDirectory {
   private final Map<Integer, Organization> organizationsById = new HashMap<>();
   private final Map<String, Organization> organizationsByName = new HashMap<>();
 
   private final List<Organization> sortedOrganizations;
+  private final List<Organization> formerOrganizations;
 
   public OrganizationDirectory(Collection<Organization> organizations) {
-    sortedOrganizations =
-        organizations.stream().sorted(Comparator.comparingInt(Organization::id)).toList();
+    this(organizations, List.of());
+  }
+
+  public OrganizationDirectory(
+      Collection<Organization> organizations, Collection<Organization> formerOrganizations) {
+    Comparator<Organization> order = Comparator.comparingInt(Organization::id);
+    sortedOrganizations = organizations.stream().sorted(order).toList();
+    this.formerOrganizations = formerOrganizations.stream().sorted(order).toList();
     for (Organization organization : organizations) {
       organizationsById.put(organization.id(), organization);
       organizationsByName.put(organization.name(), organization);
@@ -26,6 +33,10 @@ public final class OrganizationDirectory {
 
   public List<Organization> listOrganizations() {
     return sortedOrganizations;
+  }
+
+  public List<Organization> listFormerOrganizations() {
+    return formerOrganizations;
   }
 
   public Optional<Organization> findById(int id) {

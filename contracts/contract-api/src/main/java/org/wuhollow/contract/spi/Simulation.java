@@ -68,6 +68,11 @@ public final class Simulation implements ContractContext {
 
   @Override
   public Caller getCaller() {
+    if (invocation.caller().equals(Invocation.NO_CALLER)) {
+      throw new ContractRejection(
+          "the answer depends on the caller, which a proof does not show; name the organization in one of the arguments "
+              + function.parameterNames());
+    }
     return invocation.caller();
   }
 
@@ -89,6 +94,11 @@ public final class Simulation implements ContractContext {
   @Override
   public List<Organization> listOrganizations() {
     return invocation.organizations().listOrganizations();
+  }
+
+  @Override
+  public List<Organization> listFormerOrganizations() {
+    return invocation.organizations().listFormerOrganizations();
   }
 
   @Override

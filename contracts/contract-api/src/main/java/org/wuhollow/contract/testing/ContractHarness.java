@@ -49,6 +49,7 @@ public final class ContractHarness {
   private final Contract contract;
   private final MemoryState state = new MemoryState();
   private final List<Organization> organizations = new ArrayList<>();
+  private final List<Organization> formerOrganizations = new ArrayList<>();
   private Instant time = Instant.parse("2030-01-01T00:00:00Z");
   private long invocationCount;
 
@@ -62,6 +63,11 @@ public final class ContractHarness {
     Organization organization = new Organization(organizations.size() + 1, name, Set.of(roles));
     organizations.add(organization);
     return new Caller(organization, Caller.ADMIN_IDENTITY, Set.of());
+  }
+
+  /** Makes the caller's organization a former member, which can endorse nothing. */
+  public void removeOrganization(Caller caller) {
+    formerOrganizations.add(caller.organization());
   }
 
   /** Sets the timestamp of later invocations. It starts at 2030-01-01T00:00:00Z. */
@@ -215,7 +221,11 @@ public final class ContractHarness {
             orderArguments(function, arguments),
             time.toEpochMilli(),
             transactionId,
-            new OrganizationDirectory(organizations),
+            new OrganizationDirectory(
+                organizations.stream()
+                    .filter(organization -> !formerOrganizations.contains(organization))
+                    .toList(),
+                formerOrganizations),
             maxRangeRows);
     return Simulation.run(function, invocation, state);
   }
@@ -255,7 +265,7 @@ public final class ContractHarness {
   private Set<String> toNames(Set<Integer> organizationIds) {
     Set<String> names = new TreeSet<>();
     for (int id : organizationIds) {
-      if (id > organizations.size()) {
+      if (id > organizations.size() || formerOrganizations.contains(organizations.get(id - 1))) {
         throw new IllegalStateException("organization " + id + " must endorse, but does not exist");
       }
       names.add(organizations.get(id - 1).name());

@@ -42,6 +42,9 @@ public final class ContractProcess implements AutoCloseable {
   private final Watchdog watchdog;
   private @Nullable OrganizationDirectory sentOrganizations;
 
+  /** True from the first byte of a call until its last message has been read in full. */
+  private boolean isCallOpen;
+
   /** Starts the process. Call {@link #awaitDescriptor} next. */
   ContractProcess(Path jarFile) throws IOException {
     process = createProcessBuilder(jarFile).start();
@@ -75,22 +78,21 @@ public final class ContractProcess implements AutoCloseable {
 
   SimulationResult runFunction(int functionId, Invocation invocation, StateReader state) {
     watchdog.startCall(CALL_LIMITS);
+    isCallOpen = true;
     try {
       if (!invocation.organizations().equals(sentOrganizations)) {
-        writer.sendOrganizations(invocation.organizations().listOrganizations());
+        writer.sendOrganizations(invocation.organizations());
         sentOrganizations = invocation.organizations();
       }
       writer.sendInvocation(functionId, invocation);
       return serveReads(state, invocation.maxRangeRows());
     } catch (IOException e) {
       throw abortCall(e);
-    } catch (ContractRejection | ContractFailedException e) {
-      throw e;
-    } catch (RuntimeException e) {
-      // The state could not be read, and the child still waits for the rows.
-      close();
-      throw e;
     } finally {
+      if (isCallOpen) {
+        // The child could read the next invocation as the rows that it waits for.
+        close();
+      }
       watchdog.finishCall();
     }
   }
@@ -115,36 +117,38 @@ public final class ContractProcess implements AutoCloseable {
         }
         case SCAN -> serveScan(state, maxRangeRows);
         case RESULT -> {
-          return reader.readResult();
+          return completeCall(reader.readResult());
         }
-        case REJECTION -> throw new ContractRejection(reader.readText());
-        case FAILURE -> throw new ContractFailedException(reader.readText());
+        case REJECTION -> throw new ContractRejection(completeCall(reader.readText()));
+        case FAILURE -> throw new ContractFailedException(completeCall(reader.readText()));
+        case FATAL_FAILURE -> throw new ContractFailedException(reader.readText());
         default -> throw new StreamCorruptedException("message kind " + kind + " is unexpected");
       }
     }
   }
 
   private void serveScan(StateReader state, int maxRangeRows) throws IOException {
-    try {
-      writer.sendRows(
-          state.scan(
-              reader.readBytes(),
-              reader.readBytes(),
-              Math.clamp(reader.readInt(), 1, maxRangeRows)));
-    } catch (ContractRejection e) {
-      // The child would read the next invocation as this scan's rows.
-      close();
-      throw e;
-    }
+    writer.sendRows(
+        state.scan(
+            reader.readBytes(), reader.readBytes(), Math.clamp(reader.readInt(), 1, maxRangeRows)));
+  }
+
+  private <T> T completeCall(T lastMessage) {
+    isCallOpen = false;
+    return lastMessage;
   }
 
   private ContractFailedException abortCall(IOException cause) {
     String reason = String.valueOf(cause.getMessage());
     if (!(cause instanceof StreamCorruptedException) && awaitExit()) {
       reason =
-          process.exitValue() == OUT_OF_MEMORY_EXIT_CODE
-              ? "it exhausted its heap of " + HEAP_MIB + " MiB (exit code 3)"
-              : "its process exited with code " + process.exitValue();
+          switch (process.exitValue()) {
+            case OUT_OF_MEMORY_EXIT_CODE ->
+                "it exhausted its heap of " + HEAP_MIB + " MiB (exit code 3)";
+            case ContractHost.INTERRUPTED_READ_EXIT_CODE ->
+                "an error, such as a StackOverflowError, interrupted a read of the state";
+            default -> "its process exited with code " + process.exitValue();
+          };
     }
     watchdog.killProcess(reason);
     return new ContractFailedException(Objects.requireNonNull(watchdog.getKillReason()));

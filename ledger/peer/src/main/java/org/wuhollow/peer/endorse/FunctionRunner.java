@@ -12,7 +12,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractRejection;
-import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.SimulationResult;
@@ -25,6 +24,7 @@ import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.contract.ContractFailedException;
 import org.wuhollow.peer.contract.ContractRuntime;
 import org.wuhollow.peer.contract.ContractUnavailableException;
+import org.wuhollow.peer.contract.OrganizationDirectories;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Failure;
@@ -193,15 +193,7 @@ public final class FunctionRunner {
       cached =
           new CachedDirectory(
               configuration.getNumber(),
-              new OrganizationDirectory(
-                  configuration.getOrganizations().stream()
-                      .map(
-                          member ->
-                              new Organization(
-                                  member.getId(),
-                                  member.getName(),
-                                  Set.copyOf(member.getRolesList())))
-                      .toList()));
+              OrganizationDirectories.createDirectory(configuration, configuration.getNumber()));
       cachedDirectory = cached;
     }
     return cached.directory();

@@ -52,29 +52,27 @@ final class Attester {
                   request.getConfigurationNumber()))
           .asRuntimeException();
     }
+    HeightContext context = HeightContext.readContext(blocks, height);
     Statement.Builder statement =
         Statement.newBuilder()
             .setConfigurationHash(configuration.getHash().toByteString())
             .setHeight(height)
+            .setBlockTimeMs(context.blockTimeMs())
+            .setHeightConfigurationNumber(context.configurationNumber())
             .setBlockHash(configuration.getNetworkId().toByteString());
     StoredBlock block = height == 0 ? StoredBlock.getDefaultInstance() : blocks.readBlock(height);
     if (height > 0) {
-      statement
-          .setBlockHash(
-              BlockHeader.computeHash(block.getBlock().getSignedHeader().getHeader())
-                  .toByteString())
-          .setBlockTimeMs(BlockSource.decodeHeader(block).timeMs());
+      statement.setBlockHash(
+          BlockHeader.computeHash(block.getBlock().getSignedHeader().getHeader()).toByteString());
     }
     switch (request.getSubjectCase()) {
       case TRANSACTION_INDEX ->
-          statement.setTransaction(describeTransaction(snapshot, block, request));
+          statement.setTransaction(describeTransaction(snapshot, block, context, request));
       case REPORT ->
           statement.setReport(
               Statement.ReportAnswer.newBuilder()
                   .setCall(copyKnownFields(request.getReport()))
-                  .setValue(
-                      runner.computeAnswer(
-                          snapshot, request.getReport(), height, statement.getBlockTimeMs())));
+                  .setValue(runner.computeAnswer(snapshot, request.getReport(), context)));
       case SUBJECT_NOT_SET ->
           throw Status.INVALID_ARGUMENT
               .withDescription("the request names no transaction and no report")
@@ -89,7 +87,10 @@ final class Attester {
   }
 
   private Statement.ValidTransaction describeTransaction(
-      LedgerSnapshot snapshot, StoredBlock block, AttestationRequest request) {
+      LedgerSnapshot snapshot,
+      StoredBlock block,
+      HeightContext context,
+      AttestationRequest request) {
     NetworkConfiguration configuration = snapshot.getConfiguration();
     BundleEntry.Transaction entry =
         HistoricalState.findValidEntry(block, request.getTransactionIndex());
@@ -110,6 +111,7 @@ final class Attester {
             contract ->
                 EffectsVerifier.verifyEffects(
                     configuration,
+                    runner.getOrganizations(snapshot, context.configurationNumber()),
                     contract,
                     proposal,
                     TransactionResult.decode(proposal, entry.result())));

@@ -4,20 +4,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
-import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
@@ -44,6 +41,7 @@ final class EffectsVerifier {
   /** Throws {@link ContractRejection} if not. A function of a later version is not checked. */
   static void verifyEffects(
       NetworkConfiguration configuration,
+      OrganizationDirectory organizations,
       Contract contract,
       Proposal proposal,
       TransactionResult result) {
@@ -61,7 +59,6 @@ final class EffectsVerifier {
             Set.copyOf(result.requiredOrganizations().toList()));
     Map<String, String> arguments =
         proposal.getNamedArguments(definition.getFunctions(proposal.functionId()));
-    OrganizationDirectory organizations = listAllOrganizations(configuration);
     var invocation =
         new Invocation(
             new Caller(
@@ -96,20 +93,5 @@ final class EffectsVerifier {
         .filter(entry -> entry.change() != null)
         .map(entry -> StateKeys.getContractKey(entry.stateKey()).toStringUtf8())
         .toList();
-  }
-
-  /** Includes former members and names, which the arguments of an old transaction can have. */
-  private static OrganizationDirectory listAllOrganizations(NetworkConfiguration configuration) {
-    return new OrganizationDirectory(
-        Stream.concat(
-                Stream.of(configuration.getGenesis().getConfiguration()),
-                configuration.listUpdates().stream()
-                    .map(signed -> UpdateRules.parseUpdate(signed.getUpdate()).getConfiguration()))
-            .flatMap(message -> message.getOrganizationsList().stream())
-            .map(
-                member ->
-                    new Organization(
-                        member.getId(), member.getName(), Set.copyOf(member.getRolesList())))
-            .toList());
   }
 }

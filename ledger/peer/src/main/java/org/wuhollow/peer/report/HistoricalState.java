@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
@@ -120,13 +119,6 @@ final class HistoricalState implements StateReader {
 
   boolean isCurrent() {
     return height == snapshot.getHeight();
-  }
-
-  /** Returns the time of the block at the height, unless the peer does not hold one. */
-  OptionalLong findBlockTimeMs() {
-    return height < blocks.getFirstHeight()
-        ? OptionalLong.empty()
-        : OptionalLong.of(BlockSource.decodeHeader(blocks.readBlock(height)).timeMs());
   }
 
   /** Subtracts the blocks above the height from {@code currentSums}, the totals of a period. */

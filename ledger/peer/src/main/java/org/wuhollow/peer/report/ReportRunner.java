@@ -1,5 +1,7 @@
 package org.wuhollow.peer.report;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
@@ -26,6 +28,9 @@ import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.contract.OrganizationDirectories;
+import org.wuhollow.peer.endorse.Authenticator;
+import org.wuhollow.peer.endorse.RequestFailure;
 import org.wuhollow.peer.index.ContractIndexes;
 import org.wuhollow.peer.index.IndexEnvironment;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
@@ -42,12 +47,13 @@ final class ReportRunner {
   /** Only bundled contracts have reports, and each bounds its own scans. */
   private static final int MAX_SCAN_ROWS = Integer.MAX_VALUE;
 
-  /** An attested answer must not depend on who asked for it. */
-  private static final Organization ANONYMOUS = new Organization(0, "", Set.of());
+  private static final int MAX_CACHED_DIRECTORY_COUNT = 16;
 
   private final IndexEnvironment environment;
   private final InitialValues initialValues;
   private final InstantSource clock;
+  private final Cache<Long, OrganizationDirectory> directoriesByConfigurationNumber =
+      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_DIRECTORY_COUNT).build();
   private final HistoryCache historyCache = new HistoryCache();
 
   private final Map<String, Contract> contractsByName = new HashMap<>();
@@ -71,13 +77,24 @@ final class ReportRunner {
           "the row limit is " + request.getRowLimit() + ", but must be from 1 to " + MAX_ROW_LIMIT);
     }
     ReportCall call = request.getCall();
+    requireHeight(snapshot, request.getMinHeight());
     PageCursor cursor =
         request.getCursor().isEmpty()
-            ? PageCursor.ofFirstPage(
-                request.hasHeight() ? request.getHeight() : snapshot.getHeight(), clock.millis())
+            ? createFirstCursor(snapshot, request)
             : PageCursor.decode(request.getCursor(), call);
-    requireHeight(snapshot, request.getMinHeight());
     requireHeight(snapshot, cursor.height());
+    OrganizationDirectory organizations =
+        getOrganizations(
+            snapshot,
+            cursor.height() == snapshot.getHeight()
+                ? snapshot.getConfiguration().getNumber()
+                : HeightContext.readContext(environment.blocks(), cursor.height())
+                    .configurationNumber());
+    // The caller can have joined above the height.
+    Organization caller =
+        organizations
+            .findById(organizationId)
+            .orElse(new Organization(organizationId, "", Set.of()));
     ContractDefinition definition = resolveDefinition(snapshot, call);
     Contract contract = resolveContract(definition);
     ContractIndexes indexes =
@@ -92,17 +109,13 @@ final class ReportRunner {
             environment.blocks(),
             initialValues,
             historyCache);
-    if (request.getCursor().isEmpty() && request.hasHeight()) {
-      cursor =
-          PageCursor.ofFirstPage(cursor.height(), state.findBlockTimeMs().orElse(cursor.timeMs()));
-    }
     var source = new PageSource(state, indexes, cursor, request.getRowLimit());
     ByteString value =
         invokeHandler(
-            snapshot,
+            organizations,
             resolveReport(contract, call),
             call,
-            organizationId,
+            new Caller(caller, "", Set.of()),
             cursor.timeMs(),
             state,
             source);
@@ -114,28 +127,59 @@ final class ReportRunner {
         .build();
   }
 
+  /**
+   * A report at a given height has the time of that block. A current one has the caller's time, as
+   * a query does, since the last block of an idle ledger can be days old.
+   */
+  private PageCursor createFirstCursor(LedgerSnapshot snapshot, ReportRequest request) {
+    long height = request.hasHeight() ? request.getHeight() : snapshot.getHeight();
+    requireHeight(snapshot, height);
+    if (request.hasHeight() || request.getTimestampMs() <= 0) {
+      return PageCursor.ofFirstPage(
+          height, HeightContext.readContext(environment.blocks(), height).blockTimeMs());
+    }
+    try {
+      Authenticator.checkTimestamp(request.getTimestampMs(), clock);
+    } catch (RequestFailure e) {
+      throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
+    }
+    return PageCursor.ofFirstPage(height, request.getTimestampMs());
+  }
+
+  /** Thread-safe. */
+  OrganizationDirectory getOrganizations(LedgerSnapshot snapshot, long configurationNumber) {
+    return directoriesByConfigurationNumber
+        .asMap()
+        .computeIfAbsent(
+            configurationNumber,
+            number -> OrganizationDirectories.createDirectory(snapshot.getConfiguration(), number));
+  }
+
   /** Returns the whole answer, which is the same on every peer. Thread-safe. */
-  ByteString computeAnswer(
-      LedgerSnapshot snapshot, ReportCall call, long height, long blockTimeMs) {
+  ByteString computeAnswer(LedgerSnapshot snapshot, ReportCall call, HeightContext context) {
     ContractDefinition definition = resolveDefinition(snapshot, call);
     var state =
         new HistoricalState(
             snapshot,
             definition,
             resolveContract(definition).getIndexer(),
-            height,
+            context.height(),
             environment.blocks(),
             initialValues,
             historyCache);
     var source =
-        new PageSource(state, null, PageCursor.ofFirstPage(height, blockTimeMs), MAX_ROW_LIMIT);
+        new PageSource(
+            state,
+            null,
+            PageCursor.ofFirstPage(context.height(), context.blockTimeMs()),
+            MAX_ROW_LIMIT);
     ByteString value =
         invokeHandler(
-            snapshot,
+            getOrganizations(snapshot, context.configurationNumber()),
             resolveReport(resolveContract(definition), call),
             call,
-            ANONYMOUS.id(),
-            blockTimeMs,
+            Invocation.NO_CALLER,
+            context.blockTimeMs(),
             state,
             source);
     if (source.getNextCursor() != null) {
@@ -157,22 +201,13 @@ final class ReportRunner {
   }
 
   private static ByteString invokeHandler(
-      LedgerSnapshot snapshot,
+      OrganizationDirectory organizations,
       Report report,
       ReportCall call,
-      int organizationId,
+      Caller caller,
       long timeMs,
       StateReader state,
       ReportSource source) {
-    var organizations =
-        new OrganizationDirectory(
-            snapshot.getConfiguration().getOrganizations().stream()
-                .map(
-                    member ->
-                        new Organization(
-                            member.getId(), member.getName(), Set.copyOf(member.getRolesList())))
-                .toList());
-    var caller = new Caller(organizations.findById(organizationId).orElse(ANONYMOUS), "", Set.of());
     var function =
         new ContractFunction(
             report.name(),

@@ -1,0 +1,63 @@
+package org.wuhollow.contract.host;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.spi.StateReader;
+
+/**
+ * Reads the peer's state for one call. A function can catch an error that interrupts a read, use
+ * several threads or retain its context, and none of that may affect a later call.
+ */
+final class CallStateReader implements StateReader {
+  private interface RequestSender {
+    void sendRequest() throws IOException;
+  }
+
+  private final MessageReader reader;
+  private final MessageWriter writer;
+
+  /** True from the first byte of a request to the last byte of its response. */
+  private boolean isExchangeOpen;
+
+  private boolean isCallFinished;
+
+  CallStateReader(MessageReader reader, MessageWriter writer) {
+    this.reader = reader;
+    this.writer = writer;
+  }
+
+  @Override
+  public @Nullable Row get(byte[] key) {
+    List<Row> rows = requestRows(() -> writer.sendGet(key));
+    return rows.isEmpty() ? null : rows.getFirst();
+  }
+
+  @Override
+  public List<Row> scan(byte[] startKey, byte[] endKey, int rowLimit) {
+    return requestRows(() -> writer.sendScan(startKey, endKey, rowLimit));
+  }
+
+  /** Refuses further reads, and returns whether both streams are at a message boundary. */
+  synchronized boolean finishCall() {
+    isCallFinished = true;
+    return !isExchangeOpen;
+  }
+
+  private synchronized List<Row> requestRows(RequestSender sender) {
+    if (isCallFinished || isExchangeOpen) {
+      throw new IllegalStateException(
+          isCallFinished ? "the context's call has ended" : "an error interrupted an earlier read");
+    }
+    isExchangeOpen = true;
+    try {
+      sender.sendRequest();
+      List<Row> rows = reader.readRows();
+      isExchangeOpen = false;
+      return rows;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

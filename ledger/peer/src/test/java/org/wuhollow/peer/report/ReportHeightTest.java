@@ -1,0 +1,220 @@
+package org.wuhollow.peer.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.contract.Contract;
+import org.wuhollow.contract.ContractContext;
+import org.wuhollow.contract.ContractDescriptor;
+import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.report.CommittedEffects;
+import org.wuhollow.contract.report.Report;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.index.HistoryUnavailableException;
+import org.wuhollow.peer.index.IndexEnvironment;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.protocol.AttestationRequest;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.Genesis;
+import org.wuhollow.protocol.ReportCall;
+import org.wuhollow.protocol.ReportRequest;
+import org.wuhollow.protocol.Statement;
+import org.wuhollow.protocol.ValidityFlag;
+
+/** An answer at a height depends only on the ledger up to that height. */
+class ReportHeightTest {
+  private static final long PEER_TIME_MS = Duration.ofDays(10).toMillis();
+
+  private static final class ReportingContract implements Contract {
+    @Override
+    public ContractDescriptor getDescriptor() {
+      return new ContractDescriptor(
+          "test",
+          1,
+          "AnyOf(2)",
+          List.of(),
+          List.of(ContractFunction.ofTransaction("write", _ -> {})));
+    }
+
+    @Override
+    public List<Report> getReports() {
+      return List.of(
+          defineReport("time", ContractContext::getTimestampMs),
+          defineReport("caller", context -> context.getCaller().organization().id()),
+          defineReport(
+              "members",
+              context -> context.listOrganizations().stream().map(Organization::id).toList()));
+    }
+
+    @Override
+    public void checkEffects(ContractContext context, CommittedEffects effects) {
+      if (!effects.endorserIds().contains(context.findOrganization("member5").orElseThrow().id())) {
+        throw new ContractRejection("it lacks the endorsement of member5");
+      }
+    }
+
+    private static Report defineReport(String name, Function<ContractContext, Object> reader) {
+      return new Report(
+          name,
+          List.of(),
+          (context, _) -> context.setReturnValue(reader.apply(context).toString().getBytes(UTF_8)));
+    }
+  }
+
+  private TestChain chain;
+  private TestLedger ledger;
+  private InitialValues initialValues;
+  private ReportRunner runner;
+  private Attester attester;
+  private long firstHeight = 1;
+
+  /** Member 5 endorses block 1, leaves in block 2, and member 6 takes its name in block 3. */
+  @BeforeEach
+  void openLedger(@TempDir Path directory) throws Exception {
+    Genesis.Builder genesis = TestChain.createGenesis();
+    addMember(genesis.getConfigurationBuilder(), 5)
+        .getContractsBuilder(1)
+        .addFunctionsBuilder()
+        .setName("write");
+    chain = new TestChain(genesis.build().toByteString(), TestChain::getKey);
+    chain.setClockOffsetMs(7);
+    ledger = TestLedger.openInMemory(chain);
+    assertThat(
+            ledger.commit(
+                new TestTransaction(1, 5)
+                    .addWrite("owned/5/item", 1)
+                    .setRequired(1, 5)
+                    .setEndorsers(1, 15)))
+        .containsExactly(ValidityFlag.VALID);
+    chain.appendUpdate(next -> next.removeOrganizations(4).removePeers(6), 5);
+    chain.appendUpdate(next -> addMember(next, 6), 6);
+    ledger.catchUp();
+
+    var blocks = new BlockSource(() -> firstHeight, ledger.get()::readBlock);
+    InstantSource clock = () -> Instant.ofEpochMilli(PEER_TIME_MS);
+    initialValues =
+        new InitialValues(directory, directory, ByteString.EMPTY, Runnable::run, () -> false);
+    runner =
+        new ReportRunner(
+            new IndexEnvironment(
+                ledger.get(), blocks, directory, 8, clock, Runnable::run, () -> false),
+            initialValues,
+            List.of(new ReportingContract()),
+            clock);
+    attester = new Attester(blocks, runner, initialValues, TestChain.getKey(1));
+  }
+
+  @AfterEach
+  void closeLedger() throws IOException {
+    initialValues.close();
+    ledger.close();
+  }
+
+  @Test
+  void reportsAndStatementsShowTheMembersOfTheirHeight() throws IOException {
+    List<String> expectedByHeight =
+        List.of("[1, 2, 3, 4, 5]", "[1, 2, 3, 4, 5]", "[1, 2, 3, 4]", "[1, 2, 3, 4, 6]");
+    for (int height = 0; height < expectedByHeight.size(); height++) {
+      assertThat(runReport(createRequest("members").setHeight(height)))
+          .isEqualTo(expectedByHeight.get(height))
+          .isEqualTo(attestReport("members", height));
+    }
+  }
+
+  @Test
+  void transactionHasAStatementAfterItsPartysNameIsReused() throws IOException {
+    Statement statement =
+        signStatement(AttestationRequest.newBuilder().setHeight(1).setTransactionIndex(0));
+    assertThat(statement.hasTransaction()).isTrue();
+  }
+
+  @Test
+  void answerThatDependsOnTheCallerHasNoStatement() {
+    assertThat(runReport(createRequest("caller"))).isEqualTo("1");
+    assertThatThrownBy(() -> attestReport("caller", 1))
+        .isInstanceOf(ContractRejection.class)
+        .hasMessageContaining("depends on the caller");
+  }
+
+  @Test
+  void reportAtAHeightHasTheBlockTimeOrIsRefused() {
+    assertThat(runReport(createRequest("time").setHeight(1))).isEqualTo("7");
+    firstHeight = 2;
+    assertThatThrownBy(() -> runReport(createRequest("time").setHeight(1)))
+        .isInstanceOf(HistoryUnavailableException.class);
+    assertThat(runReport(createRequest("time").setHeight(0))).isEqualTo("0");
+  }
+
+  @Test
+  void currentReportNeverHasThePeersTime() {
+    assertThat(runReport(createRequest("time"))).isEqualTo("9");
+    long callerTimeMs = PEER_TIME_MS + 60_000;
+    assertThat(runReport(createRequest("time").setTimestampMs(callerTimeMs)))
+        .isEqualTo(Long.toString(callerTimeMs));
+    for (long skewedMs : new long[] {PEER_TIME_MS - 301_000, PEER_TIME_MS + 301_000}) {
+      assertThatThrownBy(() -> runReport(createRequest("time").setTimestampMs(skewedMs)))
+          .hasMessageContainingAll("UNAVAILABLE", "clock");
+    }
+  }
+
+  private static Configuration.Builder addMember(Configuration.Builder configuration, int id) {
+    configuration
+        .addOrganizationsBuilder()
+        .setId(id)
+        .setName("member5")
+        .addAdminKeys(TestChain.getAdminKey(id).getVerifyingKey().getBytes());
+    return configuration
+        .addPeers(TestChain.createNode(10 + id, id))
+        .setNextOrganizationId(id + 1)
+        .setNextNodeId(11 + id);
+  }
+
+  private static ReportRequest.Builder createRequest(String report) {
+    return ReportRequest.newBuilder()
+        .setRowLimit(1)
+        .setCall(ReportCall.newBuilder().setContract("test").setReport(report));
+  }
+
+  private String runReport(ReportRequest.Builder request) {
+    try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
+      return runner.runReport(snapshot, 1, request.build()).getValue().toStringUtf8();
+    }
+  }
+
+  private String attestReport(String report, long height) throws IOException {
+    return signStatement(
+            AttestationRequest.newBuilder()
+                .setHeight(height)
+                .setReport(createRequest(report).getCall()))
+        .getReport()
+        .getValue()
+        .toStringUtf8();
+  }
+
+  private Statement signStatement(AttestationRequest.Builder request) throws IOException {
+    try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
+      return Statement.parseFrom(
+          attester
+              .signStatement(snapshot, request.setConfigurationNumber(2).build())
+              .getStatement());
+    }
+  }
+}
