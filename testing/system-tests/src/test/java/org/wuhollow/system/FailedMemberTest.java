@@ -59,6 +59,27 @@ class FailedMemberTest {
     }
   }
 
+  @Test
+  void mutualSuccessorsCanBeExpelled(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root)
+      throws Exception {
+    try (var consortium = new Consortium(root)) {
+      consortium.createMember("alder", "alder-orderer1", "alder-peer1");
+      consortium.createMember("birch", "birch-peer1");
+      consortium.createMember("cedar", "cedar-peer1");
+      consortium.agreeOnNetwork(
+          "name: test\nordering: raft\ngovernance_policy: AnyOf(1)\ncontract_policies: {grain: AnyOf(1)}\n",
+          GovernanceTest.OPENING_CALLS);
+      consortium.signAndJoin();
+      consortium.startMembers("alder", "birch", "cedar");
+      consortium.applyChange("successor birch", "cedar", "alder");
+      consortium.applyChange("successor cedar", "birch", "alder");
+      consortium.applyChange("suspend birch", "alder");
+      consortium.applyChange("suspend cedar", "alder");
+      consortium.applyChange("remove-organization cedar", "alder");
+      consortium.getMember("alder").assertConsistent();
+    }
+  }
+
   private static void replaceKeysOfCedar(Consortium consortium) throws Exception {
     consortium.createMember("cedar", "cedar-peer2");
     consortium.sendFiles("cedar", "birch", "cedar.member.json");

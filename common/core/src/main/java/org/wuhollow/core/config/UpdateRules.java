@@ -55,7 +55,8 @@ public final class UpdateRules {
   /**
    * Returns the organizations that must approve besides the governance policy: those that join,
    * leave, or whose own keys or nodes change. Removing an orderer needs no consent of its owner, so
-   * that a faulty one can be expelled. Nor does removing a suspended member that has no successor.
+   * that a faulty one can be expelled. Nor does removing a suspended member that has no active
+   * successor.
    */
   public static OrganizationSet getAffectedOrganizations(
       Configuration current, Configuration next) {
@@ -76,8 +77,15 @@ public final class UpdateRules {
         id ->
             suspensions.isSuspended(id)
                 && !isMember(next, id)
-                && findActingSuccessor(current, id) == 0);
+                && !isProtectedBySuccessor(current, id));
     return OrganizationSet.copyOf(affected);
+  }
+
+  /** From rules version 3 on, two suspended members cannot block each other's removal. */
+  private static boolean isProtectedBySuccessor(Configuration current, int organizationId) {
+    int successorId = findActingSuccessor(current, organizationId);
+    return successorId != 0
+        && (current.getRulesVersion() < 3 || !new Suspensions(current).isSuspended(successorId));
   }
 
   /** Returns the member that can approve in place of a suspended one, or 0. */

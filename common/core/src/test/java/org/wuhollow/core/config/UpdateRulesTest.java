@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 
@@ -153,6 +155,20 @@ class UpdateRulesTest {
     replaceAdminKeyOfMember5();
     assertRefused("changes member5", 101, 102, 103);
     assertThat(network.applyUpdate(signUpdate(101, 102, 104)).getNumber()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void suspendedSuccessorBlocksRemovalOnlyUnderRulesVersion2(int rulesVersion) {
+    Configuration.Builder current = network.getMessage().toBuilder().setRulesVersion(rulesVersion);
+    current.getOrganizationsBuilder(3).setSuccessorId(5);
+    current.getOrganizationsBuilder(4).setSuccessorId(4);
+    current.addSuspensionsBuilder().setOrganizationId(4);
+    current.addSuspensionsBuilder().setOrganizationId(5);
+    Configuration removal =
+        current.clone().removeOrganizations(4).removePeers(4).removeSuspensions(1).build();
+    assertThat(UpdateRules.getAffectedOrganizations(current.build(), removal).contains(5))
+        .isEqualTo(rulesVersion == 2);
   }
 
   @Test

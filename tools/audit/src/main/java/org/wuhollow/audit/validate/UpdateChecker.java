@@ -169,9 +169,12 @@ public final class UpdateChecker {
       int successorId = member.getSuccessorId();
       boolean hasSuccessor =
           successorId != organizationId && current.findOrganization(successorId) != null;
-      if (hasSuccessor
-          ? approverIds.contains(successorId)
-          : next.findOrganization(organizationId) == null) {
+      boolean isProtected =
+          hasSuccessor
+              && (current.getConfiguration().getRulesVersion() < 3
+                  || !current.isSuspended(successorId));
+      if ((hasSuccessor && approverIds.contains(successorId))
+          || (!isProtected && next.findOrganization(organizationId) == null)) {
         return;
       }
     }
