@@ -2,8 +2,7 @@ package org.wuhollow.client;
 
 import java.time.Duration;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.wuhollow.client.internal.GeneratedReference;
+import java.util.UUID;
 
 /** One business action, however many transactions it takes. It is immutable. */
 public final class Operation {
@@ -14,22 +13,16 @@ public final class Operation {
 
   private final Call call;
   private final String reference;
-  private final @Nullable GeneratedReference generatedReference;
   private final Duration timeout;
   private final long minHeight;
   private final AttemptListener listener;
 
   private Operation(
-      Call call,
-      String reference,
-      @Nullable GeneratedReference generatedReference,
-      Duration timeout,
-      long minHeight,
-      AttemptListener listener) {
+      Call call, String reference, Duration timeout, long minHeight, AttemptListener listener) {
+
     CallLimits.check(timeout, minHeight);
     this.call = call;
     this.reference = reference;
-    this.generatedReference = generatedReference;
     this.timeout = timeout;
     this.minHeight = minHeight;
     this.listener = listener;
@@ -38,7 +31,7 @@ public final class Operation {
   public static Operation of(
       ClientIdentity identity, String contract, String function, Map<String, String> arguments) {
     Call call = new Call(identity, contract, function, Map.copyOf(arguments));
-    return new Operation(call, "", null, DEFAULT_TIMEOUT, 0, AttemptListener.NONE);
+    return new Operation(call, "", DEFAULT_TIMEOUT, 0, AttemptListener.NONE);
   }
 
   /**
@@ -46,30 +39,26 @@ public final class Operation {
    * UTF-8, or empty for none.
    */
   public Operation withReference(String reference) {
-    return new Operation(call, reference, null, timeout, minHeight, listener);
+    return new Operation(call, reference, timeout, minHeight, listener);
   }
 
-  /**
-   * Sets a random UUID as the reference. If the contract rejects the first submission, nothing is
-   * ordered, so pass {@link #reference} to another caller only after that submission has ended.
-   */
+  /** Sets a random UUID as the reference, which {@link #reference} returns. */
   public Operation withGeneratedReference() {
-    GeneratedReference generated = new GeneratedReference();
-    return new Operation(call, generated.getText(), generated, timeout, minHeight, listener);
+    return withReference(UUID.randomUUID().toString());
   }
 
   /** Sets when to stop trying. Cancelling a pending transaction can take 3 s more. */
   public Operation withTimeout(Duration timeout) {
-    return new Operation(call, reference, generatedReference, timeout, minHeight, listener);
+    return new Operation(call, reference, timeout, minHeight, listener);
   }
 
   /** Sets the lowest height at which the contract may run. */
   public Operation withMinHeight(long minHeight) {
-    return new Operation(call, reference, generatedReference, timeout, minHeight, listener);
+    return new Operation(call, reference, timeout, minHeight, listener);
   }
 
   public Operation withListener(AttemptListener listener) {
-    return new Operation(call, reference, generatedReference, timeout, minHeight, listener);
+    return new Operation(call, reference, timeout, minHeight, listener);
   }
 
   public ClientIdentity identity() {
@@ -91,11 +80,6 @@ public final class Operation {
   /** Returns "" if the operation has no reference. */
   public String reference() {
     return reference;
-  }
-
-  /** For the SDK's own use. */
-  public @Nullable GeneratedReference generatedReference() {
-    return generatedReference;
   }
 
   public Duration timeout() {

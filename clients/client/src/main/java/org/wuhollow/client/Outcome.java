@@ -39,7 +39,8 @@ public sealed interface Outcome {
 
   /**
    * Never applied: a rule of the contract or the bound of a delta forbade it at {@code height}, or
-   * its reference was cancelled. Under a caller's reference, block {@code height} records that.
+   * its reference was cancelled. That block records it, and the reason holds at the record's
+   * position.
    */
   record Rejected(String message, long height, boolean isCancellation, int orderedAttemptCount)
       implements Settled {}

@@ -117,12 +117,23 @@ class ReferenceTest extends SimulatedClientTest {
   }
 
   @Test
-  void recordsRejectionUnderGeneratedReferenceOnlyOnceItIsRepeated() {
+  void firstRejectionSettlesAGeneratedReference() {
     Operation operation = FORBIDDEN.withGeneratedReference();
-    assertThat(runExpecting(Outcome.Rejected.class, operation).orderedAttemptCount()).isZero();
-    assertThat(
-            runExpecting(Outcome.Rejected.class, operation.withMinHeight(0)).orderedAttemptCount())
-        .isEqualTo(1);
+
+    Outcome.Rejected first = runExpecting(Outcome.Rejected.class, operation);
+
+    assertThat(loop.await(client.findOutcome(FakeNetwork.IDENTITY, operation.reference())))
+        .contains(new Outcome.Rejected(first.message(), first.height(), false, 0));
+  }
+
+  @Test
+  void rejectionWithoutAReferenceIsAboveAnotherMembersCommit() {
+    network.getPeer(11).maxHeight = 0;
+    var commit =
+        (Outcome.Committed) network.run(network.openClient(2), createIncrement("b")).outcome();
+
+    assertThat(runExpecting(Outcome.Rejected.class, FORBIDDEN).height())
+        .isGreaterThan(commit.height());
   }
 
   @Test

@@ -245,6 +245,7 @@ final class GrainArguments {
   long getFutureTimeMs(String name) {
     long timeMs = arguments.getTimeMs(name);
     if (timeMs <= context.getTimestampMs()) {
+      context.requireBlockTime(timeMs, Long.MAX_VALUE);
       throw rejectValue(name, "later than " + Instant.ofEpochMilli(context.getTimestampMs()));
     }
     return timeMs;

@@ -53,6 +53,7 @@ record Request(ContractContext context, GrainArguments arguments, GrainState sta
   /** Rejects from {@code deadlineMs} on, by the caller's timestamp and again by block time. */
   void requireBefore(long deadlineMs, Supplier<String> messagePrefix) {
     if (hasPassed(deadlineMs)) {
+      context.requireBlockTime(deadlineMs, Long.MAX_VALUE);
       throw new ContractRejection(messagePrefix.get() + Instant.ofEpochMilli(deadlineMs));
     }
     context.requireBlockTime(0, deadlineMs - 1);
@@ -61,6 +62,7 @@ record Request(ContractContext context, GrainArguments arguments, GrainState sta
   /** Rejects before {@code timeMs}, by the caller's timestamp and again by block time. */
   void requirePassed(long timeMs, Supplier<String> messagePrefix) {
     if (!hasPassed(timeMs)) {
+      context.requireBlockTime(0, timeMs - 1);
       throw new ContractRejection(messagePrefix.get() + Instant.ofEpochMilli(timeMs));
     }
     context.requireBlockTime(timeMs, Long.MAX_VALUE);

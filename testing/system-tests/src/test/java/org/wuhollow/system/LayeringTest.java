@@ -61,8 +61,7 @@ class LayeringTest {
         // The static factories of the SDK's public types create internal ones.
         .ignoreDependency(
             "org.wuhollow.client.LedgerClient", "org.wuhollow.client.internal.grpc.ClientFactory")
-        .ignoreDependency(
-            "org.wuhollow.client.Operation", "org.wuhollow.client.internal.GeneratedReference")
+
         // Installed contract JARs are linked against these package names.
         .ignoreDependency(
             name("org.wuhollow.contract.Contract"),

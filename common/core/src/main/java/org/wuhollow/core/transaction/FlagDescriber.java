@@ -39,6 +39,7 @@ public final class FlagDescriber {
               ? "the contract rejected the operation"
               : result.returnValue().toStringUtf8();
       case REFERENCE_CANCELLED -> "the caller cancelled the reference";
+      case CONFIGURATION_CHANGED -> "the configuration changed after the contract had run";
       case OUTSIDE_TIME_BOUNDS -> "the block's time is outside the bounds that the contract set";
       case TIMESTAMP_OUT_OF_RANGE -> "the transaction's timestamp is too far from the block's time";
       case GUARD_MISSING -> key + " has a guard that is not among the required organizations";

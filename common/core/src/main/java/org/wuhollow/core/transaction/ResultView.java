@@ -131,13 +131,22 @@ public final class ResultView {
     timeBounds = decodeTimeBounds(trailer, reader);
     reader.requireEnd();
     if (kind != ResultKind.EXECUTION
-        && (!proposal.hasReference()
-            || keyCount + ranges.size() + eventCount > 0
-            || (kind == ResultKind.REFERENCE_CANCELLATION)
-                != ProposalFields.isReferenceCall(proposal))) {
+        && (eventCount > 0 || !isRecordWellFormed(proposal, rulesVersion))) {
       throw new MalformedDataException(
           "a result of kind " + kind + " has effects or does not fit its proposal");
     }
+  }
+
+  private boolean isRecordWellFormed(ProposalFields proposal, int rulesVersion) {
+    if ((kind == ResultKind.REFERENCE_CANCELLATION) != ProposalFields.isReferenceCall(proposal)) {
+      return false;
+    }
+    if (kind == ResultKind.REJECTION && rulesVersion >= 3) {
+      return keys().stream().allMatch(key -> !key.isChanged() || key.hasDeltas());
+    }
+    return proposal.hasReference()
+        && keyCount + ranges.size() == 0
+        && timeBounds.equals(TimeBounds.UNBOUNDED);
   }
 
   public TransactionResult toResult(int contractId) {
@@ -172,13 +181,10 @@ public final class ResultView {
   }
 
   private static ResultKind decodeKind(int trailer) {
-    return switch (trailer) {
-      case NO_TRAILER, NOT_BEFORE_BIT, NOT_AFTER_BIT, NOT_BEFORE_BIT | NOT_AFTER_BIT ->
-          ResultKind.EXECUTION;
-      case REJECTION_TRAILER -> ResultKind.REJECTION;
-      case CANCELLATION_TRAILER -> ResultKind.REFERENCE_CANCELLATION;
-      default -> throw new MalformedDataException("unknown result trailer " + trailer);
-    };
+    if (trailer == CANCELLATION_TRAILER) {
+      return ResultKind.REFERENCE_CANCELLATION;
+    }
+    return (trailer & REJECTION_TRAILER) == 0 ? ResultKind.EXECUTION : ResultKind.REJECTION;
   }
 
   private static TimeBounds decodeTimeBounds(int trailer, ByteReader reader) {

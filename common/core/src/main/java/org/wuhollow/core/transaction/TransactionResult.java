@@ -99,7 +99,7 @@ public record TransactionResult(
     int trailer =
         switch (kind) {
           case EXECUTION -> computeBits(timeBounds);
-          case REJECTION -> REJECTION_TRAILER;
+          case REJECTION -> REJECTION_TRAILER | computeBits(timeBounds);
           case REFERENCE_CANCELLATION -> CANCELLATION_TRAILER;
         };
     if (trailer != NO_TRAILER) {

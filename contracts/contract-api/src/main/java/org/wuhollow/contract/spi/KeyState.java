@@ -1,5 +1,6 @@
 package org.wuhollow.contract.spi;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +16,13 @@ final class KeyState {
   private final String key;
   private final StateReader.@Nullable Row row;
   private boolean isRead;
+
+  /** Like {@code isRead}, but a delta that leaves its bounds does not set it. */
+  private boolean isReadExactly;
+
+  /** Null until a delta leaves its bounds; then all deltas so far, the failed ones inverted. */
+  private @Nullable List<Change.Delta> deltaConditions;
+
   private @Nullable Change change;
   private byte @Nullable [] value;
   private List<Integer> guards;
@@ -32,7 +40,7 @@ final class KeyState {
   }
 
   Optional<StateEntry> readEntry() {
-    isRead |= !isIndependentOfSnapshot();
+    recordRead(!isIndependentOfSnapshot());
     return peekEntry();
   }
 
@@ -68,12 +76,12 @@ final class KeyState {
     if (change instanceof Change.Write write) {
       change = new Change.Write(sum, write.guards());
     } else {
-      List<Change.Delta> deltas = new ArrayList<>();
-      if (change instanceof Change.Add earlier) {
-        deltas.addAll(earlier.deltas());
-      }
+      List<Change.Delta> deltas = copyDeltas();
       deltas.add(delta);
       change = new Change.Add(deltas);
+      if (deltaConditions != null) {
+        deltaConditions.add(delta);
+      }
     }
     value = sum;
   }
@@ -94,24 +102,45 @@ final class KeyState {
         encodedKey, isRead ? version : SimulationResult.NOT_READ, change);
   }
 
+  /** Returns what a rejection needs of this key: its version, bounds on its value, or nothing. */
+  SimulationResult.KeyAccess toCondition(byte[] encodedKey) {
+    if (isReadExactly) {
+      return new SimulationResult.KeyAccess(encodedKey, toAccess(encodedKey).readVersion(), null);
+    }
+    List<Change.Delta> deltas = deltaConditions != null ? deltaConditions : copyDeltas();
+    return new SimulationResult.KeyAccess(
+        encodedKey, SimulationResult.NOT_READ, deltas.isEmpty() ? null : new Change.Add(deltas));
+  }
+
+  private List<Change.Delta> copyDeltas() {
+    return change instanceof Change.Add add ? new ArrayList<>(add.deltas()) : new ArrayList<>();
+  }
+
+  private void recordRead(boolean dependsOnSnapshot) {
+    isRead |= dependsOnSnapshot;
+    isReadExactly |= dependsOnSnapshot;
+  }
+
   private boolean isIndependentOfSnapshot() {
     return isDeleted() || (change instanceof Change.Write write && write.guards() != null);
   }
 
   private void replaceChange(Change newChange) {
     // Validators will not see the replaced deltas; a read keeps their bounds checks true.
-    isRead |= change instanceof Change.Add;
+    recordRead(change instanceof Change.Add);
     change = newChange;
   }
 
   private long computeSum(Change.Delta delta) {
     if (value == null || value.length != Long.BYTES) {
+      recordRead(!isIndependentOfSnapshot());
       throw rejectDelta(value == null ? "does not exist" : "is not an integer", null);
     }
     long current = IntegerValues.decode(value);
     long sum = current + delta.amount();
     boolean overflows = ((current ^ sum) & (delta.amount() ^ sum)) < 0;
     if (overflows || sum < delta.minimum() || sum > delta.maximum()) {
+      recordFailedDelta(delta, overflows ? delta.amount() < 0 : sum < delta.minimum());
       throw rejectDelta(
           String.format(
               Locale.ROOT,
@@ -125,9 +154,33 @@ final class KeyState {
     return sum;
   }
 
-  private DeltaRejection rejectDelta(String reason, @Nullable Long current) {
+  private void recordFailedDelta(Change.Delta delta, boolean isBelowMinimum) {
     // A function that catches the rejection has learned something about the value.
     isRead |= !isIndependentOfSnapshot();
+    if (change instanceof Change.Write) {
+      return;
+    }
+    if (deltaConditions == null) {
+      deltaConditions = copyDeltas();
+    }
+    deltaConditions.add(
+        isBelowMinimum
+            ? new Change.Delta(0, Long.MIN_VALUE, computeLimit(delta.minimum(), delta.amount(), -1))
+            : new Change.Delta(
+                0, computeLimit(delta.maximum(), delta.amount(), 1), Long.MAX_VALUE));
+  }
+
+  /** Returns {@code bound - amount + offset}, saturated to 64 bits. */
+  private static long computeLimit(long bound, long amount, int offset) {
+    return BigInteger.valueOf(bound)
+        .subtract(BigInteger.valueOf(amount))
+        .add(BigInteger.valueOf(offset))
+        .max(BigInteger.valueOf(Long.MIN_VALUE))
+        .min(BigInteger.valueOf(Long.MAX_VALUE))
+        .longValueExact();
+  }
+
+  private DeltaRejection rejectDelta(String reason, @Nullable Long current) {
     return new DeltaRejection("key " + key + " " + reason, current);
   }
 }

@@ -66,6 +66,18 @@ public final class Simulation implements ContractContext {
     return simulation.buildResult();
   }
 
+  /** Like {@link #run}, but a rejection is a {@link ConditionalRejection}. */
+  public static SimulationResult runWithConditions(
+      ContractFunction function, Invocation invocation, StateReader state) {
+    Simulation simulation = new Simulation(function, invocation, state);
+    try {
+      function.handler().invoke(simulation);
+    } catch (ContractRejection e) {
+      throw new ConditionalRejection(String.valueOf(e.getMessage()), simulation.buildConditions());
+    }
+    return simulation.buildResult();
+  }
+
   @Override
   public Caller getCaller() {
     if (invocation.caller().equals(Invocation.NO_CALLER)) {
@@ -232,6 +244,12 @@ public final class Simulation implements ContractContext {
         });
     return new SimulationResult(
         keys, ranges, events, List.copyOf(requiredOrganizations), returnValue, timeBounds);
+  }
+
+  private SimulationResult buildConditions() {
+    List<SimulationResult.KeyAccess> keys = new ArrayList<>(keyStates.size());
+    keyStates.forEach((key, keyState) -> keys.add(keyState.toCondition(key)));
+    return new SimulationResult(keys, ranges, List.of(), List.of(), new byte[0], timeBounds);
   }
 
   private KeyState loadKeyState(String key) {

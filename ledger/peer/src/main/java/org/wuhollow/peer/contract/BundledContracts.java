@@ -30,7 +30,7 @@ public final class BundledContracts implements ContractRuntime {
   @Override
   public SimulationResult runFunction(
       ContractDefinition definition, int functionId, Invocation invocation, StateReader state) {
-    return Simulation.run(resolveFunction(definition, functionId), invocation, state);
+    return Simulation.runWithConditions(resolveFunction(definition, functionId), invocation, state);
   }
 
   @Override

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.spi.SimulationResult;
+import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
@@ -17,6 +19,7 @@ import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ReadBudget;
 import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
@@ -39,7 +42,6 @@ public final class Endorser {
   public record Decisions(List<ProposalOutcome> outcomes, @Nullable Hash subsetDigest) {}
 
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
-  private static final int MAX_RECORDED_MESSAGE_LENGTH = 1_024;
 
   private record EncodedResult(TransactionResult result, ByteString bytes) {}
 
@@ -161,19 +163,38 @@ public final class Endorser {
                   id.toByteString(),
                   signed.getSignature());
       checkReference(proposal);
-      EncodedResult encoded = computeResult(signed, call, id, creator);
+      EncodedResult encoded;
+      try {
+        encoded = computeResult(signed, call, id, creator);
+      } catch (RequestFailure e) {
+        claims.withdrawOperation(proposal);
+        throw e;
+      }
       if (!signed.getIsSimulation()) {
         Hash leafHash = BundleEntry.computeLeafHash(id, authorization, encoded.bytes());
         checkExpectation(signed.getExpectedLeafHash(), leafHash, encoded.result());
-        claims.claimKeys(
+        claimKeys(
+            signed,
             new KeyClaims.Attempt(id, proposal, requester, snapshot.getHeight()),
-            encoded.result().keys(),
-            configuration.getGuardRules(proposal.contractId()));
+            encoded.result());
         leafHashes.add(leafHash);
       }
       return signed.getExpectedLeafHash().isEmpty()
           ? ProposalOutcome.newBuilder().setResult(encoded.bytes()).build()
           : ProposalOutcome.getDefaultInstance();
+    }
+
+    private void claimKeys(
+        SignedProposal signed, KeyClaims.Attempt attempt, TransactionResult result) {
+      GuardRules rules = configuration.getGuardRules(attempt.proposal().contractId());
+      if (result.kind() != ResultKind.REJECTION) {
+        claims.claimKeys(attempt, result.keys(), rules);
+        return;
+      }
+      if (signed.getIsRejectionContended()) {
+        claims.claimKeys(attempt, RejectionRecords.listClaimedKeys(result), rules);
+      }
+      claims.withdrawOperation(attempt.proposal());
     }
 
     private void checkReference(Proposal proposal) {
@@ -187,34 +208,30 @@ public final class Endorser {
       Proposal proposal = call.proposal();
       if (proposal.isReferenceCall()) {
         Authenticator.checkConnection(proposal, organizationId, configuration);
-        return createRecord(ResultKind.REFERENCE_CANCELLATION, creator, "");
+        TransactionResult record =
+            TransactionResult.createRecord(
+                ResultKind.REFERENCE_CANCELLATION, organizationId, creator.identityVersion(), "");
+        return new EncodedResult(record, record.encode());
       }
-      int maxResultBytes =
-          configuration.getLimits().getMaxTransactionBytes() - signed.getProposal().size();
+      var state = ChargingStateReader.createForCall(call.snapshot(), proposal.contractId());
+      if (!signed.getRecordsRejection() || proposal.organizationId() != organizationId) {
+        return requireFit(runContract(call, id, creator, state, state.budget()), signed);
+      }
+      var reads = new RecordingStateReader(state);
       try {
-        return requireFit(runContract(call, id, creator), signed, Failure.Code.REJECTED);
+        return requireFit(runContract(call, id, creator, reads, state.budget()), signed);
       } catch (RequestFailure e) {
-        claims.withdrawOperation(proposal);
-        if (e.getFailure().getCode() != Failure.Code.REJECTED
-            || !signed.getRecordsRejection()
-            || proposal.reference().isEmpty()
-            || proposal.organizationId() != organizationId) {
+        if (e.getFailure().getCode() != Failure.Code.REJECTED) {
           throw e;
         }
-        String message = e.getFailure().getMessage();
-        // A char takes up to three bytes, which leaves a quarter for the other fields.
-        int maxLength = Math.min(MAX_RECORDED_MESSAGE_LENGTH, maxResultBytes / 4);
-        return requireFit(
-            createRecord(
-                ResultKind.REJECTION,
-                creator,
-                message.substring(0, Math.min(message.length(), maxLength))),
-            signed,
-            Failure.Code.INVALID_REQUEST);
+        TransactionResult record =
+            RejectionRecords.createRecord(e, reads, signed, call, creator.identityVersion());
+        return new EncodedResult(record, record.encode());
       }
     }
 
-    private EncodedResult runContract(CallBatch.Call call, Hash id, Credential creator) {
+    private EncodedResult runContract(
+        CallBatch.Call call, Hash id, Credential creator, StateReader state, ReadBudget budget) {
       Proposal proposal = call.proposal();
       ContractDefinition contract = FunctionRunner.resolveContract(proposal, false, configuration);
       if (!configuration.mayTransact(proposal.organizationId(), contract.getId())) {
@@ -224,26 +241,25 @@ public final class Endorser {
       }
       SimulationResult simulation =
           runner.runFunction(
-              call.snapshot(), contract, proposal, creator.roles(), id.toByteArray());
+              call.snapshot(),
+              contract,
+              proposal,
+              creator.roles(),
+              id.toByteArray(),
+              state,
+              budget);
       TransactionResult result =
           ResultConverter.convertResult(
               simulation, contract, creator.identityVersion(), configuration);
       return new EncodedResult(result, result.encode(proposal.arguments()));
     }
 
-    private EncodedResult createRecord(ResultKind kind, Credential creator, String message) {
-      TransactionResult result =
-          TransactionResult.createRecord(kind, organizationId, creator.identityVersion(), message);
-      return new EncodedResult(result, result.encode());
-    }
-
-    private EncodedResult requireFit(
-        EncodedResult encoded, SignedProposal signed, Failure.Code failureCode) {
+    private EncodedResult requireFit(EncodedResult encoded, SignedProposal signed) {
       int transactionBytes = signed.getProposal().size() + encoded.bytes().size();
       int maxBytes = configuration.getLimits().getMaxTransactionBytes();
       if (transactionBytes > maxBytes) {
         throw new RequestFailure(
-            failureCode,
+            Failure.Code.REJECTED,
             "the proposal and its result have "
                 + transactionBytes
                 + " bytes; max_transaction_bytes is "

@@ -115,6 +115,19 @@ public final class FunctionRunner {
       Proposal proposal,
       Set<String> roles,
       byte[] transactionId) {
+    var state = ChargingStateReader.createForCall(snapshot, contract.getId());
+    return runFunction(snapshot, contract, proposal, roles, transactionId, state, state.budget());
+  }
+
+  /** {@code state} reads {@code snapshot}, and charges {@code budget}. */
+  SimulationResult runFunction(
+      LedgerSnapshot snapshot,
+      ContractDefinition contract,
+      Proposal proposal,
+      Set<String> roles,
+      byte[] transactionId,
+      StateReader state,
+      ReadBudget budget) {
     NetworkConfiguration configuration = snapshot.getConfiguration();
     OrganizationDirectory organizations = getDirectory(configuration);
     Caller caller =
@@ -130,11 +143,7 @@ public final class FunctionRunner {
             transactionId,
             organizations,
             configuration.getLimits().getMaxRangeRows());
-    ReadBudget budget = ReadBudget.forBlock(configuration.getLimits());
-    // Validation also reads the creator's identity record.
-    budget.chargeKey(0);
-    var state =
-        new ChargingStateReader(new SnapshotStateReader(snapshot, contract.getId()), budget);
+
     SimulationResult result = callRuntime(contract, proposal, invocation, state);
     if (budget.isExceeded() && !contract.getFunctions(proposal.functionId()).getIsQuery()) {
       throw new RequestFailure(
@@ -149,7 +158,7 @@ public final class FunctionRunner {
     try {
       return runtime.runFunction(contract, proposal.functionId(), invocation, state);
     } catch (ContractRejection e) {
-      throw new RequestFailure(Failure.Code.REJECTED, String.valueOf(e.getMessage()));
+      throw new RequestFailure(e);
     } catch (ContractUnavailableException e) {
       throw new RequestFailure(Failure.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
     } catch (UncheckedIOException e) {

@@ -1,6 +1,7 @@
 package org.wuhollow.peer.endorse;
 
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.protocol.Failure;
 
 /** Refuses a proposal, a query or a whole request. */
@@ -11,8 +12,21 @@ public final class RequestFailure extends RuntimeException {
     this(Failure.newBuilder().setCode(code).setMessage(message).build());
   }
 
+  RequestFailure(ContractRejection rejection) {
+    this(
+        Failure.newBuilder()
+            .setCode(Failure.Code.REJECTED)
+            .setMessage(String.valueOf(rejection.getMessage()))
+            .build(),
+        rejection);
+  }
+
   RequestFailure(Failure failure) {
-    super(failure.getMessage(), null, false, false);
+    this(failure, null);
+  }
+
+  private RequestFailure(Failure failure, @Nullable Throwable cause) {
+    super(failure.getMessage(), cause, false, false);
     this.failure = failure;
   }
 

@@ -34,19 +34,11 @@ final class ResultConverter {
       NetworkConfiguration configuration) {
     GuardRules rules = configuration.getGuardRules(contract.getId());
     OrganizationSet required = OrganizationSet.copyOf(simulation.requiredOrganizations());
-    List<KeyEntry> keys = new ArrayList<>(simulation.keys().size());
-    for (SimulationResult.KeyAccess access : simulation.keys()) {
-      KeyEntry entry =
-          new KeyEntry(
-              StateKeys.create(contract.getId(), unsafeWrap(access.key())),
-              access.readVersion(),
-              convertChange(access.change()));
+    List<KeyEntry> keys = convertKeys(simulation, contract.getId());
+    for (KeyEntry entry : keys) {
       if (entry.change() != null) {
         required = required.union(deriveGuards(rules, entry.stateKey()));
-      } else if (!entry.isRead()) {
-        continue;
       }
-      keys.add(entry);
     }
     for (int i = 0; i < required.size(); i++) {
       if (configuration.findOrganization(required.get(i)) == null) {
@@ -57,8 +49,7 @@ final class ResultConverter {
                 + ", which is not a member");
       }
     }
-    List<RangeRead> ranges = new ArrayList<>();
-    simulation.ranges().forEach(range -> ranges.add(convertRange(range, contract.getId())));
+
     List<Event> events = new ArrayList<>();
     simulation
         .events()
@@ -71,12 +62,38 @@ final class ResultConverter {
         identityVersion,
         required,
         keys,
-        ranges,
+        convertRanges(simulation, contract.getId()),
         events,
         unsafeWrap(simulation.returnValue()),
         ResultKind.EXECUTION,
-        new TimeBounds(
-            simulation.timeBounds().notBeforeMs(), simulation.timeBounds().notAfterMs()));
+        convertTimeBounds(simulation));
+  }
+
+  /** Leaves out the keys that are neither read nor changed. */
+  static List<KeyEntry> convertKeys(SimulationResult simulation, int contractId) {
+    List<KeyEntry> keys = new ArrayList<>(simulation.keys().size());
+    for (SimulationResult.KeyAccess access : simulation.keys()) {
+      KeyEntry entry =
+          new KeyEntry(
+              StateKeys.create(contractId, unsafeWrap(access.key())),
+              access.readVersion(),
+              convertChange(access.change()));
+      if (entry.change() != null || entry.isRead()) {
+        keys.add(entry);
+      }
+    }
+    return keys;
+  }
+
+  static List<RangeRead> convertRanges(SimulationResult simulation, int contractId) {
+    List<RangeRead> ranges = new ArrayList<>();
+    simulation.ranges().forEach(range -> ranges.add(convertRange(range, contractId)));
+    return ranges;
+  }
+
+  static TimeBounds convertTimeBounds(SimulationResult simulation) {
+    return new TimeBounds(
+        simulation.timeBounds().notBeforeMs(), simulation.timeBounds().notAfterMs());
   }
 
   private static OrganizationSet deriveGuards(GuardRules rules, ByteString stateKey) {

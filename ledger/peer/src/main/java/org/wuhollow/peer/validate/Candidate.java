@@ -1,6 +1,7 @@
 package org.wuhollow.peer.validate;
 
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.protocol.ValidityFlag;
 
 /**
  * What stage 2 needs of one transaction. Its {@link Slice} reuses it. A valid transaction stores no
@@ -56,6 +57,11 @@ final class Candidate {
 
   boolean isCancellation() {
     return resultLength == 0;
+  }
+
+  /** Returns whether the flag is {@code REJECTED} unless a check of the state fails. */
+  boolean isRejection() {
+    return resultFlagNumber == ValidityFlag.REJECTED_VALUE;
   }
 
   boolean hasReferenceId() {

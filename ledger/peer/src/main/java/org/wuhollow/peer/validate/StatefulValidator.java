@@ -74,9 +74,20 @@ final class StatefulValidator {
     Verdict failure = checkRequest(candidate, keys);
     failure = failure != null ? failure : checkReads(candidate, slice);
     failure = failure != null ? failure : rangeFailure;
+    if (failure == null && candidate.isRejection()) {
+      return decideRejection(candidate, slice);
+    }
     failure = failure != null ? failure : checkGuards(candidate, slice);
     failure = failure != null ? failure : sumDeltas(candidate, slice);
     return failure != null ? failure : Verdict.VALID;
+  }
+
+  /** The deltas of a rejection are conditions, and are never applied. */
+  private static Verdict decideRejection(Candidate candidate, Slice slice) {
+    Verdict failure = sumDeltas(candidate, slice);
+    return failure == null
+        ? Verdict.of(ValidityFlag.REJECTED)
+        : new Verdict(ValidityFlag.READ_CONFLICT, failure.subject());
   }
 
   private ReadBudget selectBudget(int organizationId) {
@@ -105,7 +116,7 @@ final class StatefulValidator {
         : candidate.hasReferenceKey && keys.getVersion(identityIndex + 1) != Versions.ABSENT) {
       return Verdict.of(ValidityFlag.REFERENCE_USED);
     }
-    return candidate.resultFlagNumber == ValidityFlag.VALID_VALUE
+    return candidate.resultFlagNumber == ValidityFlag.VALID_VALUE || candidate.isRejection()
         ? null
         : Verdict.of(ValidityFlag.forNumber(candidate.resultFlagNumber));
   }

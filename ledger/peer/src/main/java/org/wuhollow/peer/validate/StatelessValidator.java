@@ -196,13 +196,18 @@ final class StatelessValidator {
   }
 
   private ValidityFlag selectResultFlag(ResultView result) {
+    if (result.kind() == ResultKind.REJECTION
+        && configuration.getRulesVersion() >= 3
+        && result.contractVersion() != configuration.getNumber()) {
+      return ValidityFlag.CONFIGURATION_CHANGED;
+    }
+    if (!result.timeBounds().contains(timeMs)) {
+      return ValidityFlag.OUTSIDE_TIME_BOUNDS;
+    }
     return switch (result.kind()) {
       case REJECTION -> ValidityFlag.REJECTED;
       case REFERENCE_CANCELLATION -> ValidityFlag.REFERENCE_CANCELLED;
-      case EXECUTION ->
-          result.timeBounds().contains(timeMs)
-              ? ValidityFlag.VALID
-              : ValidityFlag.OUTSIDE_TIME_BOUNDS;
+      case EXECUTION -> ValidityFlag.VALID;
     };
   }
 

@@ -67,6 +67,8 @@ class PipelineEquivalenceTest {
       generator.appendBlocks(100, stepwise);
       chain.appendUpdate(next -> next.setRulesVersion(2));
       generator.appendBlocks(250, stepwise);
+      chain.appendUpdate(next -> next.setRulesVersion(3));
+      generator.appendBlocks(250, stepwise);
 
       pipelined.catchUp();
       pipelined.assertAuditAgrees();

@@ -394,7 +394,7 @@ class ValidityRulesTest {
                     .addWrite("open/a", 1)
                     .setReference("r")
                     .setKind(ResultKind.REJECTION),
-                createScan("", "", 1).setReference("r").setKind(ResultKind.REJECTION),
+                createScan("", "", 1).setReference("r").setKind(ResultKind.REFERENCE_CANCELLATION),
                 createTransaction().setReference("r").setResult(withEvent)))
         .containsOnly(MALFORMED);
   }

@@ -74,20 +74,28 @@ public record Result(
     long notAfterMs = Long.MAX_VALUE;
     if (rulesVersion > 1 && decoder.hasRemaining()) {
       int trailer = decoder.readByte();
-      require((trailer >= 1 && trailer <= 4) || trailer == 8, "the trailer is unknown");
-      if (trailer == 1 || trailer == 3) {
+      require(
+          (trailer >= 1 && trailer <= (rulesVersion == 2 ? 4 : 7)) || trailer == 8,
+          "the trailer is unknown");
+      if ((trailer & 1) != 0) {
         notBeforeMs = decoder.readUvarint();
         require(notBeforeMs > 0, "not_before_ms is 0");
       }
-      if (trailer == 2 || trailer == 3) {
+      if ((trailer & 2) != 0) {
         notAfterMs = decoder.readUvarint();
         require(notAfterMs < Long.MAX_VALUE, "not_after_ms is 2^63-1");
       }
       if (trailer >= 4) {
-        kind = trailer == 4 ? Kind.REJECTION : Kind.REFERENCE_CANCELLATION;
-        require(keys.isEmpty() && ranges.isEmpty() && events.isEmpty(), "a record has effects");
+        kind = trailer < 8 ? Kind.REJECTION : Kind.REFERENCE_CANCELLATION;
+        boolean isConditional = kind == Kind.REJECTION && rulesVersion > 2;
+        require(isConditional || (keys.isEmpty() && ranges.isEmpty()), "a record has conditions");
         require(
-            !proposal.reference().isEmpty() && proposal.isReferenceCall() == (trailer == 8),
+            events.isEmpty()
+                && keys.stream().allMatch(key -> key.change == null || key.change instanceof Add),
+            "a record has effects");
+        require(
+            (isConditional || !proposal.reference().isEmpty())
+                && proposal.isReferenceCall() == (trailer == 8),
             "a record does not fit its proposal");
       }
     }

@@ -167,11 +167,14 @@ public final class StatefulValidator {
     if (!proposal.reference().isEmpty() && isReferenceUsed(block, proposal)) {
       return Verdict.of(ValidityFlag.REFERENCE_USED);
     }
-    if (result.kind() != Result.Kind.EXECUTION) {
-      return Verdict.of(
-          result.kind() == Result.Kind.REJECTION
-              ? ValidityFlag.REJECTED
-              : ValidityFlag.REFERENCE_CANCELLED);
+    if (result.kind() == Result.Kind.REFERENCE_CANCELLATION) {
+      return Verdict.of(ValidityFlag.REFERENCE_CANCELLED);
+    }
+    boolean isRejection = result.kind() == Result.Kind.REJECTION;
+    if (isRejection
+        && block.getRulesVersion() > 2
+        && result.contractVersion() != block.epoch().getConfiguration().getNumber()) {
+      return Verdict.of(ValidityFlag.CONFIGURATION_CHANGED);
     }
     long timeMs = block.header().timeMs();
     if (timeMs < result.notBeforeMs() || timeMs > result.notAfterMs()) {
@@ -180,6 +183,12 @@ public final class StatefulValidator {
     List<@Nullable StateValue> values = new ArrayList<>(locations.keys.size());
     locations.keys.forEach(location -> values.add(location.getValue()));
     verdict = checkReads(proposal.contractId(), result, values);
+    if (isRejection && verdict.isValid()) {
+      Verdict bounds = checkDeltas(result, values);
+      return bounds.isValid()
+          ? Verdict.of(ValidityFlag.REJECTED)
+          : new Verdict(ValidityFlag.READ_CONFLICT, bounds.subject());
+    }
     verdict =
         verdict.isValid()
             ? checkGuards(result, values, located.candidate.unguardedKeyIndex())

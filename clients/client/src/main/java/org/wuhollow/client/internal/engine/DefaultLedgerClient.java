@@ -23,7 +23,6 @@ import org.wuhollow.client.Outcome;
 import org.wuhollow.client.Query;
 import org.wuhollow.client.QueryResult;
 import org.wuhollow.client.Simulation;
-import org.wuhollow.client.internal.GeneratedReference;
 import org.wuhollow.client.internal.connection.Connector;
 import org.wuhollow.client.internal.routing.ConfigurationFollower;
 import org.wuhollow.client.internal.routing.HeightWaiter;
@@ -98,10 +97,6 @@ public final class DefaultLedgerClient implements LedgerClient {
 
   @Override
   public CompletableFuture<Outcome> submit(Operation operation) {
-    GeneratedReference generated = operation.generatedReference();
-    if (generated != null) {
-      generated.recordSubmission();
-    }
     return startOperation(operation, () -> ContractCall.resolve(getConfiguration(), operation));
   }
 
@@ -206,7 +201,6 @@ public final class DefaultLedgerClient implements LedgerClient {
             coordinator.startOperation(
                 new OperationRequest(
                     call,
-                    operation.generatedReference(),
                     operation.listener(),
                     startTimeMs,
                     operation.timeout().toMillis(),

@@ -1,14 +1,12 @@
 package org.wuhollow.client.internal.submission;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.OperationTrace.Stage;
-import org.wuhollow.client.Outcome;
 import org.wuhollow.client.internal.routing.Failures;
 import org.wuhollow.client.internal.routing.Peer;
 import org.wuhollow.client.internal.routing.PeerCall;
@@ -41,7 +39,7 @@ final class ExecutionRound implements PeerCall.Listener {
   private final long expiryHeight;
   // False if the height predates the configuration, whose rules may not accept it as checked.
   private final boolean isHeightCurrent;
-  private final BitSet recordsRejection = new BitSet();
+
   private List<SaltedProposal> proposals = List.of();
   private @Nullable RoundSession session;
   // Null until the results are decoded.
@@ -75,9 +73,12 @@ final class ExecutionRound implements PeerCall.Listener {
     session = round.session();
     EndorseRequest.Builder request = EndorseRequest.newBuilder().setAcceptsEarlyResults(true);
     for (int index = 0; index < proposals.size(); index++) {
-      recordsRejection.set(index, operations.get(index).needsRejectionRecord());
       request.addProposals(
-          proposals.get(index).createMessage().setRecordsRejection(recordsRejection.get(index)));
+          proposals
+              .get(index)
+              .createMessage()
+              .setRecordsRejection(true)
+              .setIsRejectionContended(operations.get(index).isRejectionContended()));
     }
     if (session != null) {
       request.setSession(session.signature().encode());
@@ -178,11 +179,7 @@ final class ExecutionRound implements PeerCall.Listener {
     for (int index = 0; index < operations.size(); index++) {
       ProposalOutcome outcome = response.getEndorse().getOutcomes(index);
       if (outcome.hasFailure()) {
-        handleFailure(
-            index,
-            group.interpretClockSkew(peer, outcome.getFailure()),
-            response.getHeight(),
-            peer);
+        handleFailure(index, group.interpretClockSkew(peer, outcome.getFailure()), peer);
       }
     }
     if (results.getSize() > 0) {
@@ -250,24 +247,17 @@ final class ExecutionRound implements PeerCall.Listener {
     return remaining;
   }
 
-  private void handleFailure(int index, Failure failure, long height, Peer peer) {
+  private void handleFailure(int index, Failure failure, Peer peer) {
     OpenOperation operation = operations.get(index);
     SaltedProposal proposal = proposals.get(index);
     String message = failure.getMessage();
     switch (failure.getCode()) {
-      case REJECTED -> {
-        if (!operation.needsRejectionRecord()) {
-          listener.finish(operation, count -> new Outcome.Rejected(message, height, false, count));
-        } else if (recordsRejection.get(index)) {
+      // Only validators can tell whether the peer was current.
+      case REJECTED ->
           finishWithError(
               operation,
               ErrorCode.UNAVAILABLE,
               "not settled: the peer did not record the rejection: " + message);
-        } else {
-          // The generated reference was submitted again meanwhile, so the rejection needs a record.
-          listener.retry(operation, new RetryCause(RetryCause.Kind.REROUTE, message, 0));
-        }
-      }
       case UNAUTHORIZED -> {
         if (proposal.authorization().isDelegated()) {
           context

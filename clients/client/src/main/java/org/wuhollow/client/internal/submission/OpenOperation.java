@@ -27,8 +27,8 @@ interface OpenOperation {
   /** Returns whether an endorser has refused a delegation for this operation. */
   boolean needsDirectSignature();
 
-  /** Returns whether another call could hold or still take the operation's reference. */
-  boolean needsRejectionRecord();
+  /** Returns whether a record of the operation's rejection has met a conflict. */
+  boolean isRejectionContended();
 
   /** Returns the organizations that have not endorsed an attempt, the most recent one last. */
   List<Integer> getRefusingOrganizationIds();

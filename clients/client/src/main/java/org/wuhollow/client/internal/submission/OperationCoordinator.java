@@ -15,7 +15,6 @@ import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.OperationTrace;
 import org.wuhollow.client.OperationTrace.Stage;
 import org.wuhollow.client.Outcome;
-import org.wuhollow.client.internal.GeneratedReference;
 import org.wuhollow.client.internal.admission.AdmissionQueue;
 import org.wuhollow.client.internal.admission.GradientLimit;
 import org.wuhollow.client.internal.routing.ConfigurationFollower;
@@ -28,6 +27,7 @@ import org.wuhollow.client.internal.submission.OperationState.Event;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.FlagDescriber;
+import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.protocol.ValidityFlag;
@@ -262,6 +262,9 @@ public final class OperationCoordinator {
           operation,
           Outcomes.createRejection(status, attempt.result, configuration, operation.orderedCount));
     } else {
+      operation.isRejectionContended |=
+          attempt.result.kind() == ResultKind.REJECTION
+              && (flag == ValidityFlag.READ_CONFLICT || flag == ValidityFlag.RANGE_CONFLICT);
       // Executing again also yields the holder of a used reference, or reports a revocation.
       String message =
           FlagDescriber.describe(flag, status.getFlagSubject(), attempt.result, configuration);
@@ -429,6 +432,7 @@ public final class OperationCoordinator {
     int orderedCount;
     int retryCount;
     boolean hasConflicted;
+    boolean isRejectionContended;
     boolean needsDirectSignature;
 
     MutableOperation(OperationRequest request) {
@@ -479,11 +483,8 @@ public final class OperationCoordinator {
     }
 
     @Override
-    public boolean needsRejectionRecord() {
-      GeneratedReference generated = request.generatedReference();
-      boolean isFirstAttempt =
-          generated != null && generated.isSubmittedOnce() && orderedCount == 0;
-      return !isFirstAttempt && !request.call().reference().isEmpty();
+    public boolean isRejectionContended() {
+      return isRejectionContended;
     }
 
     @Override

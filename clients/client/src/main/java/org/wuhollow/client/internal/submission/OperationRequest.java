@@ -1,10 +1,8 @@
 package org.wuhollow.client.internal.submission;
 
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.Outcome;
-import org.wuhollow.client.internal.GeneratedReference;
 
 /**
  * A caller's operation or cancellation of a reference.
@@ -13,7 +11,6 @@ import org.wuhollow.client.internal.GeneratedReference;
  */
 public record OperationRequest(
     ContractCall call,
-    @Nullable GeneratedReference generatedReference,
     AttemptListener listener,
     long startTimeMs,
     long timeoutMs,

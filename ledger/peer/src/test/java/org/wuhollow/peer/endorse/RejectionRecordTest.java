@@ -1,0 +1,233 @@
+package org.wuhollow.peer.endorse;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.wuhollow.protocol.ValidityFlag.READ_CONFLICT;
+import static org.wuhollow.protocol.ValidityFlag.REJECTED;
+import static org.wuhollow.protocol.ValidityFlag.VALID;
+
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.contract.ContractContext;
+import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.spi.Simulation;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Authorization;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.protocol.EndorseRequest;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.FunctionDefinition;
+import org.wuhollow.protocol.ProposalOutcome;
+import org.wuhollow.protocol.SignedProposal;
+import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.transport.Budget;
+
+/**
+ * The endorser's record of a rejection, as the peer's and the audit's validators judge it later.
+ */
+class RejectionRecordTest {
+  private final TestChain chain = new TestChain();
+  private TestLedger ledger;
+  private int transactionCount;
+
+  @BeforeEach
+  void openLedger() throws Exception {
+    chain.appendUpdate(
+        next ->
+            next.setContracts(
+                TestChain.CONTRACT_ID,
+                TestChain.createContract().toBuilder()
+                    .setVersion(2)
+                    .addFunctions(FunctionDefinition.newBuilder().setName("run"))));
+    ledger = TestLedger.openInMemory(chain);
+    commitValid(createTransaction().addWrite("open/balance", 5));
+  }
+
+  @AfterEach
+  void closeLedger() throws Exception {
+    ledger.assertAuditAgrees();
+    ledger.close();
+  }
+
+  @Test
+  void staleRejectionConflictsAndLeavesTheReferenceFree() throws Exception {
+    TestTransaction stale = endorseRejection(false, context -> context.get("open/account"));
+    commitValid(createTransaction().addWrite("open/account", 0));
+
+    assertThat(ledger.commit(stale, createTransaction().setReference("r1")))
+        .containsExactly(READ_CONFLICT, VALID);
+  }
+
+  @Test
+  void rejectionDependsOnScansAndSnapshotLookups() throws Exception {
+    TestTransaction scan = endorseRejection(false, context -> context.scan("open/a", "open/b", 5));
+    TestTransaction lookup =
+        endorseRejection(false, context -> context.getSnapshotKeys().containsKey("open/account"));
+    TestTransaction unaffected = endorseRejection(false, context -> context.get("open/balance"));
+    commitValid(createTransaction().addWrite("open/account", 0));
+
+    assertThat(ledger.commit(scan, lookup, unaffected))
+        .containsExactly(ValidityFlag.RANGE_CONFLICT, READ_CONFLICT, REJECTED);
+  }
+
+  @Test
+  void rejectionDependsOnTheConfiguration() throws Exception {
+    TestTransaction rejection = endorseRejection(false, _ -> {});
+    chain.appendWindowUpdate(30);
+
+    assertThat(ledger.commit(rejection)).containsExactly(ValidityFlag.CONFIGURATION_CHANGED);
+  }
+
+  @Test
+  void rejectionDependsOnBlockTime() throws Exception {
+    assertThat(
+            ledger.commit(
+                endorseRejection(
+                    false, context -> context.requireBlockTime(60_000, Long.MAX_VALUE))))
+        .containsExactly(ValidityFlag.OUTSIDE_TIME_BOUNDS);
+  }
+
+  @Test
+  void contendedRejectionHoldsExactlyWhileItsDeltaFails() throws Exception {
+    Consumer<ContractContext> debit = context -> context.add("open/balance", -10, 0, 100);
+    Consumer<ContractContext> credit = context -> context.add("open/balance", 97, 0, 100);
+
+    assertThat(
+            ledger.commit(
+                createTransaction().addDelta("open/balance", 4),
+                endorseRejection(false, debit),
+                endorseRejection(true, debit),
+                createTransaction().addDelta("open/balance", 1),
+                endorseRejection(true, debit)))
+        .containsExactly(VALID, READ_CONFLICT, REJECTED, VALID, READ_CONFLICT);
+    assertThat(
+            ledger.commit(
+                createTransaction().addDelta("open/balance", -6),
+                endorseRejection(true, credit),
+                createTransaction().addDelta("open/balance", -1),
+                endorseRejection(true, credit)))
+        .containsExactly(VALID, REJECTED, VALID, READ_CONFLICT);
+  }
+
+  @Test
+  void deltaOfARejectionIsNotApplied() throws Exception {
+    assertThat(
+            ledger.commit(
+                endorseRejection(true, context -> context.add("open/balance", 1, 0, 100)),
+                createTransaction().addDelta("open/balance", 2)))
+        .containsExactly(REJECTED, VALID);
+    assertThat(ledger.readInteger("open/balance")).isEqualTo(7);
+  }
+
+  @Test
+  void rejectionThatValidatorsCannotCheckIsNotRecorded() {
+    ProposalOutcome outcome =
+        executeRejection(
+            createTransaction(),
+            false,
+            context -> {
+              for (int index = 0; index < 101; index++) {
+                var _ = context.getSnapshotKeys().findFirstKey("open/" + index, "");
+              }
+            });
+
+    assertThat(outcome.getFailure().getCode()).isEqualTo(Failure.Code.INVALID_REQUEST);
+  }
+
+  @Test
+  void conditionsAndMissingReferenceNeedRulesVersion3() throws Exception {
+    TestTransaction unreferenced = createTransaction();
+    unreferenced.setResult(executeRejection(unreferenced, false, _ -> {}).getResult());
+    TestTransaction[] records = {
+      unreferenced,
+      endorseRejection(false, context -> context.get("open/a")),
+      endorseRejection(false, context -> context.scan("", "", 1)),
+      endorseRejection(false, context -> context.requireBlockTime(0, 60_000))
+    };
+
+    assertThat(ledger.commit(records)).containsOnly(REJECTED);
+    try (TestLedger version2 = TestLedger.openInMemory(TestChain.createWithRulesVersion(2))) {
+      assertThat(version2.commit(records)).containsOnly(ValidityFlag.MALFORMED);
+      version2.assertAuditAgrees();
+    }
+  }
+
+  private TestTransaction createTransaction() {
+    return new TestTransaction(transactionCount++, chain.getHeight() + 10).setContractVersion(2);
+  }
+
+  private void commitValid(TestTransaction transaction) throws Exception {
+    assertThat(ledger.commit(transaction)).containsExactly(VALID);
+  }
+
+  private TestTransaction endorseRejection(
+      boolean isContended, Consumer<ContractContext> accesses) {
+    String reference = "r" + transactionCount;
+    TestTransaction transaction = createTransaction().setReference(reference);
+    ProposalOutcome outcome = executeRejection(transaction, isContended, accesses);
+    assertThat(outcome.getFailure().getMessage()).isEmpty();
+    return transaction.setResult(outcome.getResult());
+  }
+
+  private ProposalOutcome executeRejection(
+      TestTransaction transaction, boolean isContended, Consumer<ContractContext> accesses) {
+    ContractFunction function =
+        ContractFunction.ofTransaction(
+            "run",
+            context -> {
+              accesses.accept(context);
+              throw new ContractRejection("rejected");
+            });
+    var endorser =
+        new Endorser(
+            1,
+            new Authenticator(
+                InstantSource.fixed(Instant.EPOCH),
+                new BlockSource(() -> 1, ledger.get()::readBlock),
+                new Budget(1 << 20)),
+            new FunctionRunner(
+                (_, _, invocation, state) ->
+                    Simulation.runWithConditions(function, invocation, state)),
+            (_, _) -> null,
+            new KeyClaims(1, new ConflictSketch(() -> 0), () -> 0, (_, _) -> {}));
+    BundleEntry.Transaction entry = transaction.toEntry(chain.getGenesis().getNetworkId());
+    var signed =
+        SignedProposal.newBuilder()
+            .setNonce(Proposal.computeNonce(entry.salt()).toByteString())
+            .setProposal(entry.proposal())
+            .setSignature(((Authorization.Direct) entry.authorization()).signature())
+            .setRecordsRejection(true)
+            .setIsRejectionContended(isContended);
+    try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
+      return endorser
+          .executeProposals(
+              snapshot,
+              new OwnRequester(),
+              EndorseRequest.newBuilder().addProposals(signed).build(),
+              System.nanoTime() + Long.MAX_VALUE / 2)
+          .outcomes()
+          .getFirst();
+    }
+  }
+
+  private static final class OwnRequester implements Requester {
+    @Override
+    public int getOrganizationId() {
+      return 1;
+    }
+
+    @Override
+    public void sendKeyTurns(List<Hash> transactionIds) {}
+  }
+}
