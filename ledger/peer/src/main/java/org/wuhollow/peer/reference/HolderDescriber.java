@@ -29,7 +29,7 @@ final class HolderDescriber {
     this.blocks = blocks;
   }
 
-  Failure describeHolder(Holder holder, Proposal repeat) {
+  Failure describeHolder(Holder holder, boolean isOfVersion1, Proposal repeat) {
     int index = Versions.getTransactionIndex(holder.position());
     var status =
         TransactionStatus.newBuilder()
@@ -57,14 +57,24 @@ final class HolderDescriber {
           .filter(subject -> subject.getTransactionIndex() == index)
           .forEach(subject -> status.setFlagSubject(subject.getSubject()));
     }
-    boolean isComparable =
-        requestHash != Holder.UNKNOWN_REQUEST
-            && holder.flag() != ValidityFlag.REFERENCE_CANCELLED
-            && !repeat.isReferenceCall();
-    return failure
-        .setReferenceHolder(status)
-        .setIsOtherRequest(isComparable && requestHash != repeat.computeRequestHash().word0())
-        .build();
+    if (holder.flag() == ValidityFlag.REFERENCE_CANCELLED || repeat.isReferenceCall()) {
+      return failure.setReferenceHolder(status).build();
+    }
+    if (requestHash == Holder.UNKNOWN_REQUEST) {
+      return Failure.newBuilder()
+          .setCode(Failure.Code.UNAVAILABLE)
+          .setMessage(
+              "a request committed under the reference at height "
+                  + holder.getHeight()
+                  + ", and the peer needs that block to compare the arguments")
+          .build();
+    }
+    boolean isSameRequest =
+        requestHash == repeat.computeRequestHash().word0()
+            || (isOfVersion1
+                && requestHash
+                    == Version1Text.convertArguments(repeat).computeRequestHash().word0());
+    return failure.setReferenceHolder(status).setIsOtherRequest(!isSameRequest).build();
   }
 
   private Optional<StoredBlock> findBlock(long height) {

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.reference;
 
+import com.google.protobuf.ByteString;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
@@ -92,9 +93,8 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
           "checked_height " + proposal.checkedHeight() + " is above the peer's height " + height);
     }
     try {
-      return index
-          .findHolder(ReferenceKey.of(proposal.reference()), height)
-          .map(holder -> describer.describeHolder(holder, proposal))
+      return findHolder(proposal.reference(), height)
+          .map(holder -> describer.describeHolder(holder, isOfVersion1(holder), proposal))
           .orElse(null);
     } catch (ReferenceIndex.IncompleteException e) {
       return createFailure(
@@ -109,6 +109,22 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
   public void close() throws IOException {
     service.close();
     index.close();
+  }
+
+  private Optional<Holder> findHolder(ByteString reference, long height)
+      throws ReferenceIndex.IncompleteException, InterruptedException {
+    Optional<Holder> holder = index.findHolder(ReferenceKey.of(reference), height);
+    if (holder.isPresent()) {
+      return holder;
+    }
+    ByteString alias = Version1Text.convertText(reference);
+    return alias.equals(reference)
+        ? holder
+        : index.findHolder(ReferenceKey.of(alias), height).filter(this::isOfVersion1);
+  }
+
+  private boolean isOfVersion1(Holder holder) {
+    return holder.getHeight() <= ledger.getLastVersion1Height();
   }
 
   /** Blocks are about 70 times the size of a run for the same heights, but need no other peer. */
