@@ -52,6 +52,7 @@ final class FakeLedger {
   long identityVersion = Versions.INITIAL;
   long referenceHorizon;
   int blockCapacity = 2_000;
+  boolean dropsOversizedBundles;
 
   private final EventLoop loop;
   private final Runnable commitListener;
@@ -108,6 +109,10 @@ final class FakeLedger {
       ByteString bytes = backlog.remove();
       assertThat(bytes.size()).isLessThanOrEqualTo(configuration.getLimits().getMaxBundleBytes());
       Bundle bundle = Bundle.decode(bytes);
+      if (dropsOversizedBundles
+          && bundle.entries().size() > configuration.getLimits().getMaxBundleTransactions()) {
+        continue;
+      }
       validateBundle(bundle, index);
       index += bundle.countTransactions();
       availableCapacity -= bundle.countTransactions();

@@ -37,6 +37,7 @@ final class FakeNetwork implements Connector {
   final FakeLedger ledger =
       new FakeLedger(loop, () -> peers.values().forEach(FakePeer::notifyWatchers));
   private final Map<Integer, FakeOrderer> orderers = new TreeMap<>();
+  final Set<Integer> updateRejectingOrdererIds = new HashSet<>();
   private final Set<Integer> unreachableOrdererIds = new HashSet<>();
 
   static Operation createIncrement(String key, String... namesAndValues) {
@@ -140,6 +141,9 @@ final class FakeNetwork implements Connector {
       NodeDefinition orderer, SignedConfigurationUpdate update, long timeoutMs) {
     if (unreachableOrdererIds.contains(orderer.getId())) {
       return CompletableFuture.failedFuture(new LedgerException(ErrorCode.UNAVAILABLE, "refused"));
+    }
+    if (updateRejectingOrdererIds.contains(orderer.getId())) {
+      return CompletableFuture.failedFuture(new LedgerException(ErrorCode.REJECTED, "scripted"));
     }
     try {
       ledger.applyUpdate(update);

@@ -40,6 +40,10 @@ abstract class FakeNode<Q, R> {
     return session;
   }
 
+  List<Connector.StreamListener<R>> listListeners() {
+    return sessions.stream().map(session -> session.listener).toList();
+  }
+
   long countOpenSessions() {
     return sessions.stream().filter(session -> session.isOpen).count();
   }

@@ -66,6 +66,14 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   boolean hasWrongClock;
   boolean lacksOldBlocks;
 
+  /** The height from which the peer knows the identity. */
+  long enrollmentHeight;
+
+  /** Executes on the initial state. */
+  boolean hasInitialState;
+
+  long lastQueryTimestampMs;
+
   /** How long after KEY_BUSY the peer announces the turn. At 0, that overtakes the refusal. */
   long keyTurnDelayMs = 50;
 
@@ -122,6 +130,9 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
       response.setFailure(createFailure(Failure.Code.BEHIND));
     } else if (request.hasEndorse() && requestFailure != null) {
       response.setFailure(createFailure(requestFailure));
+    } else if (request.getEndorse().getProposalsCount()
+        > ledger.configuration.getLimits().getMaxBundleTransactions()) {
+      response.setFailure(createFailure(Failure.Code.INVALID_REQUEST));
     } else if (request.hasEndorse()) {
       response.setEndorse(endorse(request.getEndorse(), session));
     } else if (request.hasQuery() && closesSessionOnQuery) {
@@ -190,6 +201,9 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
 
   private TransactionStatus getStatus(TransactionLocator locator) {
     TransactionStatus verdict = ledger.verdicts.get(Hash.fromBytes(locator.getTransactionId()));
+    if (locator.getExpiryHeight() == 0 && lacksOldBlocks) {
+      return TransactionStatus.newBuilder().setTransactionId(locator.getTransactionId()).build();
+    }
     if (verdict != null && verdict.getHeight() <= getHeight()) {
       return verdict;
     }
@@ -203,6 +217,10 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   private QueryOutcome evaluate(SignedQuery query) {
     queryCount++;
     Proposal proposal = Proposal.decode(query.getQuery());
+    lastQueryTimestampMs = proposal.timestampMs();
+    if (getHeight() < enrollmentHeight) {
+      return QueryOutcome.newBuilder().setFailure(createFailure(Failure.Code.UNAUTHORIZED)).build();
+    }
     if (hasWrongClock || proposal.isReferenceCall()) {
       Failure.Builder failure =
           hasWrongClock ? createFailure(Failure.Code.CLOCK_SKEW) : findHolder(proposal);
@@ -366,6 +384,9 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
     if (hasWrongClock) {
       return outcome.setFailure(createFailure(Failure.Code.CLOCK_SKEW));
     }
+    if (getHeight() < enrollmentHeight) {
+      return outcome.setFailure(createFailure(Failure.Code.UNAUTHORIZED));
+    }
     if (!scriptedFailures.isEmpty()) {
       return outcome.setFailure(createFailure(scriptedFailures.remove()));
     }
@@ -395,7 +416,10 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
 
   private TransactionResult createResult(
       Proposal proposal, ContractDefinition contract, Map<String, String> arguments) {
-    FakeLedger.Counter counter = ledger.getCounter(arguments.get("key"));
+    FakeLedger.Counter counter =
+        hasInitialState
+            ? new FakeLedger.Counter(0, Versions.ABSENT)
+            : ledger.getCounter(arguments.get("key"));
     int guardId = Integer.parseInt(arguments.getOrDefault("guard", "" + proposal.organizationId()));
     ByteString value =
         ByteString.copyFrom(new byte[Integer.parseInt(arguments.getOrDefault("value_bytes", "8"))]);

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,6 +25,7 @@ import org.wuhollow.client.reader.EventFilter;
 import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ProofVerifier;
+import org.wuhollow.client.reader.ReportQuery;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.protocol.DeliverRequest;
@@ -118,6 +120,33 @@ class ReaderAccessTest {
     }
     assertThat(adminReader.findBlock(height)).isPresent();
     streams.forEach(EventStream::close);
+  }
+
+  @Test
+  void everyAnswerOfAReaderRaisesItsClientsHeight() throws IOException {
+    long height = openAccount(admin, "height").height();
+    Path bank = cluster.getDirectory().getOrganizationPath("bank1");
+    List<ToLongFunction<LedgerReader>> reads =
+        List.of(
+            reader -> reader.runReport(ReportQuery.of("grain", "accounts", Map.of())).height(),
+            reader -> reader.getReferenceStatus("any", height).height(),
+            LedgerReader::fetchHeight,
+            reader -> reader.findBlock(height).orElseThrow().summary().height(),
+            reader -> {
+              try (EventStream stream =
+                  reader.openEvents(EventCursor.atEndOfBlock(0), EventFilter.ALL)) {
+                var _ = stream.pollEvent(TestCluster.TIMEOUT);
+                return stream.getCursor().height();
+              }
+            });
+    for (ToLongFunction<LedgerReader> read : reads) {
+      try (LedgerClient coldClient = LedgerClient.open(bank);
+          LedgerReader reader = LedgerReader.open(bank, coldClient)) {
+        assertThat(read.applyAsLong(reader))
+            .isPositive()
+            .isLessThanOrEqualTo(coldClient.getHeight());
+      }
+    }
   }
 
   @Test

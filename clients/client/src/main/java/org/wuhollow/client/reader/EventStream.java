@@ -3,6 +3,7 @@ package org.wuhollow.client.reader;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -128,6 +129,7 @@ public final class EventStream implements AutoCloseable {
               "configuration " + header.configurationNumber() + " is not available yet"));
       return false;
     }
+    caller.recordHeight(header.height());
     int startIndex = header.height() == receivedCursor.height() ? receivedCursor.index() + 1 : 0;
     for (StoredTransaction stored :
         StoredTransaction.decodeRange(block, startIndex, block.getFlags().size())) {
@@ -161,6 +163,11 @@ public final class EventStream implements AutoCloseable {
             + ": "
             + Objects.requireNonNullElse(status.getDescription(), status.getCode().name());
     int peerCount = caller.listPeers(caller.getOrganizationId()).size();
+    if (status.getCode() == Status.Code.PERMISSION_DENIED) {
+      caller.reloadCredential();
+    } else {
+      caller.refreshInBackground();
+    }
     // The first round of denials can precede the identity's enrollment at the peers.
     if (status.getCode() == Status.Code.PERMISSION_DENIED && ++denialCount > peerCount) {
       throw new LedgerException(ErrorCode.UNAUTHORIZED, lastFailure);
@@ -170,7 +177,7 @@ public final class EventStream implements AutoCloseable {
         && peerIdsWithoutHeight.size() >= peerCount) {
       peerIdsWithoutHeight.clear();
       throw new LedgerException(
-          ErrorCode.INVALID_REQUEST,
+          ErrorCode.UNAVAILABLE,
           "no peer holds the blocks after cursor " + receivedCursor + "; " + lastFailure);
     }
     if (++failureCount % peerCount == 0) {
@@ -200,10 +207,11 @@ public final class EventStream implements AutoCloseable {
   }
 
   /**
-   * A cursor of another network would silently skip events. Without a ready peer, a later call
-   * decides.
+   * A cursor of another network would silently skip events. Without a ready peer and a quorum of
+   * orderers, a later call decides.
    */
   private void checkCursor() {
+    isCursorConfirmed |= receivedCursor.height() <= caller.getClientHeight();
     long headHeight = -1;
     for (int attempt = 0; attempt < CURSOR_CHECK_COUNT && !isCursorConfirmed; attempt++) {
       for (NodeDefinition peer : caller.listPeers(caller.getOrganizationId())) {
@@ -225,15 +233,28 @@ public final class EventStream implements AutoCloseable {
       }
       PeerCaller.sleepBeforeRetry();
     }
-    if (!isCursorConfirmed) {
+    if (!isCursorConfirmed && isCursorAboveOrderers()) {
       throw new LedgerException(
           ErrorCode.INVALID_REQUEST,
           "cursor "
               + receivedCursor
               + " is above the ledger's height, "
               + headHeight
-              + "; it is from another network, or the organization's peers are behind");
+              + "; it is not from this network");
     }
+  }
+
+  /** The own peers that answer can all be cut off. */
+  private boolean isCursorAboveOrderers() {
+    NetworkConfiguration configuration = caller.getConfiguration(0);
+    List<Long> heights =
+        caller.requestHeads(configuration.getOrderers()).stream()
+            .flatMap(Optional::stream)
+            .filter(HeadResponse::getIsCurrent)
+            .map(PeerCaller::getHeight)
+            .toList();
+    return heights.size() >= configuration.getOrdererQuorum()
+        && Collections.max(heights) < receivedCursor.height();
   }
 
   private synchronized BlockSubscription openSubscription() {

@@ -13,11 +13,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
@@ -94,8 +92,8 @@ public final class LedgerReader implements AutoCloseable {
   }
 
   /**
-   * Like {@link #open(Path)}, but never answers below the height that {@code client} has seen.
-   * Closing the reader leaves {@code client} open.
+   * Like {@link #open(Path)}, but shares its height with {@code client}, so neither answers below
+   * the other. Closing the reader leaves {@code client} open.
    */
   public static LedgerReader open(Path organizationDirectory, LedgerClient client)
       throws IOException {
@@ -108,7 +106,15 @@ public final class LedgerReader implements AutoCloseable {
             : null;
     var caller = new PeerCaller(client, directory.openTransport(client::getConfiguration));
     return new LedgerReader(
-        client, admin == null ? caller : new PeerCaller(caller, admin), genesis, caller::close);
+        client,
+        admin == null
+            ? caller
+            : new PeerCaller(
+                caller,
+                new CredentialSource(
+                    client.getConfiguration().getNetworkId(), admin, organizationDirectory)),
+        genesis,
+        caller::close);
   }
 
   /**
@@ -149,7 +155,7 @@ public final class LedgerReader implements AutoCloseable {
                     .runReport(
                         request.toBuilder().setTimestampMs(System.currentTimeMillis()).build()));
     return new ReportPage(
-        response.getHeight(),
+        caller.recordHeight(response.getHeight()),
         response.getValue().toStringUtf8(),
         Base64.getUrlEncoder()
             .withoutPadding()
@@ -170,7 +176,7 @@ public final class LedgerReader implements AutoCloseable {
                 PeerCaller.createStub(channel, timeout).findReference(request));
     TransactionStatus status = response.getStatus();
     return new ReferenceStatus(
-        response.getHeight(),
+        caller.recordHeight(response.getHeight()),
         status.getFlag() == ValidityFlag.VALID
             ? Optional.of(
                 new ReferenceStatus.Commit(
@@ -186,14 +192,15 @@ public final class LedgerReader implements AutoCloseable {
     long minHeight = client.getHeight();
     return caller.callOwnPeer(
         DEFAULT_TIMEOUT,
-        (unusedPeer, channel, timeout) -> fetchReadyHeight(channel, timeout, minHeight));
+        (unusedPeer, channel, timeout) ->
+            caller.recordHeight(fetchReadyHeight(channel, timeout, minHeight)));
   }
 
   /**
    * Returns empty for a height that is not committed yet, and for 0: the genesis is not a block.
    */
   public Optional<BlockView> findBlock(long height) {
-    return height < 1 || height > fetchHeight()
+    return height < 1 || (height > fetchHeight() && height > caller.fetchHighestHeight())
         ? Optional.empty()
         : Optional.of(fetchBlock(height));
   }
@@ -216,24 +223,41 @@ public final class LedgerReader implements AutoCloseable {
             .reversed();
   }
 
-  /** Returns the copy of the transaction that has its verdict, or empty if there is no verdict. */
-  public Optional<TransactionView> findTransaction(Hash transactionId) {
+  /**
+   * Returns the transaction's verdict, or empty if no committed block has one so far.
+   *
+   * @throws LedgerException with {@code UNAVAILABLE} if no own peer could search all blocks
+   */
+  public Optional<TransactionStatus> findVerdict(Hash transactionId) {
     TransactionStatus status = PeerCaller.awaitResult(client.getStatus(transactionId, 0));
+    if (status.getState() == TransactionStatus.State.UNKNOWN && !status.getIsSearchComplete()) {
+      throw new LedgerException(
+          ErrorCode.UNAVAILABLE,
+          "the status of transaction "
+              + transactionId.toHex()
+              + " is not known: each peer that answered lacks some blocks");
+    }
     return status.getState() == TransactionStatus.State.DECIDED
-        ? Optional.of(fetchBlock(status.getHeight()).transactions().get(status.getIndex()))
+        ? Optional.of(status)
         : Optional.empty();
+  }
+
+  /** Returns the copy of the transaction that has its {@linkplain #findVerdict verdict}. */
+  public Optional<TransactionView> findTransaction(Hash transactionId) {
+    return findVerdict(transactionId)
+        .map(status -> fetchBlock(status.getHeight()).transactions().get(status.getIndex()));
   }
 
   /** Asks all orderers and peers at once, and waits up to 3 s for each. */
   public List<NodeHead> fetchHeads() {
     NetworkConfiguration configuration = client.getConfiguration();
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<Future<NodeHead>> heads =
-          Stream.concat(configuration.getOrderers().stream(), configuration.getPeers().stream())
-              .map(node -> executor.submit(() -> fetchHead(configuration, node)))
-              .toList();
-      return heads.stream().map(PeerCaller::awaitResult).toList();
-    }
+    List<NodeDefinition> nodes =
+        Stream.concat(configuration.getOrderers().stream(), configuration.getPeers().stream())
+            .toList();
+    List<Optional<HeadResponse>> heads = caller.requestHeads(nodes);
+    return IntStream.range(0, nodes.size())
+        .mapToObj(index -> describeHead(configuration, nodes.get(index), heads.get(index)))
+        .toList();
   }
 
   /** Opens a stream of the events after {@code cursor}. The caller closes it. */
@@ -248,7 +272,8 @@ public final class LedgerReader implements AutoCloseable {
 
   /** Returns a proof file that shows that the transaction is valid. See {@link ProofVerifier}. */
   public byte[] exportTransactionProof(Hash transactionId, Duration timeout) {
-    TransactionStatus status = PeerCaller.awaitResult(client.getStatus(transactionId, 0));
+    TransactionStatus status =
+        findVerdict(transactionId).orElse(TransactionStatus.getDefaultInstance());
     if (status.getFlag() != ValidityFlag.VALID) {
       throw new LedgerException(
           ErrorCode.REJECTED,
@@ -313,8 +338,8 @@ public final class LedgerReader implements AutoCloseable {
         });
   }
 
-  private NodeHead fetchHead(NetworkConfiguration configuration, NodeDefinition node) {
-    Optional<HeadResponse> response = caller.requestHead(node);
+  private static NodeHead describeHead(
+      NetworkConfiguration configuration, NodeDefinition node, Optional<HeadResponse> response) {
     return new NodeHead(
         node.getName(),
         configuration.findPeer(node.getId()) == null ? "orderer" : "peer",

@@ -5,12 +5,16 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -19,14 +23,17 @@ import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.internal.routing.HeightRecorder;
 import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UnsupportedVersionException;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.InspectionServiceGrpc;
 import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.transport.ReaderCredential;
 import org.wuhollow.transport.Transport;
 
 /** Makes blocking calls to an organization's peers, with failover. Thread-safe. */
@@ -34,6 +41,7 @@ final class PeerCaller {
   private static final long MAX_ATTEMPT_MS = 10_000;
   private static final long RETRY_DELAY_MS = 100;
   private static final long HEAD_TIMEOUT_MS = 3_000;
+  private static final int MAX_HEAD_BYTES = 1 << 20;
 
   /** One try at one peer. It throws {@link StatusRuntimeException}. */
   interface Attempt<T> {
@@ -47,25 +55,35 @@ final class PeerCaller {
   private final Map<Integer, Integer> peerIndexesByOrganization;
 
   private final AtomicBoolean isClosed;
-  private final @Nullable ReaderCredential credential;
+  private final AtomicBoolean isRefreshing;
+  private final @Nullable CredentialSource credential;
 
   PeerCaller(LedgerClient client, Transport transport) {
     this.client = client;
     this.transport = transport;
     peerIndexesByOrganization = new ConcurrentHashMap<>();
     isClosed = new AtomicBoolean();
+    isRefreshing = new AtomicBoolean();
     credential = null;
   }
 
   /** Shares everything with {@code parent} but the identity. */
   PeerCaller(PeerCaller parent, ClientIdentity identity) {
+    this(
+        parent,
+        parent.credential != null && parent.credential.isSignedBy(identity)
+            ? parent.credential
+            : new CredentialSource(
+                parent.client.getConfiguration().getNetworkId(), identity, null));
+  }
+
+  PeerCaller(PeerCaller parent, CredentialSource credential) {
     client = parent.client;
     transport = parent.transport;
     peerIndexesByOrganization = parent.peerIndexesByOrganization;
     isClosed = parent.isClosed;
-    credential =
-        ReaderCredential.sign(
-            client.getConfiguration().getNetworkId(), identity.name(), identity.signingKey());
+    isRefreshing = parent.isRefreshing;
+    this.credential = credential;
   }
 
   /** Returns the channel to the own peer that answered last. */
@@ -76,7 +94,35 @@ final class PeerCaller {
   }
 
   Channel attachCredential(Channel channel) {
-    return credential == null ? channel : credential.attachTo(channel);
+    return credential == null ? channel : credential.getCredential().attachTo(channel);
+  }
+
+  void reloadCredential() {
+    if (credential != null) {
+      credential.reloadKey();
+    }
+  }
+
+  /**
+   * Keeps the client's later calls from answering below {@code height}, which an own peer reported.
+   */
+  long recordHeight(long height) {
+    if (client instanceof HeightRecorder recorder) {
+      recorder.raiseHeight(height);
+    }
+    return height;
+  }
+
+  long getClientHeight() {
+    return client.getHeight();
+  }
+
+  /** A peer that fails can have another address or TLS root in a later configuration. */
+  void refreshInBackground() {
+    if (!isRefreshing.getAndSet(true)) {
+      var unused =
+          client.refreshConfiguration().whenComplete((result, error) -> isRefreshing.set(false));
+    }
   }
 
   int getOrganizationId() {
@@ -122,12 +168,16 @@ final class PeerCaller {
       int organizationId, Duration timeout, Consumer<String> progressConsumer, Attempt<T> attempt) {
     long startNanos = System.nanoTime();
     String lastFailure = "no peer has answered";
-    boolean hasCaughtUp = false;
+    OptionalInt highestIndex = OptionalInt.empty();
     for (long remainingMs = timeout.toMillis();
         remainingMs > 0;
         remainingMs = timeout.minusNanos(System.nanoTime() - startNanos).toMillis()) {
       List<NodeDefinition> peers = listPeers(organizationId);
-      int peerIndex = peerIndexesByOrganization.getOrDefault(organizationId, 0) % peers.size();
+      boolean hasCaughtUp = highestIndex.isPresent();
+      int peerIndex =
+          highestIndex.orElse(peerIndexesByOrganization.getOrDefault(organizationId, 0))
+              % peers.size();
+      highestIndex = OptionalInt.empty();
       NodeDefinition peer = peers.get(peerIndex);
       try {
         return attempt.call(
@@ -153,11 +203,17 @@ final class PeerCaller {
               throw new LedgerException(ErrorCode.UNAUTHORIZED, lastFailure);
             }
             // A peer that is behind may not know of the identity's enrollment.
-            hasCaughtUp = hasClientHeight(peer);
-            peerIndexesByOrganization.put(organizationId, hasCaughtUp ? peerIndex : peerIndex + 1);
+            reloadCredential();
+            highestIndex = findHighestPeer(peers, Math.min(remainingMs / 2, HEAD_TIMEOUT_MS));
+            if (highestIndex.isEmpty()) {
+              peerIndexesByOrganization.put(organizationId, peerIndex + 1);
+            }
           }
           case ABORTED -> progressConsumer.accept(lastFailure);
-          default -> peerIndexesByOrganization.put(organizationId, peerIndex + 1);
+          default -> {
+            refreshInBackground();
+            peerIndexesByOrganization.put(organizationId, peerIndex + 1);
+          }
         }
       }
       sleepBeforeRetry();
@@ -166,17 +222,54 @@ final class PeerCaller {
         ErrorCode.UNAVAILABLE, "timed out after " + timeout.toMillis() + " ms: " + lastFailure);
   }
 
-  boolean hasClientHeight(NodeDefinition peer) {
-    long minHeight = client.getHeight();
-    return requestHead(peer).filter(head -> getHeight(head) >= minHeight).isPresent();
+  /** Asks all own peers at once, and returns the client's height after their answers. */
+  long fetchHighestHeight() {
+    var unused = requestHeads(listPeers(getOrganizationId()));
+    return client.getHeight();
   }
 
-  /** Asks one node, once. Returns empty if it does not answer. */
+  /** Asks all {@code nodes} at once, as {@link #requestHead(NodeDefinition)} asks one. */
+  List<Optional<HeadResponse>> requestHeads(List<NodeDefinition> nodes) {
+    return findHeads(nodes, HEAD_TIMEOUT_MS);
+  }
+
+  /** Asks one node, once. Returns empty if it does not answer, or its answer is malformed. */
   Optional<HeadResponse> requestHead(NodeDefinition node) {
+    return findHead(node, HEAD_TIMEOUT_MS);
+  }
+
+  /** Returns the index of the highest of {@code peers}, if that has reached the client's height. */
+  private OptionalInt findHighestPeer(List<NodeDefinition> peers, long timeoutMs) {
+    long minHeight = client.getHeight();
+    List<Long> heights =
+        findHeads(peers, timeoutMs).stream()
+            .map(
+                head ->
+                    head.filter(HeadResponse::getIsCurrent).map(PeerCaller::getHeight).orElse(-1L))
+            .toList();
+    long maxHeight = Collections.max(heights);
+    return maxHeight < minHeight ? OptionalInt.empty() : OptionalInt.of(heights.indexOf(maxHeight));
+  }
+
+  private List<Optional<HeadResponse>> findHeads(List<NodeDefinition> nodes, long timeoutMs) {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Optional<HeadResponse>>> heads =
+          nodes.stream().map(node -> executor.submit(() -> findHead(node, timeoutMs))).toList();
+      return heads.stream().map(PeerCaller::awaitResult).toList();
+    }
+  }
+
+  private Optional<HeadResponse> findHead(NodeDefinition node, long timeoutMs) {
     try {
-      return Optional.of(
-          requestHead(transport.getChannel(node.getId()), Duration.ofMillis(HEAD_TIMEOUT_MS)));
-    } catch (StatusRuntimeException e) {
+      HeadResponse head =
+          requestHead(transport.getChannel(node.getId()), Duration.ofMillis(timeoutMs));
+      long height = getHeight(head);
+      if (head.getIsCurrent()
+          && client.getConfiguration().getPeers(getOrganizationId()).contains(node)) {
+        recordHeight(height);
+      }
+      return head.getCommitHash().size() > Hash.BYTES ? Optional.empty() : Optional.of(head);
+    } catch (StatusRuntimeException | MalformedDataException | UnsupportedVersionException e) {
       return Optional.empty();
     }
   }
@@ -189,6 +282,7 @@ final class PeerCaller {
   static HeadResponse requestHead(Channel channel, Duration timeout) {
     return DeliveryServiceGrpc.newBlockingStub(channel)
         .withDeadlineAfter(timeout)
+        .withMaxInboundMessageSize(MAX_HEAD_BYTES)
         .getHead(HeadRequest.getDefaultInstance());
   }
 

@@ -93,11 +93,19 @@ final class LedgerRoutes {
   ObjectNode getTransaction(Request request, Caller caller) {
     Parameters.parse(request);
     Hash id = parseTransactionId(request);
-    TransactionStatus status = client.getStatus(id, 0).join();
-    if (status.getState() != TransactionStatus.State.DECIDED) {
-      throw new Problem(
-          ProblemCode.NOT_FOUND, "no committed block holds transaction " + id.toHex());
-    }
+    long height = client.getHeight();
+    TransactionStatus status =
+        reader
+            .findVerdict(id)
+            .orElseThrow(
+                () ->
+                    new Problem(
+                            ProblemCode.NOT_FOUND,
+                            "no committed block holds transaction "
+                                + id.toHex()
+                                + ", up to height "
+                                + height)
+                        .addExtension("height", height));
     return LedgerDocuments.describeTransaction(
         fetchBlock(caller, status.getHeight()).transactions().get(status.getIndex()), documents);
   }

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Comparator;
 import java.util.HexFormat;
 import org.wuhollow.core.codec.ArrayView;
 import org.wuhollow.core.codec.ByteReader;
@@ -12,12 +13,21 @@ import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.Hex;
 import org.wuhollow.core.codec.MalformedDataException;
 
-/** A SHA-256 value as four big-endian words. */
-public record Hash(long word0, long word1, long word2, long word3) {
+/**
+ * A SHA-256 value as four big-endian words. Its order keeps a hash map fast when a remote party
+ * chooses keys with equal hash codes.
+ */
+public record Hash(long word0, long word1, long word2, long word3) implements Comparable<Hash> {
   public static final int BYTES = 32;
 
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private static final Comparator<Hash> ORDER =
+      Comparator.comparingLong(Hash::word0)
+          .thenComparingLong(Hash::word1)
+          .thenComparingLong(Hash::word2)
+          .thenComparingLong(Hash::word3);
 
   public static Hash compute(HashDomain domain, ByteString input) {
     return new Hasher(domain).update(input).finish();
@@ -74,6 +84,11 @@ public record Hash(long word0, long word1, long word2, long word3) {
 
   public String toHex() {
     return HexFormat.of().formatHex(toByteArray());
+  }
+
+  @Override
+  public int compareTo(Hash other) {
+    return ORDER.compare(this, other);
   }
 
   @Override

@@ -15,7 +15,7 @@ import java.util.ServiceLoader;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
-import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.spi.ConditionalRejection;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.Simulation;
@@ -96,8 +96,9 @@ public final class ContractHost {
     SimulationResult result;
     try {
       result = simulateCall(function, invocation);
-    } catch (ContractRejection e) {
+    } catch (ConditionalRejection e) {
       sendMessage(MessageKind.REJECTION, String.valueOf(e.getMessage()));
+      writer.sendResult(e.getConditions());
       return;
     } catch (Exception | Error e) {
       StackTraceElement[] frames = e.getStackTrace();
@@ -112,7 +113,7 @@ public final class ContractHost {
   private SimulationResult simulateCall(ContractFunction function, Invocation invocation) {
     var state = new CallStateReader(reader, writer);
     try {
-      return Simulation.run(function, invocation, state);
+      return Simulation.runWithConditions(function, invocation, state);
     } finally {
       if (!state.finishCall()) {
         Runtime.getRuntime().halt(INTERRUPTED_READ_EXIT_CODE);

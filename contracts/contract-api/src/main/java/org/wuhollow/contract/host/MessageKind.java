@@ -16,6 +16,7 @@ public enum MessageKind {
   /** From the child. The peer answers with a list of rows. */
   SCAN,
   RESULT,
+  /** A RESULT with the conditions of the rejection follows. */
   REJECTION,
   FAILURE,
   /** An Error ended the call. It can leave a class uninitialized, so the child is replaced. */

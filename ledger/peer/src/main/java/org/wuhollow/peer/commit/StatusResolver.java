@@ -38,7 +38,7 @@ final class StatusResolver {
                   id, configurations.getFirstAdmittingHeight(expiryHeight), expiryHeight)
               : statusIndex.search(id, 1, height);
       decision = result.decision();
-      isComplete = isExpiryKnown && result.isComplete();
+      isComplete = result.isComplete();
     }
     TransactionStatus.Builder status =
         TransactionStatus.newBuilder().setTransactionId(id.toByteString());
@@ -54,6 +54,8 @@ final class StatusResolver {
     if (decision != null || isUnexpired) {
       return status.setState(State.PENDING).build();
     }
-    return status.setState(isComplete ? State.EXPIRED : State.UNKNOWN).build();
+    return isComplete && isExpiryKnown
+        ? status.setState(State.EXPIRED).build()
+        : status.setState(State.UNKNOWN).setIsSearchComplete(isComplete).build();
   }
 }

@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractDescriptor;
-import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.host.ContractHost;
 import org.wuhollow.contract.host.MessageKind;
 import org.wuhollow.contract.host.MessageReader;
 import org.wuhollow.contract.host.MessageWriter;
+import org.wuhollow.contract.spi.ConditionalRejection;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.SimulationResult;
@@ -119,12 +119,20 @@ public final class ContractProcess implements AutoCloseable {
         case RESULT -> {
           return completeCall(reader.readResult());
         }
-        case REJECTION -> throw new ContractRejection(completeCall(reader.readText()));
+        case REJECTION -> throw completeCall(readRejection());
         case FAILURE -> throw new ContractFailedException(completeCall(reader.readText()));
         case FATAL_FAILURE -> throw new ContractFailedException(reader.readText());
         default -> throw new StreamCorruptedException("message kind " + kind + " is unexpected");
       }
     }
+  }
+
+  private ConditionalRejection readRejection() throws IOException {
+    String message = reader.readText();
+    if (reader.readKind() != MessageKind.RESULT) {
+      throw new StreamCorruptedException("a rejection lacks its conditions");
+    }
+    return new ConditionalRejection(message, reader.readResult());
   }
 
   private void serveScan(StateReader state, int maxRangeRows) throws IOException {

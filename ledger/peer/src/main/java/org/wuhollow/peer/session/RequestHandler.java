@@ -1,5 +1,6 @@
 package org.wuhollow.peer.session;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -27,10 +28,14 @@ final class RequestHandler {
   /** The queue refuses on arrival. This catches a burst that arrived before the queue was old. */
   private static final long MAX_AGE_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** Bounds how long a request with many slow calls holds its worker and its snapshot. */
-  private static final long EXECUTION_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+  /**
+   * No call starts later than this after its request arrived. The last call can take 5 s more, and
+   * the SDK waits 10 s for the response.
+   */
+  private static final long EXECUTION_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
 
   private static final int MAX_UPDATES_PER_RESPONSE = 8;
+  private static final int UPDATE_PAGE_BYTES = 2 << 20;
 
   /** A shorter wait for the root does not justify a second response. */
   private static final long MIN_EARLY_RESULT_GAIN_MS = 3;
@@ -109,7 +114,7 @@ final class RequestHandler {
                         snapshot,
                         organizationId,
                         message.getQuery().getQueriesList(),
-                        System.nanoTime() + EXECUTION_TIMEOUT_NANOS)),
+                        request.arrivalNanos() + EXECUTION_TIMEOUT_NANOS)),
                 configuration);
         case STATUS ->
             sendResponse(
@@ -129,9 +134,15 @@ final class RequestHandler {
   }
 
   private ConfigurationResponse.Builder listUpdates(long knownNumber) {
-    ConfigurationResponse.Builder response =
-        ConfigurationResponse.newBuilder()
-            .addAllUpdates(ledger.getConfigurationUpdates(knownNumber, MAX_UPDATES_PER_RESPONSE));
+    ConfigurationResponse.Builder response = ConfigurationResponse.newBuilder();
+    long byteCount = 0;
+    for (ByteString update :
+        ledger.getConfigurationUpdates(knownNumber, MAX_UPDATES_PER_RESPONSE)) {
+      if (byteCount < UPDATE_PAGE_BYTES) {
+        response.addUpdates(update);
+        byteCount += update.size();
+      }
+    }
     LongStream.rangeClosed(knownNumber + 1, knownNumber + response.getUpdatesCount())
         .mapToObj(ledger::findConfigurationHeader)
         .takeWhile(Optional::isPresent)
@@ -153,7 +164,7 @@ final class RequestHandler {
             snapshot,
             request.session(),
             request.message().getEndorse(),
-            System.nanoTime() + EXECUTION_TIMEOUT_NANOS);
+            request.arrivalNanos() + EXECUTION_TIMEOUT_NANOS);
     metrics.recordOutcomes(decisions.outcomes());
     EndorseResponse.Builder endorsement =
         EndorseResponse.newBuilder().addAllOutcomes(decisions.outcomes());

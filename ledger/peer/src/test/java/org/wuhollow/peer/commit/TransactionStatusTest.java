@@ -20,6 +20,7 @@ import org.wuhollow.peer.fixture.InMemoryStateStoreFactory;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.protocol.TransactionStatus.State;
 import org.wuhollow.testsupport.InMemoryFileSystem;
@@ -113,6 +114,22 @@ class TransactionStatusTest {
                   .getTransactionStatus(chain.computeId(deposit), unknownExpiry, 170)
                   .getState())
           .isEqualTo(State.UNKNOWN);
+    }
+  }
+
+  @Test
+  void searchWithoutAnExpiryHeightIsCompleteOnlyWithAllBlocks() throws Exception {
+    commitEmptyBlocks(150);
+    Hash id = chain.computeId(deposit);
+
+    assertThat(ledger.get().getTransactionStatus(id, 0, chain.getHeight()).getIsSearchComplete())
+        .isTrue();
+    try (TestLedger installed = TestLedger.openInMemory(chain);
+        LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
+      installed.installSnapshot(ledger.get(), snapshot);
+      assertThat(
+              installed.get().getTransactionStatus(id, 0, chain.getHeight()).getIsSearchComplete())
+          .isFalse();
     }
   }
 

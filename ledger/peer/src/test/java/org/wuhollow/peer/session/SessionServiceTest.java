@@ -3,6 +3,7 @@ package org.wuhollow.peer.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import java.nio.file.Path;
@@ -86,6 +87,7 @@ class SessionServiceTest {
   private Transport transport;
   private StreamObserver<SessionRequest> requests;
   private SigningKey adminKey;
+  private volatile Duration callDuration = Duration.ZERO;
   private volatile StoredBlock storedBlock = StoredBlock.getDefaultInstance();
   private final long expiryMs = System.currentTimeMillis() + 1_800_000;
 
@@ -110,7 +112,10 @@ class SessionServiceTest {
             new SessionService.Sources(
                 new BundledContracts(List.of()),
                 new BlockSource(() -> 1, _ -> storedBlock),
-                (proposal, _) -> proposal.reference().equals(TAKEN_REFERENCE) ? HOLDER : null));
+                (proposal, _) -> {
+                  Uninterruptibles.sleepUninterruptibly(callDuration);
+                  return proposal.reference().equals(TAKEN_REFERENCE) ? HOLDER : null;
+                }));
     context.startServer(List.of(service));
     OrganizationDirectory organization =
         cluster.loadOrganization(configuration.getOrganizationName(1));
@@ -339,6 +344,16 @@ class SessionServiceTest {
     ByteString result = endorseProposals(signProposal(call, CLERK_KEY)).getOutcomes(0).getResult();
     assertThat(TransactionResult.decode(Proposal.decode(call), result).kind())
         .isEqualTo(ResultKind.REFERENCE_CANCELLATION);
+  }
+
+  @Test
+  void startsNoCallThatCouldEndAfterTheClientsRequestTimeout() throws Exception {
+    callDuration = Duration.ofMillis(4_100);
+    SignedProposal proposal =
+        signProposal(createProposal(1, "admin", REVOKE, 0, "clerk"), adminKey);
+
+    assertThat(endorseProposals(proposal, proposal).getOutcomes(1).getFailure().getCode())
+        .isEqualTo(Failure.Code.UNAVAILABLE);
   }
 
   @Test

@@ -23,6 +23,12 @@ public interface Connector {
   interface StreamListener<R> {
     void onResponse(R response);
 
+    /** The stream delivers its next response only after {@code nextRequester} has run. */
+    default void onResponse(R response, Runnable nextRequester) {
+      onResponse(response);
+      nextRequester.run();
+    }
+
     void onClose(String reason);
   }
 

@@ -1,8 +1,10 @@
 package org.wuhollow.client.internal.connection;
 
+import com.google.protobuf.MessageLite;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -20,9 +22,13 @@ import org.wuhollow.client.internal.runtime.EventLoop;
  * @param <Q> the request message
  * @param <R> the response message
  */
-public abstract class NodeConnection<Q, R> {
+public abstract class NodeConnection<Q, R extends MessageLite> {
   static final long REQUEST_TIMEOUT_MS = 10_000;
   private static final long RECONNECT_DELAY_MS = 250;
+  // Past this, flow control holds the node's further responses back until the event loop catches
+  // up.
+  private static final long MAX_QUEUED_BYTES = 256 << 10;
+  private static final int RESPONSE_OVERHEAD_BYTES = 512;
 
   private record OpenRequest<R>(
       Predicate<R> isPartial, Consumer<R> handler, EventLoop.Timer timer) {}
@@ -45,6 +51,9 @@ public abstract class NodeConnection<Q, R> {
   abstract RequestStream<Q> openStream(StreamListener<R> listener);
 
   abstract long getRequestId(R response);
+
+  /** Runs on the network thread. */
+  abstract R truncateResponse(R response);
 
   abstract R createLocalFailure(boolean isOverload, String message);
 
@@ -145,6 +154,7 @@ public abstract class NodeConnection<Q, R> {
 
   private final class Listener implements StreamListener<R> {
     private final int number;
+    private final AtomicLong queuedBytes = new AtomicLong();
 
     Listener(int number) {
       this.number = number;
@@ -152,14 +162,29 @@ public abstract class NodeConnection<Q, R> {
 
     @Override
     public void onResponse(R response) {
+      onResponse(response, () -> {});
+    }
+
+    @Override
+    public void onResponse(R received, Runnable nextRequester) {
+      R response = truncateResponse(received);
+      long byteCount = (long) RESPONSE_OVERHEAD_BYTES + response.getSerializedSize();
+      boolean isQueueFull = queuedBytes.addAndGet(byteCount) > MAX_QUEUED_BYTES;
       loop.execute(
           () -> {
+            queuedBytes.addAndGet(-byteCount);
+            if (isQueueFull) {
+              nextRequester.run();
+            }
             if (number == streamNumber) {
               responseCount++;
               onMessage(response);
               dispatchResponse(getRequestId(response), response);
             }
           });
+      if (!isQueueFull) {
+        nextRequester.run();
+      }
     }
 
     @Override
@@ -167,7 +192,7 @@ public abstract class NodeConnection<Q, R> {
       loop.execute(
           () -> {
             if (number == streamNumber) {
-              disconnect(reason);
+              disconnect(ResponseLimits.truncateMessage(reason));
             }
           });
     }

@@ -62,6 +62,13 @@ public final class OrdererConnection extends NodeConnection<SubmitRequest, Submi
   }
 
   @Override
+  SubmitResponse truncateResponse(SubmitResponse response) {
+    return response.toBuilder()
+        .setMessage(ResponseLimits.truncateMessage(response.getMessage()))
+        .build();
+  }
+
+  @Override
   void onDisconnect() {
     disconnectListener.run();
   }

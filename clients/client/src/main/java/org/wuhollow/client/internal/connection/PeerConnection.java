@@ -60,6 +60,11 @@ public final class PeerConnection extends NodeConnection<SessionRequest, Session
   }
 
   @Override
+  SessionResponse truncateResponse(SessionResponse response) {
+    return ResponseLimits.truncateResponse(response);
+  }
+
+  @Override
   void onMessage(SessionResponse response) {
     messageListener.accept(response);
   }

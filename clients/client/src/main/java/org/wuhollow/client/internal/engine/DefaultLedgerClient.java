@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ import org.wuhollow.client.QueryResult;
 import org.wuhollow.client.Simulation;
 import org.wuhollow.client.internal.connection.Connector;
 import org.wuhollow.client.internal.routing.ConfigurationFollower;
+import org.wuhollow.client.internal.routing.HeightRecorder;
 import org.wuhollow.client.internal.routing.HeightWaiter;
 import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.client.internal.runtime.EventLoop;
@@ -42,7 +44,7 @@ import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.transport.BatchingWindow;
 
 /** Moves calls from application threads to the event loop, and their results back. */
-public final class DefaultLedgerClient implements LedgerClient {
+public final class DefaultLedgerClient implements LedgerClient, HeightRecorder {
   /** Bounds the memory of the calls and of every queue that they wait in. */
   private static final int MAX_OPEN_CALL_COUNT = 131_072;
 
@@ -83,7 +85,7 @@ public final class DefaultLedgerClient implements LedgerClient {
     this.connector = connector;
     this.topology = new Topology(loop, connector, configuration, organizationName, random);
     this.follower = new ConfigurationFollower(topology);
-    this.heightWaiter = new HeightWaiter(topology);
+    this.heightWaiter = new HeightWaiter(topology, follower);
     this.coordinator = new OperationCoordinator(topology, follower, heightWaiter, random);
     this.readService = new ReadService(topology, follower, random);
     topology.addOwnPeerListener(follower);
@@ -150,7 +152,8 @@ public final class DefaultLedgerClient implements LedgerClient {
   public CompletableFuture<Long> submitConfigurationUpdate(SignedConfigurationUpdate update) {
     return startCall(
         CONFIGURATION_UPDATE_TIMEOUT,
-        call -> new ConfigurationUpdateCall(topology, connector, update, call).start());
+        call ->
+            new ConfigurationUpdateCall(topology, heightWaiter, connector, update, call).start());
   }
 
   @Override
@@ -173,6 +176,11 @@ public final class DefaultLedgerClient implements LedgerClient {
   @Override
   public long getHeight() {
     return topology.getHeight();
+  }
+
+  @Override
+  public void raiseHeight(long height) {
+    topology.raiseHeight(height);
   }
 
   @Override
@@ -270,7 +278,8 @@ public final class DefaultLedgerClient implements LedgerClient {
         // A later configuration can have the name, or a higher limit.
         call.setProgress(
             "no peer has answered, and in the last known configuration " + e.getMessage());
-        follower.refresh(call::isOpen, () -> resolve(call, resolver, consumer, true));
+        Runnable retry = () -> resolve(call, resolver, consumer, true);
+        topology.getHeightSurvey().surveyPeers(() -> follower.refresh(call::isOpen, retry));
       }
       return;
     }
@@ -311,7 +320,12 @@ public final class DefaultLedgerClient implements LedgerClient {
 
   private void deliver(Runnable completion) {
     openCallCount.decrementAndGet();
-    callbackExecutor.execute(completion);
+    try {
+      callbackExecutor.execute(completion);
+    } catch (RejectedExecutionException e) {
+      // The outcome must reach its caller even if the executor is full or shut down.
+      loop.executeCallback(completion);
+    }
   }
 
   private static LedgerException createClosedError() {

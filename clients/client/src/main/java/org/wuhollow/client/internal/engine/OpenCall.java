@@ -16,6 +16,7 @@ final class OpenCall<T> {
   private final Consumer<LedgerException> errorConsumer;
   private final Set<OpenCall<?>> registry;
   private final EventLoop.Timer timer;
+  private final long startTimeMs;
   private String progress = "no peer has answered";
 
   /** Fails the call as unavailable at {@code startTimeMs} plus {@code timeout}. */
@@ -29,6 +30,7 @@ final class OpenCall<T> {
     this.resultConsumer = resultConsumer;
     this.errorConsumer = errorConsumer;
     this.registry = registry;
+    this.startTimeMs = startTimeMs;
     this.timer =
         timeouts.scheduleAt(
             startTimeMs + timeout.toMillis(),
@@ -38,6 +40,10 @@ final class OpenCall<T> {
                         ErrorCode.UNAVAILABLE,
                         "timed out after " + timeout.toMillis() + " ms: " + progress)));
     registry.add(this);
+  }
+
+  long getStartTimeMs() {
+    return startTimeMs;
   }
 
   boolean isOpen() {

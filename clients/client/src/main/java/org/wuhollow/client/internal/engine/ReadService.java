@@ -33,7 +33,6 @@ import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.SignedProposal;
 import org.wuhollow.protocol.SignedQuery;
-import org.wuhollow.protocol.StatusRequest;
 import org.wuhollow.protocol.TransactionLocator;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.transport.BatchingWindow;
@@ -49,7 +48,7 @@ final class ReadService {
   private record OpenQuery(
       ContractCall contractCall, OpenCall<?> call, ObjLongConsumer<QueryOutcome> handler) {}
 
-  private record Item(OpenQuery query, SignedQuery message) {}
+  private record Item(OpenQuery query, ByteString signature) {}
 
   private final EventLoop loop;
   private final Topology topology;
@@ -109,13 +108,18 @@ final class ReadService {
             .setTransactionId(transactionId.toByteString())
             .setExpiryHeight(expiryHeight)
             .build();
-    new StatusCall(locator, call).start();
+    new StatusCall(topology, follower, nextPeerIndex++, locator, call).start();
   }
 
   private PeerCall.Route createContractRoute(ContractCall contractCall) {
     return topology
         .createQueryRoute(nextPeerIndex++)
         .withInstalledContract(contractCall.isInstalled(topology.getConfiguration()));
+  }
+
+  /** A peer that is behind may not know of the identity's enrollment. */
+  private static boolean needsHeightSurvey(Failure failure, OpenCall<?> call, long surveyTimeMs) {
+    return failure.getCode() == Failure.Code.UNAUTHORIZED && surveyTimeMs < call.getStartTimeMs();
   }
 
   private void signQueries(List<OpenQuery> queries) {
@@ -125,21 +129,17 @@ final class ReadService {
   }
 
   private void sendQueries(List<OpenQuery> queries, List<ByteString> signatures) {
-    long timestampMs = loop.getWallClockMs();
+
     List<Item> items = new ArrayList<>(queries.size());
     for (int index = 0; index < queries.size(); index++) {
-      OpenQuery query = queries.get(index);
-      Proposal proposal =
-          query.contractCall().createProposal(topology.getOrganizationId(), timestampMs, 0, 0);
-      SignedQuery.Builder message =
-          SignedQuery.newBuilder().setQuery(proposal.encode()).setSignature(signatures.get(index));
-      items.add(new Item(query, message.build()));
+      items.add(new Item(queries.get(index), signatures.get(index)));
     }
     new QueryCall(items).start();
   }
 
   private final class QueryCall extends RetryingCall {
     private List<Item> items;
+    private long surveyTimeMs;
 
     QueryCall(List<Item> items) {
       super(loop);
@@ -150,7 +150,17 @@ final class ReadService {
     protected @Nullable SessionRequest createRequest() {
       items = items.stream().filter(item -> item.query().call().isOpen()).toList();
       QueryRequest.Builder request = QueryRequest.newBuilder();
-      items.forEach(item -> request.addQueries(item.message()));
+      surveyTimeMs = topology.getHeightSurvey().getCompletedStartTimeMs();
+      // Each try has its own timestamp, since an outage can outlast the skew that peers accept.
+      long timestampMs = loop.getWallClockMs();
+      for (Item item : items) {
+        Proposal proposal =
+            item.query()
+                .contractCall()
+                .createProposal(topology.getOrganizationId(), timestampMs, 0, 0);
+        request.addQueries(
+            SignedQuery.newBuilder().setQuery(proposal.encode()).setSignature(item.signature()));
+      }
       return items.isEmpty() ? null : topology.createRequest().setQuery(request).build();
     }
 
@@ -167,11 +177,14 @@ final class ReadService {
     @Override
     public void onSuccess(Peer peer, SessionResponse response) {
       boolean needsRetry = false;
+      boolean needsSurvey = false;
       for (int index = 0; index < items.size(); index++) {
         QueryOutcome outcome = response.getQuery().getOutcomes(index);
         OpenQuery query = items.get(index).query();
         query.handler().accept(outcome, response.getHeight());
-        if (query.call().isOpen()) {
+        if (needsHeightSurvey(outcome.getFailure(), query.call(), surveyTimeMs)) {
+          needsSurvey = true;
+        } else if (query.call().isOpen()) {
           query
               .call()
               .handleFailure(
@@ -180,7 +193,9 @@ final class ReadService {
           needsRetry |= query.call().isOpen();
         }
       }
-      if (needsRetry) {
+      if (needsSurvey) {
+        topology.getHeightSurvey().surveyPeers(this::start);
+      } else if (needsRetry) {
         loop.schedule(RETRY_DELAY_MS, this::start);
       }
     }
@@ -197,6 +212,7 @@ final class ReadService {
     private final ContractCall contractCall;
     private final OpenCall<Simulation> call;
     private @Nullable Proposal proposal;
+    private long surveyTimeMs;
 
     SimulationCall(ContractCall contractCall, OpenCall<Simulation> call) {
       super(loop);
@@ -209,6 +225,7 @@ final class ReadService {
       if (!call.isOpen()) {
         return null;
       }
+      surveyTimeMs = topology.getHeightSurvey().getCompletedStartTimeMs();
       proposal =
           contractCall.createProposal(
               topology.getOrganizationId(),
@@ -256,49 +273,14 @@ final class ReadService {
       } else if (executed.expiryHeight() <= response.getHeight()) {
         // A new client has only now learned the height.
         start();
+      } else if (needsHeightSurvey(outcome.getFailure(), call, surveyTimeMs)) {
+        topology.getHeightSurvey().surveyPeers(this::start);
       } else {
         call.handleFailure(
             topology.getQueryGroup().interpretClockSkew(peer, outcome.getFailure()),
             response.getHeight());
         loop.schedule(RETRY_DELAY_MS, this::start);
       }
-    }
-
-    @Override
-    protected void onRetry(Failure failure) {
-      call.handleFailure(failure, 0);
-    }
-  }
-
-  private final class StatusCall extends RetryingCall {
-    private final TransactionLocator locator;
-    private final OpenCall<TransactionStatus> call;
-
-    StatusCall(TransactionLocator locator, OpenCall<TransactionStatus> call) {
-      super(loop);
-      this.locator = locator;
-      this.call = call;
-    }
-
-    @Override
-    protected @Nullable SessionRequest createRequest() {
-      StatusRequest request = StatusRequest.newBuilder().addTransactions(locator).build();
-      return call.isOpen() ? topology.createRequest().setStatus(request).build() : null;
-    }
-
-    @Override
-    protected PeerCall.Route createRoute() {
-      return topology.createReadRoute(nextPeerIndex++);
-    }
-
-    @Override
-    public boolean isValid(Peer peer, SessionResponse response) {
-      return response.getStatus().getStatusesCount() == 1;
-    }
-
-    @Override
-    public void onSuccess(Peer peer, SessionResponse response) {
-      call.complete(response.getStatus().getStatuses(0));
     }
 
     @Override

@@ -24,6 +24,7 @@ import org.wuhollow.protocol.SubmitRequest;
 import org.wuhollow.protocol.SubmitResponse;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.Transport;
+import org.wuhollow.transport.TransportLimits;
 import org.wuhollow.transport.UpdatesFile;
 
 /**
@@ -31,13 +32,19 @@ import org.wuhollow.transport.UpdatesFile;
  * connections.
  */
 final class GrpcConnector implements Connector {
+  // Another organization sends no results. Its largest response is a page of configuration updates.
+  private static final int MAX_FOREIGN_RESPONSE_BYTES = 6 << 20;
+  private static final int MAX_ORDERER_RESPONSE_BYTES = 256 << 10;
+
   private final AtomicReference<NetworkConfiguration> configuration;
+  private final String organizationName;
   private final Transport transport;
   private final Path directoryPath;
 
   GrpcConnector(OrganizationDirectory directory, NetworkConfiguration initial) throws IOException {
     this.configuration = new AtomicReference<>(initial);
     this.directoryPath = directory.getPath();
+    this.organizationName = directory.getName();
     this.transport = directory.openTransport(configuration::get);
     transport.findExpiryWarning().ifPresent(LoggerFactory.getLogger(GrpcConnector.class)::warn);
   }
@@ -45,14 +52,23 @@ final class GrpcConnector implements Connector {
   @Override
   public RequestStream<SessionRequest> openSession(
       NodeDefinition peer, StreamListener<SessionResponse> listener) {
-    return startSession(transport.getChannel(peer.getId()), listener);
+    boolean isOwn =
+        transport
+            .getConfiguration()
+            .getOrganizationName(peer.getOrganizationId())
+            .equals(organizationName);
+    return startSession(
+        transport.getChannel(peer.getId()),
+        isOwn ? TransportLimits.MAX_RESPONSE_BYTES : MAX_FOREIGN_RESPONSE_BYTES,
+        listener);
   }
 
   @Override
   public RequestStream<SessionRequest> openQuerySession(
       NodeDefinition peer, StreamListener<SessionResponse> listener) {
     ManagedChannel channel = transport.createChannel(peer.getId());
-    return startSession(channel, bindChannel(channel, listener));
+    return startSession(
+        channel, TransportLimits.MAX_RESPONSE_BYTES, bindChannel(channel, listener));
   }
 
   /** Returns a listener that also shuts {@code channel} down when its only stream ends. */
@@ -65,6 +81,11 @@ final class GrpcConnector implements Connector {
       }
 
       @Override
+      public void onResponse(R response, Runnable nextRequester) {
+        listener.onResponse(response, nextRequester);
+      }
+
+      @Override
       public void onClose(String reason) {
         channel.shutdownNow();
         listener.onClose(reason);
@@ -73,10 +94,11 @@ final class GrpcConnector implements Connector {
   }
 
   private static RequestStream<SessionRequest> startSession(
-      ManagedChannel channel, StreamListener<SessionResponse> listener) {
+      ManagedChannel channel, int maxResponseBytes, StreamListener<SessionResponse> listener) {
     var stream = new GrpcStream<SessionRequest, SessionResponse>(listener);
     SessionServiceGrpc.newStub(channel)
         .withOption(Transport.IS_IDLE_BETWEEN_REQUESTS, true)
+        .withMaxInboundMessageSize(maxResponseBytes)
         .openSession(stream);
     return stream;
   }
@@ -88,6 +110,7 @@ final class GrpcConnector implements Connector {
     var stream = new GrpcStream<SubmitRequest, SubmitResponse>(bindChannel(channel, listener));
     OrderingServiceGrpc.newStub(channel)
         .withOption(Transport.IS_IDLE_BETWEEN_REQUESTS, true)
+        .withMaxInboundMessageSize(MAX_ORDERER_RESPONSE_BYTES)
         .submit(stream);
     return stream;
   }
@@ -97,6 +120,7 @@ final class GrpcConnector implements Connector {
       NodeDefinition orderer, SignedConfigurationUpdate update, long timeoutMs) {
     CompletableFuture<Long> height = new CompletableFuture<>();
     OrderingServiceGrpc.newStub(transport.getChannel(orderer.getId()))
+        .withMaxInboundMessageSize(MAX_ORDERER_RESPONSE_BYTES)
         .withDeadlineAfter(Duration.ofMillis(timeoutMs))
         .submitConfigurationUpdate(
             update,

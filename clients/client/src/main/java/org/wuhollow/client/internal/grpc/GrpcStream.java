@@ -6,6 +6,7 @@ import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.connection.Connector;
+import org.wuhollow.client.internal.connection.ResponseLimits;
 import org.wuhollow.transport.StreamWriter;
 
 /** A bidirectional gRPC call with a bounded send buffer. */
@@ -15,6 +16,7 @@ final class GrpcStream<Q extends MessageLite, R>
 
   private final Connector.StreamListener<R> listener;
   private volatile @Nullable StreamWriter<Q> writer;
+  private volatile Runnable nextRequester = () -> {};
 
   GrpcStream(Connector.StreamListener<R> listener) {
     this.listener = listener;
@@ -23,12 +25,14 @@ final class GrpcStream<Q extends MessageLite, R>
   static String describeStatus(Status status) {
     String description = status.getDescription() == null ? "" : ": " + status.getDescription();
     String cause = status.getCause() == null ? "" : ": " + status.getCause().getMessage();
-    return status.getCode() + description + cause;
+    return ResponseLimits.truncateMessage(status.getCode() + description + cause);
   }
 
   @Override
   public void beforeStart(ClientCallStreamObserver<Q> requests) {
     writer = StreamWriter.forClient(requests, MAX_QUEUED_BYTES);
+    requests.disableAutoRequestWithInitial(1);
+    nextRequester = () -> requests.request(1);
   }
 
   @Override
@@ -48,7 +52,7 @@ final class GrpcStream<Q extends MessageLite, R>
 
   @Override
   public void onNext(R response) {
-    listener.onResponse(response);
+    listener.onResponse(response, nextRequester);
   }
 
   @Override

@@ -49,7 +49,10 @@ public final class ConfigurationFollower implements Peer.Listener {
     if (loop.getTimeMs() >= backgroundTimeMs) {
       long endTimeMs = loop.getTimeMs() + BACKGROUND_INTERVAL_MS;
       backgroundTimeMs = endTimeMs;
-      refresh(() -> loop.getTimeMs() < endTimeMs, () -> {});
+      Fetch fetch = new Fetch(() -> loop.getTimeMs() < endTimeMs, () -> {});
+      // A try at an own peer that is silent would outlast the interval.
+      fetch.hasFailed = true;
+      fetch.start();
     }
   }
 

@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.protocol.SessionResponse;
 
 /**
  * Holds back calls that ask for a height that the client has not seen. Such a height may not exist
- * yet, so it must neither delay the rest of a batch nor count against a peer.
+ * yet, so it must neither delay the rest of a batch nor count against a peer. All waiters share one
+ * sequence of requests, each for the next height.
  */
 public final class HeightWaiter implements Peer.Listener {
   private static final long POLL_INTERVAL_MS = 250;
@@ -19,7 +21,13 @@ public final class HeightWaiter implements Peer.Listener {
   private final Topology topology;
   private final NavigableMap<Long, List<Waiter>> waitersByHeight = new TreeMap<>();
 
-  public HeightWaiter(Topology topology) {
+  private final ConfigurationFollower follower;
+  private long requestedHeight;
+  private int pollCount;
+  private EventLoop.Timer pollTimer = EventLoop.Timer.NONE;
+
+  public HeightWaiter(Topology topology, ConfigurationFollower follower) {
+    this.follower = follower;
     this.topology = topology;
   }
 
@@ -29,10 +37,14 @@ public final class HeightWaiter implements Peer.Listener {
       callback.run();
       return;
     }
-    List<Waiter> waiters = waitersByHeight.computeIfAbsent(height, key -> new ArrayList<>());
-    waiters.add(new Waiter(isNeeded, callback));
-    if (waiters.size() == 1) {
-      poll(height, 0);
+    boolean isFirst = waitersByHeight.isEmpty();
+    waitersByHeight
+        .computeIfAbsent(height, key -> new ArrayList<>())
+        .add(new Waiter(isNeeded, callback));
+    if (isFirst) {
+      pollCount = 0;
+      requestNextHeight();
+      schedulePoll();
     }
   }
 
@@ -45,22 +57,37 @@ public final class HeightWaiter implements Peer.Listener {
         }
       }
     }
+    if (!waitersByHeight.isEmpty() && requestedHeight <= topology.getHeight()) {
+      requestNextHeight();
+    }
   }
 
-  private void poll(long height, int pollCount) {
-    List<Waiter> waiters = waitersByHeight.get(height);
-    if (waiters == null) {
+  private void schedulePoll() {
+    pollTimer.cancel();
+    pollTimer = topology.getLoop().schedule(POLL_INTERVAL_MS, this::pollNextPeer);
+  }
+
+  private void pollNextPeer() {
+    waitersByHeight
+        .values()
+        .forEach(waiters -> waiters.removeIf(waiter -> !waiter.isNeeded().getAsBoolean()));
+    waitersByHeight.values().removeIf(List::isEmpty);
+    if (waitersByHeight.isEmpty()) {
       return;
     }
-    waiters.removeIf(waiter -> !waiter.isNeeded().getAsBoolean());
-    if (waiters.isEmpty()) {
-      waitersByHeight.remove(height);
-      return;
+    if (!topology.getOwnGroup().checkAvailability()) {
+      follower.refreshInBackground();
     }
+    pollCount++;
+    requestNextHeight();
+    schedulePoll();
+  }
+
+  private void requestNextHeight() {
+    requestedHeight = topology.getHeight() + 1;
     Peer peer = topology.getOwnGroup().selectPeer(pollCount, Affinity.PREFERRED);
     if (peer != null) {
-      peer.requestHeight(height, topology.getConfiguration().getNumber());
+      peer.requestHeight(requestedHeight, topology.getConfiguration().getNumber());
     }
-    topology.getLoop().schedule(POLL_INTERVAL_MS, () -> poll(height, pollCount + 1));
   }
 }

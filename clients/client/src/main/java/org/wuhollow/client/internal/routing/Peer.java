@@ -129,7 +129,13 @@ public final class Peer extends Node {
 
   /** Sends the cheapest request that makes the peer wait for {@code minHeight}. */
   void requestHeight(long minHeight, long configurationNumber) {
-    connection.send(createHeightRequest(minHeight, configurationNumber), response -> {});
+    requestHeight(minHeight, configurationNumber, () -> {});
+  }
+
+  /** Runs {@code callback} after the response or the failure. */
+  void requestHeight(long minHeight, long configurationNumber, Runnable callback) {
+    connection.send(
+        createHeightRequest(minHeight, configurationNumber), response -> callback.run());
   }
 
   private static int computeUtilizationPercent(SessionResponse response) {

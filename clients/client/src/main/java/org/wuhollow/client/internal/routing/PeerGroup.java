@@ -13,6 +13,7 @@ import org.wuhollow.client.internal.admission.OverloadThrottle;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.rate.DecayingRate;
 import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
 
 /**
@@ -233,6 +234,20 @@ public final class PeerGroup {
     return peer != null && peer.getLatencyMs() < maxLatencyMs && hedgeBudget.tryAcquire()
         ? peer
         : null;
+  }
+
+  List<Peer> getPeers() {
+    return peers;
+  }
+
+  /**
+   * Sends {@code request} once to each other peer, and returns their count. Each gets one response.
+   */
+  public int sendToOthers(
+      Peer excludedPeer, SessionRequest request, Consumer<SessionResponse> handler) {
+    List<Peer> others = peers.stream().filter(peer -> !peer.equals(excludedPeer)).toList();
+    others.forEach(peer -> peer.getConnection().send(request, handler));
+    return others.size();
   }
 
   public int getIndex(Peer peer) {

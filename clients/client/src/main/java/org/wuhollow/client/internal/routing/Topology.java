@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.connection.Connector;
@@ -38,10 +39,14 @@ public final class Topology {
   // The own peers again, with separate connections, scores and breakers.
   private final Map<NodeDefinition, Peer> queryPeers = new LinkedHashMap<>();
   private @Nullable PeerGroup queryGroup;
-  // These three are written on the event loop and read from any thread.
+  // These two are written on the event loop and read from any thread.
   private volatile NetworkConfiguration configuration;
   private volatile int organizationId;
-  private volatile long height;
+
+  // Readers raise it too, from their own threads.
+  private final AtomicLong height = new AtomicLong();
+  private final HeightSurvey heightSurvey = new HeightSurvey(this);
+  private long sessionHeight;
   private long reportedConfigurationNumber;
   private long heightAdvanceTimeMs;
 
@@ -74,7 +79,16 @@ public final class Topology {
   }
 
   public long getHeight() {
-    return height;
+    return height.get();
+  }
+
+  /** Records a height that an own peer has reported outside a session. Any thread may call it. */
+  public void raiseHeight(long reportedHeight) {
+    height.accumulateAndGet(reportedHeight, Math::max);
+  }
+
+  public HeightSurvey getHeightSurvey() {
+    return heightSurvey;
   }
 
   /** Returns by how many blocks an endorser may be behind the client. */
@@ -84,7 +98,7 @@ public final class Topology {
 
   /** Returns the highest expiry height that all endorsers accept. */
   public long computeExpiryHeight() {
-    return height + configuration.getLimits().getExpiryWindowBlocks() - getMaxEndorserLag();
+    return getHeight() + configuration.getLimits().getExpiryWindowBlocks() - getMaxEndorserLag();
   }
 
   public long getHeightAdvanceTimeMs() {
@@ -147,7 +161,7 @@ public final class Topology {
 
   /** Starts a request that no peer answers from a lower height than the client has seen. */
   public SessionRequest.Builder createRequest() {
-    return SessionRequest.newBuilder().setMinHeight(height);
+    return SessionRequest.newBuilder().setMinHeight(getHeight());
   }
 
   void updateConfiguration(NetworkConfiguration next) {
@@ -198,7 +212,7 @@ public final class Topology {
         members,
         RootWindows.computeMaxWindowMs(configuration),
         random,
-        peer -> peer.sendProbe(height, configuration.getNumber()));
+        peer -> peer.sendProbe(getHeight(), configuration.getNumber()));
   }
 
   private Peer createPeer(NodeDefinition definition, Connector.SessionFactory sessionFactory) {
@@ -216,8 +230,9 @@ public final class Topology {
     @Override
     public void onMessage(Peer peer, SessionResponse response) {
       if (isOwn) {
-        if (response.getHeight() > height) {
-          height = response.getHeight();
+        if (response.getHeight() > sessionHeight) {
+          sessionHeight = response.getHeight();
+          raiseHeight(sessionHeight);
           reportedConfigurationNumber = response.getConfigurationNumber();
           heightAdvanceTimeMs = loop.getTimeMs();
         }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.routing.Peer;
@@ -51,11 +52,26 @@ final class CancellationCall extends RetryingCall {
     if (attemptsByCancellation.isEmpty()) {
       return null;
     }
+    splitAtBundleLimits();
     EndorseRequest.Builder request = EndorseRequest.newBuilder();
     for (Attempt cancellation : attemptsByCancellation.keySet()) {
       request.addProposals(cancellation.proposal.createMessage().setIsCancellation(true));
     }
     return topology.createRequest().setEndorse(request).build();
+  }
+
+  /** The limits can be lower than when the transactions were bundled, or than at the last try. */
+  private void splitAtBundleLimits() {
+    List<List<Attempt>> groups =
+        ContractCall.groupByBundle(
+            List.copyOf(attemptsByCancellation.values()),
+            attempt -> attempt.operation.getCall(),
+            topology.getConfiguration());
+    for (List<Attempt> group : groups.subList(1, groups.size())) {
+      attemptsByCancellation.values().removeAll(Set.copyOf(group));
+      group.forEach(attempt -> attempt.isAwaitingCancellationEndorsement = false);
+      submitter.cancelTransactions(group);
+    }
   }
 
   @Override

@@ -274,6 +274,7 @@ final class EndorsementCollector {
       group
           .getEndorsementLimit()
           .recordCompletions(indexes.cardinality(), startInFlightCount, nowMs - startTimeMs, nowMs);
+      WitnessSelector selector = new WitnessSelector(topology, configuration, requiredInBundle);
       int refusalCount = 0;
       int position = 0;
       for (int index : indexes.stream().toArray()) {
@@ -283,7 +284,9 @@ final class EndorsementCollector {
           RetryCause cause =
               interpretRefusal(attempt, peer, outcome.getFailure(), response.getHeight());
           refusalCount += cause.kind() == RetryCause.Kind.KEY_BUSY ? 0 : 1;
-          dropAttempt(index, cause);
+          boolean isReplaced =
+              Failures.isPeerFault(outcome.getFailure()) && isReplaceable(selector, index);
+          dropAttempt(index, isReplaced ? cause.toReroute() : cause);
         } else {
           countEndorsement(index, nowMs);
         }
@@ -323,13 +326,17 @@ final class EndorsementCollector {
     private void replaceAsWitness(RetryCause cause) {
       WitnessSelector selector = new WitnessSelector(topology, configuration, requiredInBundle);
       for (int index : indexes.stream().filter(incomplete::get).toArray()) {
-        List<Integer> ids =
-            selector.selectEndorsers(endorsedSet.getAttempt(index), organizationId).foreignIds();
-        if (!ids.contains(organizationId)
-            && ids.stream().allMatch(id -> topology.getGroup(id).checkAvailability())) {
+        if (isReplaceable(selector, index)) {
           dropAttempt(index, cause.toReroute());
         }
       }
+    }
+
+    private boolean isReplaceable(WitnessSelector selector, int index) {
+      List<Integer> ids =
+          selector.selectEndorsers(endorsedSet.getAttempt(index), organizationId).foreignIds();
+      return !ids.contains(organizationId)
+          && ids.stream().allMatch(id -> topology.getGroup(id).checkAvailability());
     }
 
     /** Another organization's refusal is never final: it may be ahead, or it may lie. */
@@ -351,6 +358,12 @@ final class EndorsementCollector {
       if (failure.getCode() == Failure.Code.RESULT_MISMATCH && height == executionHeight) {
         // Equal states gave different results, so ask another of its peers next time.
         peer.recordFailure();
+      }
+      if (failure.getCode() != Failure.Code.KEY_BUSY
+          && height > topology.getHeight()
+          && attempt.operation.hasConflicted()) {
+        // The own peer can be cut off. Only another own peer can show that.
+        topology.getHeightSurvey().surveyInBackground();
       }
       // A mere witness has no key to give a turn on.
       boolean isInvolved =

@@ -37,6 +37,8 @@ final class ExecutionRound implements PeerCall.Listener {
   private final NetworkConfiguration configuration;
   private final PeerGroup group;
   private final long expiryHeight;
+  private final long checkedHeight;
+  private final long surveyTimeMs;
   // False if the height predates the configuration, whose rules may not accept it as checked.
   private final boolean isHeightCurrent;
 
@@ -59,13 +61,15 @@ final class ExecutionRound implements PeerCall.Listener {
     this.isHeightCurrent =
         topology.hasHeightOf(configuration)
             || operations.stream().allMatch(operation -> operation.getCall().reference().isEmpty());
+    this.surveyTimeMs = topology.getHeightSurvey().getCompletedStartTimeMs();
+    this.checkedHeight = topology.getHeight();
     this.expiryHeight = topology.computeExpiryHeight();
   }
 
   void start() {
     enterStage(Stage.SIGNING, "");
     new RoundSigner(topology, context.delegations())
-        .signRound(operations, topology.getHeight(), expiryHeight, this::sendProposals);
+        .signRound(operations, checkedHeight, expiryHeight, this::sendProposals);
   }
 
   private void sendProposals(RoundSigner.SignedRound round) {
@@ -179,7 +183,11 @@ final class ExecutionRound implements PeerCall.Listener {
     for (int index = 0; index < operations.size(); index++) {
       ProposalOutcome outcome = response.getEndorse().getOutcomes(index);
       if (outcome.hasFailure()) {
-        handleFailure(index, group.interpretClockSkew(peer, outcome.getFailure()), peer);
+        handleFailure(
+            index,
+            group.interpretClockSkew(peer, outcome.getFailure()),
+            response.getHeight(),
+            peer);
       }
     }
     if (results.getSize() > 0) {
@@ -247,7 +255,7 @@ final class ExecutionRound implements PeerCall.Listener {
     return remaining;
   }
 
-  private void handleFailure(int index, Failure failure, Peer peer) {
+  private void handleFailure(int index, Failure failure, long height, Peer peer) {
     OpenOperation operation = operations.get(index);
     SaltedProposal proposal = proposals.get(index);
     String message = failure.getMessage();
@@ -264,6 +272,19 @@ final class ExecutionRound implements PeerCall.Listener {
               .delegations()
               .recordRefusal(operation.getCall().identity(), proposal.authorization());
           listener.retry(operation, new RetryCause(RetryCause.Kind.DELEGATION_REFUSED, message, 0));
+        } else if (surveyTimeMs < operation.getRequest().startTimeMs()) {
+          // A peer that is behind may not know of the identity's enrollment.
+          var cause = new RetryCause(RetryCause.Kind.REROUTE, message, 0);
+          topology
+              .getHeightSurvey()
+              .surveyPeers(
+                  () -> {
+                    if (topology.getHeight() > height) {
+                      listener.retry(operation, cause);
+                    } else {
+                      finishWithError(operation, ErrorCode.UNAUTHORIZED, message);
+                    }
+                  });
         } else {
           finishWithError(operation, ErrorCode.UNAUTHORIZED, message);
         }

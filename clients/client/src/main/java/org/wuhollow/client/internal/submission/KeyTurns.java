@@ -22,7 +22,8 @@ final class KeyTurns implements Peer.Listener {
   private final HeightWaiter heightWaiter;
   private final Map<Hash, LongConsumer> waitersById = new HashMap<>();
   // A notification can overtake the refusal, which waits for the endorser's next root.
-  private final SequencedMap<Hash, Long> earlyTurnHeights = new LinkedHashMap<>();
+  // Each organization has its own map, so that none can evict the turns of another.
+  private final Map<Integer, SequencedMap<Hash, Long>> earlyTurnsByOrganizationId = new HashMap<>();
 
   KeyTurns(EventLoop loop, HeightWaiter heightWaiter) {
     this.loop = loop;
@@ -30,7 +31,7 @@ final class KeyTurns implements Peer.Listener {
   }
 
   /** Runs {@code callback} once: when the client has reached the turn's height, or on a timeout. */
-  void awaitTurn(Hash transactionId, Runnable callback) {
+  void awaitTurn(int organizationId, Hash transactionId, Runnable callback) {
     Runnable resume =
         () -> {
           waitersById.remove(transactionId);
@@ -47,9 +48,9 @@ final class KeyTurns implements Peer.Listener {
                   resume.run();
                 });
     waitersById.put(transactionId, waiter);
-    Long earlyHeight = earlyTurnHeights.remove(transactionId);
+    Long earlyHeight = getEarlyTurnHeights(organizationId).remove(transactionId);
     if (earlyHeight != null) {
-      handleTurn(transactionId, earlyHeight);
+      handleTurn(organizationId, transactionId, earlyHeight);
     }
   }
 
@@ -57,18 +58,24 @@ final class KeyTurns implements Peer.Listener {
   public void onMessage(Peer peer, SessionResponse response) {
     for (ByteString id : response.getKeyTurnsList()) {
       if (id.size() == Hash.BYTES) {
-        handleTurn(Hash.fromBytes(id), response.getHeight());
+        handleTurn(
+            peer.getDefinition().getOrganizationId(), Hash.fromBytes(id), response.getHeight());
       }
     }
   }
 
-  private void handleTurn(Hash transactionId, long height) {
+  private SequencedMap<Hash, Long> getEarlyTurnHeights(int organizationId) {
+    return earlyTurnsByOrganizationId.computeIfAbsent(organizationId, id -> new LinkedHashMap<>());
+  }
+
+  private void handleTurn(int organizationId, Hash transactionId, long height) {
     // Further notifications for this ID have no effect.
     LongConsumer waiter = waitersById.replace(transactionId, laterHeight -> {});
     if (waiter != null) {
       waiter.accept(height);
       return;
     }
+    SequencedMap<Hash, Long> earlyTurnHeights = getEarlyTurnHeights(organizationId);
     earlyTurnHeights.put(transactionId, height);
     if (earlyTurnHeights.size() > MAX_EARLY_TURN_COUNT) {
       earlyTurnHeights.pollFirstEntry();

@@ -42,7 +42,7 @@ interface OpenOperation {
   default void notifyListener(Consumer<AttemptListener> notification) {
     try {
       notification.accept(getRequest().listener());
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       LoggerFactory.getLogger(OpenOperation.class).error("An AttemptListener failed", e);
     }
   }

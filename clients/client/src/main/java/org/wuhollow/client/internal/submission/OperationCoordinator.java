@@ -82,7 +82,7 @@ public final class OperationCoordinator {
     this.cancellationWindow = loop.createWindow(MAX_WINDOW_SIZE, this::startCancellations);
     this.admission = new AdmissionQueue<>(loop, limit, this::admitOperation, this::refuseOperation);
     this.retryScheduler = new RetryScheduler(topology, heightWaiter, random);
-    this.tracker = new StatusTracker(topology, this::handleVerdict);
+    this.tracker = new StatusTracker(topology, follower, this::handleVerdict);
     this.submitter = new BundleSubmitter(topology, tracker, random);
     this.context =
         new RoundContext(topology, follower, advice, new Delegations(topology), new Listener());

@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.OperationTrace.Event;
+import org.wuhollow.client.internal.routing.ConfigurationFollower;
 import org.wuhollow.client.internal.routing.Peer;
 import org.wuhollow.client.internal.routing.PeerCall;
 import org.wuhollow.client.internal.routing.PeerGroup;
@@ -16,6 +17,7 @@ import org.wuhollow.client.internal.routing.RetryingCall;
 import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.ValidityFlags;
+import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.StatusRequest;
@@ -27,12 +29,17 @@ final class StatusTracker implements Peer.Listener {
   private static final int MAX_LOCATORS_PER_REQUEST = 250;
 
   private final Topology topology;
+  private final ConfigurationFollower follower;
   private final BiConsumer<Attempt, TransactionStatus> finalStatusConsumer;
   private final Map<Hash, Attempt> pendingAttempts = new LinkedHashMap<>();
   private final Set<Peer> watchingPeers = new HashSet<>();
 
-  StatusTracker(Topology topology, BiConsumer<Attempt, TransactionStatus> finalStatusConsumer) {
+  StatusTracker(
+      Topology topology,
+      ConfigurationFollower follower,
+      BiConsumer<Attempt, TransactionStatus> finalStatusConsumer) {
     this.topology = topology;
+    this.follower = follower;
     this.finalStatusConsumer = finalStatusConsumer;
   }
 
@@ -90,6 +97,11 @@ final class StatusTracker implements Peer.Listener {
       @Override
       protected PeerCall.Route createRoute() {
         return topology.createReadRoute(peerIndex);
+      }
+
+      @Override
+      protected void onRetry(Failure failure) {
+        follower.refreshInBackground();
       }
 
       @Override

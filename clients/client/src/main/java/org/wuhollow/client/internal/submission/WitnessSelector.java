@@ -75,7 +75,22 @@ final class WitnessSelector {
             attempt.result.requiredOrganizations(),
             attempt.operation.getRefusingOrganizationIds(),
             avoidedId);
-    return selections.computeIfAbsent(need, key -> checkLimits(computeEndorsers(key)));
+    return selections.computeIfAbsent(need, this::selectWithinLimits);
+  }
+
+  /** Replaces each mere witness whose limit is reached, as long as the policy allows another. */
+  private Endorsers selectWithinLimits(Need need) {
+    List<Integer> overloadedIds = new ArrayList<>();
+    while (true) {
+      Endorsers endorsers = checkLimits(computeEndorsers(need, overloadedIds));
+      RetryCause overload = endorsers.overload();
+      if (overload == null
+          || need.required().contains(overload.organizationId())
+          || overloadedIds.contains(overload.organizationId())) {
+        return endorsers;
+      }
+      overloadedIds.add(overload.organizationId());
+    }
   }
 
   private Endorsers checkLimits(OrganizationSet endorsers) {
@@ -95,7 +110,7 @@ final class WitnessSelector {
     return new Endorsers(ids, null);
   }
 
-  private OrganizationSet computeEndorsers(Need need) {
+  private OrganizationSet computeEndorsers(Need need, List<Integer> overloadedIds) {
     Policy policy =
         Objects.requireNonNull(configuration.findContract(need.contractId())).getPolicy();
     if (configuration.isSatisfied(policy, need.required())) {
@@ -105,6 +120,7 @@ final class WitnessSelector {
     Stream.concat(need.refusingIds().stream(), Stream.of(need.avoidedId()))
         .filter(candidateIds::contains)
         .forEachOrdered(candidateIds::addLast);
+    overloadedIds.forEach(candidateIds::addLast);
     // One that has refused can still endorse, unlike one that is unreachable.
     getRankedIds().stream()
         .filter(id -> !topology.getGroup(id).checkAvailability())

@@ -1,0 +1,69 @@
+package org.wuhollow.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.wuhollow.client.FakeNetwork.createIncrement;
+import static org.wuhollow.client.FakeNetwork.createQuery;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.protocol.TransactionStatus;
+
+/** What one own peer does not know is no answer while another knows it. */
+class LaggingPeerTest extends SimulatedClientTest {
+  @Test
+  void asksTheOtherPeersForAnUnknownStatus() {
+    Hash id = runExpecting(Outcome.Committed.class, createIncrement("a")).transactionId();
+    network.getPeer(11).lacksOldBlocks = true;
+
+    for (int count = 0; count < 4; count++) {
+      assertThat(loop.await(client.getStatus(id, 0)).getState())
+          .isEqualTo(TransactionStatus.State.DECIDED);
+    }
+    network.getPeer(12).isPaused = true;
+    assertThat(loop.await(client.getStatus(id, 0)).getState())
+        .isEqualTo(TransactionStatus.State.UNKNOWN);
+  }
+
+  @Test
+  void leavesACutOffPeerWhoseResultsOthersRefuse() {
+    network.getPeer(11).maxHeight = 0;
+    network.getPeer(11).hasInitialState = true;
+    network.run(network.openClient(2), createIncrement("a"));
+
+    assertAllCommitted(List.of(network.run(client, createIncrement("a", "guard", "2"))), 1_000);
+  }
+
+  @Test
+  void findsTheEnrollmentThatOnlyAnotherPeerHas() {
+    network.run(network.openClient(2), createIncrement("a"));
+    network.getPeer(11).maxHeight = 0;
+    network.getPeer(11).enrollmentHeight = 1;
+
+    runExpecting(Outcome.Committed.class, createIncrement("b"));
+    for (int seed = 0; seed < 8; seed++) {
+      LedgerClient coldClient = network.openClient(TestConfigurations.GENESIS, 1, seed);
+      assertThat(loop.await(coldClient.evaluate(createQuery("a"))).getText()).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void reportsAnIdentityThatNoPeerKnows() {
+    network.getPeers(1).forEach(peer -> peer.enrollmentHeight = 99);
+
+    assertThat(runExpecting(Outcome.Failed.class, createIncrement("a")).code())
+        .isEqualTo(ErrorCode.UNAUTHORIZED);
+    assertThat(awaitFailure(client.evaluate(createQuery("a"))).getCode())
+        .isEqualTo(ErrorCode.UNAUTHORIZED);
+  }
+
+  @Test
+  void heightOfAnUpdateRaisesTheClientsHeight() {
+    long height =
+        loop.await(
+            client.submitConfigurationUpdate(
+                TestConfigurations.signUpdate(ledger.configuration, _ -> {})));
+
+    assertThat(client.getHeight()).isEqualTo(height);
+  }
+}

@@ -1,0 +1,219 @@
+package org.wuhollow.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.grpc.BindableService;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.reader.EventCursor;
+import org.wuhollow.client.reader.EventFilter;
+import org.wuhollow.client.reader.EventStream;
+import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.client.reader.NodeHead;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.generator.NetworkGenerator;
+import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.HeadRequest;
+import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.InspectionServiceGrpc;
+import org.wuhollow.protocol.ReferenceRequest;
+import org.wuhollow.protocol.ReferenceResponse;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+import org.wuhollow.protocol.SessionServiceGrpc;
+import org.wuhollow.protocol.SignedHeader;
+import org.wuhollow.transport.ReaderCredential;
+
+/** A reader of bank1 against in-process nodes with scripted answers. */
+final class ScriptedNodeReaderTest {
+  private static final Hash ID = new Hash(1, 2, 3, 4);
+
+  private final List<NodeContext> nodes = new ArrayList<>();
+  private ClusterDirectory cluster;
+  private LedgerReader reader;
+  private volatile boolean isSearchComplete;
+  private volatile boolean isConfigurationRequested;
+
+  @BeforeEach
+  void openReader(@TempDir Path directory) throws IOException {
+    cluster =
+        NetworkGenerator.generate(
+            directory,
+            new NetworkSpecification()
+                .setOrganizationCount(3)
+                .setPeersPerOrganization(1)
+                .setOrdererCount(1));
+    reader = LedgerReader.open(cluster.getOrganizationPath("bank1"));
+  }
+
+  @AfterEach
+  void closeNodes() {
+    reader.close();
+    nodes.forEach(NodeContext::close);
+  }
+
+  @Test
+  void malformedHeadAffectsOnlyItsNode() throws IOException {
+    startNode("bank1-peer1", createHeadService(encodeHeader(1)));
+    startNode("trader1-peer1", createHeadService(ByteString.copyFrom(new byte[] {1})));
+
+    assertThat(reader.fetchHeads())
+        .hasSize(4)
+        .filteredOn(head -> head.name().equals("trader1-peer1"))
+        .extracting(NodeHead::state)
+        .containsExactly(NodeHead.State.DOWN);
+  }
+
+  @Test
+  void acceptsACursorThatOnlyTheOwnPeerHasNotReached() throws IOException {
+    startNode("bank1-peer1", createHeadService(encodeHeader(1)));
+    startNode("orderer1", createHeadService(encodeHeader(2)));
+
+    try (EventStream stream = reader.openEvents(new EventCursor(2, 0), EventFilter.ALL)) {
+      assertThat(stream.getCursor()).isEqualTo(new EventCursor(2, 0));
+    }
+  }
+
+  @Test
+  void transactionIsAbsentOnlyAfterACompleteSearch() throws IOException {
+    startNode("bank1-peer1", createSessionService());
+
+    assertThatThrownBy(() -> reader.findTransaction(ID))
+        .isInstanceOfSatisfying(
+            LedgerException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+    isSearchComplete = true;
+    assertThat(reader.findTransaction(ID)).isEmpty();
+  }
+
+  @Test
+  void failingPeerMakesTheReaderFetchTheConfiguration() throws IOException {
+    startNode(
+        "bank1-peer1",
+        createSessionService(),
+        createReferenceService(() -> isConfigurationRequested ? Status.OK : Status.UNAVAILABLE));
+
+    assertThat(reader.getReferenceStatus("r", 0).height()).isEqualTo(1);
+  }
+
+  @Test
+  void followsARotatedAdminKey() throws IOException {
+    Path keys = cluster.getOrganizationPath("bank1").resolve("keys");
+    Files.copy(
+        cluster.getOrganizationPath("trader1").resolve("keys/admin.key"),
+        keys.resolve("admin.key"),
+        StandardCopyOption.REPLACE_EXISTING);
+    ReaderCredential expected =
+        cluster.loadOrganization("bank1").signAdminCredential(reader.getGenesisHash());
+    startNode(
+        "bank1-peer1",
+        createHeadService(encodeHeader(1)),
+        () ->
+            ServerInterceptors.intercept(
+                createReferenceService(() -> Status.OK), createCredentialCheck(expected)));
+
+    assertThat(reader.getReferenceStatus("r", 0).height()).isEqualTo(1);
+  }
+
+  private void startNode(String name, BindableService... services) throws IOException {
+    nodes.add(NodeContext.open(cluster.getNode(name)));
+    nodes.getLast().startServer(List.of(services));
+  }
+
+  private static ServerInterceptor createCredentialCheck(ReaderCredential expected) {
+    return new ServerInterceptor() {
+      @Override
+      public <Q, R> ServerCall.Listener<Q> interceptCall(
+          ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        if (expected.equals(ReaderCredential.fromHeaders(headers))) {
+          return next.startCall(call, headers);
+        }
+        call.close(Status.PERMISSION_DENIED, new Metadata());
+        return new ServerCall.Listener<>() {};
+      }
+    };
+  }
+
+  private static ByteString encodeHeader(long height) {
+    return new BlockHeader(
+            BlockHeader.Kind.BATCHES, height, 0, 0, ID, List.of(ID), ByteString.EMPTY)
+        .encode();
+  }
+
+  private static BindableService createHeadService(ByteString header) {
+    return new DeliveryServiceGrpc.DeliveryServiceImplBase() {
+      @Override
+      public void getHead(HeadRequest request, StreamObserver<HeadResponse> responses) {
+        responses.onNext(
+            HeadResponse.newBuilder()
+                .setIsCurrent(true)
+                .setHead(SignedHeader.newBuilder().setHeader(header))
+                .build());
+        responses.onCompleted();
+      }
+    };
+  }
+
+  private static BindableService createReferenceService(Supplier<Status> statuses) {
+    return new InspectionServiceGrpc.InspectionServiceImplBase() {
+      @Override
+      public void findReference(
+          ReferenceRequest request, StreamObserver<ReferenceResponse> responses) {
+        Status status = statuses.get();
+        if (status.isOk()) {
+          responses.onNext(ReferenceResponse.newBuilder().setHeight(1).build());
+          responses.onCompleted();
+        } else {
+          responses.onError(status.asException());
+        }
+      }
+    };
+  }
+
+  private BindableService createSessionService() {
+    return new SessionServiceGrpc.SessionServiceImplBase() {
+      @Override
+      public StreamObserver<SessionRequest> openSession(StreamObserver<SessionResponse> responses) {
+        return new StreamObserver<>() {
+          @Override
+          public void onNext(SessionRequest request) {
+            isConfigurationRequested = request.hasConfiguration();
+            var response = SessionResponse.newBuilder().setRequestId(request.getRequestId());
+            response.getStatusBuilder().addStatusesBuilder().setIsSearchComplete(isSearchComplete);
+            responses.onNext(response.build());
+          }
+
+          @Override
+          public void onError(Throwable error) {}
+
+          @Override
+          public void onCompleted() {}
+        };
+      }
+    };
+  }
+}
