@@ -7,6 +7,8 @@ import static org.wuhollow.client.FakeNetwork.createQuery;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.TransactionStatus;
 
 /** What one own peer does not know is no answer while another knows it. */
@@ -45,6 +47,24 @@ class LaggingPeerTest extends SimulatedClientTest {
       LedgerClient coldClient = network.openClient(TestConfigurations.GENESIS, 1, seed);
       assertThat(loop.await(coldClient.evaluate(createQuery("a"))).getText()).isEqualTo("1");
     }
+  }
+
+  @Test
+  void repeatsACallThatAPeerRefusedUnderAnEarlierConfiguration() {
+    network.changeConfiguration(_ -> {});
+    network.peers.put(
+        11,
+        new FakePeer(loop, ledger, 11) {
+          @Override
+          void sendResponse(SessionResponse.Builder response, Session session) {
+            super.sendResponse(response.setConfigurationNumber(0), session);
+          }
+        });
+    network.getPeer(11).scriptedFailures.add(Failure.Code.INVALID_REQUEST);
+
+    assertAllCommitted(
+        List.of(network.run(network.openClient(ledger.configuration, 1, 1), createIncrement("a"))),
+        1_000);
   }
 
   @Test

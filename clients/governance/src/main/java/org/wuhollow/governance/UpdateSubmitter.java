@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
@@ -28,8 +29,16 @@ public final class UpdateSubmitter {
 
   private final Member member;
 
+  private final @Nullable LedgerClient sharedClient;
+
   public UpdateSubmitter(Member member) {
+    this(member, null);
+  }
+
+  /** Submits through {@code sharedClient}, whose later calls then see the update. */
+  public UpdateSubmitter(Member member, @Nullable LedgerClient sharedClient) {
     this.member = member;
+    this.sharedClient = sharedClient;
   }
 
   /** Can be repeated: an update that is already in force is reported with its height. */
@@ -51,10 +60,7 @@ public final class UpdateSubmitter {
       }
       checkRunningOrderers(current, updated);
     }
-    long height;
-    try (LedgerClient client = LedgerClient.open(member.getPath())) {
-      height = client.submitConfigurationUpdate(update).join();
-    }
+    long height = orderUpdate(update);
 
     // One orderer's answer does not justify retiring a key.
     NetworkConfiguration confirmed = member.fetchConfiguration(next.getNumber());
@@ -67,6 +73,15 @@ public final class UpdateSubmitter {
               next.getNumber()));
     }
     return new Result(height, confirmed);
+  }
+
+  private long orderUpdate(SignedConfigurationUpdate update) throws IOException {
+    if (sharedClient != null) {
+      return sharedClient.submitConfigurationUpdate(update).join();
+    }
+    try (LedgerClient client = LedgerClient.open(member.getPath())) {
+      return client.submitConfigurationUpdate(update).join();
+    }
   }
 
   /**

@@ -131,7 +131,25 @@ public final class Authenticator {
       SignatureDomain domain,
       ByteString payload,
       ByteString signature) {
-    Credential creator = loadCreator(snapshot, proposal);
+    checkTimestamp(proposal.timestampMs(), clock);
+    return verifySignature(snapshot, proposal, domain, payload, signature);
+  }
+
+  /** Ignores the timestamp, since a transaction that is too old to commit needs a verdict too. */
+  void authenticateCancellation(
+      LedgerSnapshot snapshot, Proposal proposal, Hash id, ByteString signature) {
+    var _ =
+        verifySignature(snapshot, proposal, SignatureDomain.PROPOSAL, id.toByteString(), signature);
+  }
+
+  private Credential verifySignature(
+      LedgerSnapshot snapshot,
+      Proposal proposal,
+      SignatureDomain domain,
+      ByteString payload,
+      ByteString signature) {
+    Credential creator =
+        credentials.loadCredential(snapshot, proposal.organizationId(), proposal.identity());
     NetworkConfiguration configuration = snapshot.getConfiguration();
     if (!creator.hasSigned(domain, configuration.getNetworkId(), payload, signature)) {
       throw new RequestFailure(

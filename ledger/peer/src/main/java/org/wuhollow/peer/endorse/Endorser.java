@@ -146,8 +146,8 @@ public final class Endorser {
       Authenticator.checkConnection(proposal, requester.getOrganizationId(), configuration);
       Authorization authorization = decodeAuthorization(signed);
       if (signed.getIsCancellation()) {
-        // The connection is enough: the creator can have been revoked, and the timestamp be old.
         Authenticator.checkConnection(proposal, organizationId, configuration);
+        authenticator.authenticateCancellation(snapshot, proposal, id, signed.getSignature());
         leafHashes.add(BundleEntry.computeLeafHash(id, authorization, ByteString.EMPTY));
         return ProposalOutcome.getDefaultInstance();
       }
@@ -167,7 +167,7 @@ public final class Endorser {
       try {
         encoded = computeResult(signed, call, id, creator);
       } catch (RequestFailure e) {
-        claims.withdrawOperation(proposal);
+        claims.withdrawOperation(proposal, signed.getOperationNumber());
         throw e;
       }
       if (!signed.getIsSimulation()) {
@@ -175,7 +175,8 @@ public final class Endorser {
         checkExpectation(signed.getExpectedLeafHash(), leafHash, encoded.result());
         claimKeys(
             signed,
-            new KeyClaims.Attempt(id, proposal, requester, snapshot.getHeight()),
+            new KeyClaims.Attempt(
+                id, proposal, signed.getOperationNumber(), requester, snapshot.getHeight()),
             encoded.result());
         leafHashes.add(leafHash);
       }
@@ -194,7 +195,7 @@ public final class Endorser {
       if (signed.getIsRejectionContended()) {
         claims.claimKeys(attempt, RejectionRecords.listClaimedKeys(result), rules);
       }
-      claims.withdrawOperation(attempt.proposal());
+      claims.withdrawOperation(attempt.proposal(), attempt.operationNumber());
     }
 
     private void checkReference(Proposal proposal) {

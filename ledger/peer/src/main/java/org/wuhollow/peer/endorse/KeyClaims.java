@@ -52,7 +52,12 @@ public final class KeyClaims {
   private static final double LAPSE_SHARE = 0.15 / 60;
 
   /** One execution of an operation at {@code snapshotHeight}. */
-  record Attempt(Hash transactionId, Proposal proposal, Requester requester, long snapshotHeight) {}
+  record Attempt(
+      Hash transactionId,
+      Proposal proposal,
+      int operationNumber,
+      Requester requester,
+      long snapshotHeight) {}
 
   private record ClaimedTransaction(List<Claim> claims, long startNanos) {}
 
@@ -116,13 +121,14 @@ public final class KeyClaims {
       }
     }
     if (!accesses.isEmpty()) {
-      claimAccesses(attempt, identifyOperation(attempt.proposal()), accesses);
+      claimAccesses(
+          attempt, identifyOperation(attempt.proposal(), attempt.operationNumber()), accesses);
     }
   }
 
   /** Ends the wait or the turn of an operation that will not be endorsed. */
-  void withdrawOperation(Proposal proposal) {
-    OperationId operation = identifyOperation(proposal);
+  void withdrawOperation(Proposal proposal, int operationNumber) {
+    OperationId operation = identifyOperation(proposal, operationNumber);
     synchronized (this) {
       removeWaiter(waiters.get(operation));
     }
@@ -138,11 +144,12 @@ public final class KeyClaims {
     return keys.size();
   }
 
-  private static OperationId identifyOperation(Proposal proposal) {
+  private static OperationId identifyOperation(Proposal proposal, int operationNumber) {
     return new OperationId(
         proposal.organizationId(),
         proposal.reference().isEmpty()
-            ? Objects.hash(proposal.identity(), proposal.functionId(), proposal.arguments())
+            ? Objects.hash(
+                proposal.identity(), proposal.functionId(), proposal.arguments(), operationNumber)
             : proposal.reference().hashCode());
   }
 

@@ -38,6 +38,7 @@ class KeyClaimsTest {
   private final Queue<Runnable> timers = new ArrayDeque<>();
   private final List<Hash> turns = new ArrayList<>();
   private long nowNanos;
+  private int operationNumber;
   private long snapshotHeight = 1;
   private final ConflictSketch conflicts = new ConflictSketch(() -> nowNanos);
   private final KeyClaims claims =
@@ -62,6 +63,13 @@ class KeyClaimsTest {
     assertThat(tryClaim(3, "second", UPDATE)).isFalse();
     advanceTime(200);
     assertThat(tryClaim(4, "second", UPDATE)).isTrue();
+  }
+
+  @Test
+  void queuesAnotherOperationWithEqualArguments() {
+    assertThat(tryClaim(1, "same", UPDATE)).isTrue();
+    operationNumber++;
+    assertThat(tryClaim(2, "same", UPDATE)).isFalse();
   }
 
   @Test
@@ -109,7 +117,7 @@ class KeyClaimsTest {
     assertThat(tryClaim(8, "deltaB", DELTA)).isTrue();
     commitTransaction(8);
     assertTurns();
-    claims.withdrawOperation(createProposal("deltaC"));
+    claims.withdrawOperation(createProposal("deltaC"), 0);
     advanceTime(10);
     assertTurns(6);
     assertThat(tryClaim(9, "secondCount", UPDATE)).isTrue();
@@ -277,7 +285,7 @@ class KeyClaimsTest {
       Proposal proposal = createProposal(operation);
       var requester = new RecordingRequester(proposal.organizationId(), turns);
       claims.claimKeys(
-          new KeyClaims.Attempt(createId(id), proposal, requester, snapshotHeight),
+          new KeyClaims.Attempt(createId(id), proposal, operationNumber, requester, snapshotHeight),
           List.of(entry),
           RULES);
       return true;

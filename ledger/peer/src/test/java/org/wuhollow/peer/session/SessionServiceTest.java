@@ -357,6 +357,13 @@ class SessionServiceTest {
   }
 
   @Test
+  void cancelsAnIdOnlyWithTheSignatureOfItsEnrolledCreator() throws Exception {
+    assertRefused(signCancellation("admin", CLERK_KEY), Failure.Code.UNAUTHORIZED, "did not sign");
+    assertRefused(signCancellation("former", CLERK_KEY), Failure.Code.UNAUTHORIZED, "revoked");
+    assertThat(endorseProposals(signCancellation("clerk", CLERK_KEY)).hasRootSignature()).isTrue();
+  }
+
+  @Test
   void simulationReturnsAResultWithoutASignature() throws Exception {
     EndorseResponse response =
         endorseProposals(
@@ -616,6 +623,12 @@ class SessionServiceTest {
         .setSignature(
             key.sign(SignatureDomain.PROPOSAL, configuration.getNetworkId(), computeId(proposal)))
         .build();
+  }
+
+  private SignedProposal signCancellation(String identity, SigningKey key) {
+    ByteString proposal =
+        createProposal(1, identity, REVOKE, -Duration.ofHours(1).toMillis(), "clerk");
+    return signProposal(proposal, key).toBuilder().setIsCancellation(true).build();
   }
 
   private Hash computeId(ByteString proposal) {

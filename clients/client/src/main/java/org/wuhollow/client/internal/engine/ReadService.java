@@ -13,6 +13,7 @@ import org.wuhollow.client.Outcome;
 import org.wuhollow.client.QueryResult;
 import org.wuhollow.client.Simulation;
 import org.wuhollow.client.internal.routing.ConfigurationFollower;
+import org.wuhollow.client.internal.routing.Failures;
 import org.wuhollow.client.internal.routing.Peer;
 import org.wuhollow.client.internal.routing.PeerCall;
 import org.wuhollow.client.internal.routing.RetryingCall;
@@ -122,6 +123,14 @@ final class ReadService {
     return failure.getCode() == Failure.Code.UNAUTHORIZED && surveyTimeMs < call.getStartTimeMs();
   }
 
+  private Failure interpretFailure(Peer peer, Failure failure, SessionResponse response) {
+    return topology
+        .getQueryGroup()
+        .interpretClockSkew(
+            peer,
+            Failures.interpretStaleConfiguration(failure, response, topology.getConfiguration()));
+  }
+
   private void signQueries(List<OpenQuery> queries) {
     readerSignatures.loadSignatures(
         queries.stream().map(query -> query.contractCall().identity()).toList(),
@@ -188,8 +197,7 @@ final class ReadService {
           query
               .call()
               .handleFailure(
-                  topology.getQueryGroup().interpretClockSkew(peer, outcome.getFailure()),
-                  response.getHeight());
+                  interpretFailure(peer, outcome.getFailure(), response), response.getHeight());
           needsRetry |= query.call().isOpen();
         }
       }
@@ -277,8 +285,7 @@ final class ReadService {
         topology.getHeightSurvey().surveyPeers(this::start);
       } else {
         call.handleFailure(
-            topology.getQueryGroup().interpretClockSkew(peer, outcome.getFailure()),
-            response.getHeight());
+            interpretFailure(peer, outcome.getFailure(), response), response.getHeight());
         loop.schedule(RETRY_DELAY_MS, this::start);
       }
     }

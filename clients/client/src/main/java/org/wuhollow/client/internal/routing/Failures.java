@@ -1,7 +1,9 @@
 package org.wuhollow.client.internal.routing;
 
 import org.wuhollow.client.ErrorCode;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.SessionResponse;
 
 /** Translates a peer's failure codes. */
 public final class Failures {
@@ -17,6 +19,21 @@ public final class Failures {
       case OVERLOADED -> ErrorCode.OVERLOADED;
       case BEHIND, CLOCK_SKEW, UNAVAILABLE, CODE_UNSPECIFIED, UNRECOGNIZED -> ErrorCode.UNAVAILABLE;
     };
+  }
+
+  /** A peer without the client's configuration may not know a key, function or limit of it. */
+  public static Failure interpretStaleConfiguration(
+      Failure failure, SessionResponse response, NetworkConfiguration known) {
+    boolean dependsOnConfiguration =
+        failure.getCode() == Failure.Code.UNAUTHORIZED
+            || failure.getCode() == Failure.Code.INVALID_REQUEST;
+    return dependsOnConfiguration && response.getConfigurationNumber() < known.getNumber()
+        ? Failure.newBuilder()
+            .setCode(Failure.Code.BEHIND)
+            .setMessage(
+                "the peer lacks configuration " + known.getNumber() + ": " + failure.getMessage())
+            .build()
+        : failure;
   }
 
   /** Returns whether the failure is about the peer's condition, and not about the request. */

@@ -68,7 +68,11 @@ final class Attempt {
   SignedProposal getEndorsementMessage() {
     if (endorsementMessage == null) {
       endorsementMessage =
-          proposal.createMessage().setExpectedLeafHash(leafHash.toByteString()).build();
+          proposal
+              .createMessage()
+              .setOperationNumber(operation.getOperationNumber())
+              .setExpectedLeafHash(leafHash.toByteString())
+              .build();
     }
     return endorsementMessage;
   }

@@ -81,6 +81,7 @@ final class ExecutionRound implements PeerCall.Listener {
           proposals
               .get(index)
               .createMessage()
+              .setOperationNumber(operations.get(index).getOperationNumber())
               .setRecordsRejection(true)
               .setIsRejectionContended(operations.get(index).isRejectionContended()));
     }
@@ -185,7 +186,10 @@ final class ExecutionRound implements PeerCall.Listener {
       if (outcome.hasFailure()) {
         handleFailure(
             index,
-            group.interpretClockSkew(peer, outcome.getFailure()),
+            group.interpretClockSkew(
+                peer,
+                Failures.interpretStaleConfiguration(
+                    outcome.getFailure(), response, configuration)),
             response.getHeight(),
             peer);
       }

@@ -22,6 +22,9 @@ interface OpenOperation {
   /** Returns true once nothing more may be signed or submitted for the operation. */
   boolean isDone();
 
+  /** Returns the {@code operation_number} of its proposals, which is 0 with a reference. */
+  int getOperationNumber();
+
   boolean hasConflicted();
 
   /** Returns whether an endorser has refused a delegation for this operation. */

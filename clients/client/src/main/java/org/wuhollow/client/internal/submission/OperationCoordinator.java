@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,10 @@ public final class OperationCoordinator {
 
   /** Calls the request's outcome consumer exactly once. */
   public void startOperation(OperationRequest request) {
-    MutableOperation operation = new MutableOperation(request);
+    MutableOperation operation =
+        new MutableOperation(
+            request,
+            request.call().reference().isEmpty() ? ThreadLocalRandom.current().nextInt() : 0);
     openOperations.add(operation);
     if (tracker.getPendingCount() >= MAX_PENDING_TRANSACTION_COUNT) {
       refuseOperation(operation);
@@ -417,6 +421,7 @@ public final class OperationCoordinator {
 
   private static final class MutableOperation implements OpenOperation {
     final OperationRequest request;
+    final int operationNumber;
     final TraceRecorder trace;
     OperationState state = OperationState.IDLE;
     // Present exactly in the states that can commit.
@@ -435,7 +440,8 @@ public final class OperationCoordinator {
     boolean isRejectionContended;
     boolean needsDirectSignature;
 
-    MutableOperation(OperationRequest request) {
+    MutableOperation(OperationRequest request, int operationNumber) {
+      this.operationNumber = operationNumber;
       this.request = request;
       this.trace =
           request.listener().equals(AttemptListener.NONE)
@@ -470,6 +476,11 @@ public final class OperationCoordinator {
     @Override
     public boolean isDone() {
       return state == OperationState.DONE;
+    }
+
+    @Override
+    public int getOperationNumber() {
+      return operationNumber;
     }
 
     @Override
