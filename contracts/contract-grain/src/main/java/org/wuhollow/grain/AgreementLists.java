@@ -61,7 +61,7 @@ final class AgreementLists {
     GrainArguments arguments = request.arguments();
     String from = arguments.isPresent("from") ? arguments.getText("from", MAX_CURSOR_BYTES) : "";
     RecordQueries.Page page = RecordQueries.scanPage(request, prefix, prefix + from, MAX_PAGE_ROWS);
-    json.putObjects(name, page.entries(), rowWriter);
-    page.nextKey().ifPresent(key -> json.putText("next_from", key.substring(prefix.length())));
+    page.writeEntries(json, name, rowWriter)
+        .ifPresent(key -> json.putText("next_from", key.substring(prefix.length())));
   }
 }

@@ -162,6 +162,12 @@ final class GrainIndexer implements Indexer {
     Shortfalls.addInvariants(entry, sums);
   }
 
+  /** Version 1 did not record the sum of its adjustments. */
+  @Override
+  public int getFirstInvariantVersion() {
+    return 2;
+  }
+
   static String buildOfferTerm(int buyerId) {
     return "offer/" + buyerId + "/";
   }

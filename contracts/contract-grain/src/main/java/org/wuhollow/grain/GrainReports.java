@@ -89,7 +89,8 @@ final class GrainReports {
           .filter(lot -> lot.serial() <= GrainKeys.MAX_SERIAL)
           .ifPresent(lot -> keys.add(GrainKeys.buildReceiptKey(warehouse.id(), lot.serial())));
     }
-    writeTitles(request, keys.stream().map(context::get).flatMap(Optional::stream).toList(), json);
+    writeTitles(
+        request, source, keys.stream().map(context::get).flatMap(Optional::stream).toList(), json);
   }
 
   /** The transaction that ended a receipt also wrote its successors, so they need no index. */
@@ -113,11 +114,11 @@ final class GrainReports {
                         ? Receipt.decode(entry.value()).parentSerials().contains(title.serial())
                         : Shipment.decode(entry.value()).origin().equals(title))
             .toList();
-    writeTitles(request, source.selectPage(successors), json);
+    writeTitles(request, source, successors, json);
   }
 
   private static void getReceipt(Request request, ReportSource source, JsonObject json) {
-    json.putObjects("rows", source.selectPage(List.of(request)), RecordQueries::getReceipt);
+    json.putRows(source, source.selectPage(List.of(request)), RecordQueries::getReceipt);
   }
 
   private static void listHistory(Request request, ReportSource source, JsonObject json) {
@@ -125,8 +126,8 @@ final class GrainReports {
     Title.OfReceipt title = request.arguments().getReceiptTitle();
     // Rejects a receipt that does not exist.
     state.getReceipt(title);
-    json.putObjects(
-        "rows",
+    json.putRows(
+        source,
         source.listRevisions(title.buildKey()),
         (revision, row) -> {
           writeOrigin(state, revision.origin(), row);
@@ -152,10 +153,11 @@ final class GrainReports {
     }
   }
 
-  private static void writeTitles(Request request, List<StateEntry> entries, JsonObject json) {
-    json.putObjects(
-        "rows",
-        entries,
+  private static void writeTitles(
+      Request request, ReportSource source, List<StateEntry> entries, JsonObject json) {
+    json.putRows(
+        source,
+        source.selectPage(entries),
         (entry, row) -> RecordQueries.writeTitleEntry(request.state(), entry, row));
   }
 }

@@ -169,8 +169,8 @@ final class HoldingReports {
       Predicate<StateEntry> entryFilter,
       JsonObject json) {
     var shortfalls = new Shortfalls(source);
-    json.putObjects(
-        "rows",
+    json.putRows(
+        source,
         source.findEntries(
             query.prefix(),
             query.filter(),

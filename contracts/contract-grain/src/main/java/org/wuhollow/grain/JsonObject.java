@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.grain.model.Weights;
 
 /**
@@ -24,8 +25,10 @@ final class JsonObject {
   }
 
   private final JsonGenerator generator;
+  private final ByteArrayOutputStream bytes;
 
-  private JsonObject(JsonGenerator generator) {
+  private JsonObject(JsonGenerator generator, ByteArrayOutputStream bytes) {
+    this.bytes = bytes;
     this.generator = generator;
   }
 
@@ -34,7 +37,7 @@ final class JsonObject {
     writeUnchecked(
         () -> {
           try (JsonGenerator generator = FACTORY.createGenerator(bytes)) {
-            new JsonObject(generator).writeObject(content);
+            new JsonObject(generator, bytes).writeObject(content);
           }
         });
     return bytes.toByteArray();
@@ -88,6 +91,27 @@ final class JsonObject {
 
   <T> void putObjects(String name, List<T> items, BiConsumer<T, JsonObject> content) {
     putArray(name, items, item -> writeObject(json -> content.accept(item, json)));
+  }
+
+  /**
+   * Writes as many of {@code items} as fit in a page, and returns their count. Another member
+   * chooses the length of a memo, and an escaped character takes six bytes.
+   */
+  <T> int putPage(String name, List<T> items, BiConsumer<T, JsonObject> content) {
+    writeUnchecked(() -> generator.writeArrayFieldStart(name));
+    int count = 0;
+    while (count < items.size()
+        && bytes.size() + generator.getOutputBuffered() <= ReportSource.MAX_PAGE_BYTES) {
+      T item = items.get(count++);
+      writeObject(json -> content.accept(item, json));
+    }
+    writeUnchecked(generator::writeEndArray);
+    return count;
+  }
+
+  /** Writes the rows of a report, which are a page that {@code source} has returned. */
+  <T> void putRows(ReportSource source, List<T> page, BiConsumer<T, JsonObject> content) {
+    source.truncatePage(putPage("rows", page, content));
   }
 
   private <T> void putArray(String name, List<T> items, Consumer<T> itemWriter) {

@@ -75,8 +75,8 @@ final class PartyReports {
   }
 
   static void listLoans(Request request, ReportSource source, JsonObject json) {
-    json.putObjects(
-        "rows",
+    json.putRows(
+        source,
         source.scanEntries(
             buildIssuerPrefix(request, "loan-terms/", "bank"),
             createPartyFilter(request, 2),
@@ -88,8 +88,8 @@ final class PartyReports {
   }
 
   static void listCredits(Request request, ReportSource source, JsonObject json) {
-    json.putObjects(
-        "rows",
+    json.putRows(
+        source,
         source.scanEntries(
             buildIssuerPrefix(request, "credit-terms/", "bank"),
             createPartyFilter(request, 3),
@@ -119,15 +119,15 @@ final class PartyReports {
                   ? List.of(GrainState.formatConstant(holding.status()))
                   : List.of();
             });
-    json.putObjects(
-        "rows",
+    json.putRows(
+        source,
         source.scanEntries(buildIssuerPrefix(request, "shipment/", "shipper"), _ -> true, filter),
         (entry, row) -> RecordQueries.writeTitleEntry(request.state(), entry, row));
   }
 
   static void listCorrections(Request request, ReportSource source, JsonObject json) {
-    json.putObjects(
-        "rows",
+    json.putRows(
+        source,
         source.scanEntries(
             "correction/",
             createPartyFilter(request, 2),
@@ -142,8 +142,8 @@ final class PartyReports {
   }
 
   static void listReversals(Request request, ReportSource source, JsonObject json) {
-    json.putObjects(
-        "rows",
+    json.putRows(
+        source,
         source.scanEntries(
             "reversal/",
             createPartyFilter(request, 2),
@@ -158,8 +158,8 @@ final class PartyReports {
   }
 
   static void listCorrespondents(Request request, ReportSource source, JsonObject json) {
-    json.putObjects(
-        "rows",
+    json.putRows(
+        source,
         source.scanEntries(
             "correspondent/",
             createPartyFilter(request, 2),

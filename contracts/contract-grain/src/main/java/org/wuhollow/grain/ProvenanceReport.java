@@ -35,22 +35,23 @@ final class ProvenanceReport {
     List<Node> nodes =
         new ArrayList<>(List.of(new ReceiptNode(request.arguments().getReceiptTitle())));
     Set<Node> seenNodes = new HashSet<>(nodes);
-    List<Row> rows = new ArrayList<>();
-    while (rows.size() < nodes.size()) {
+    // Only the page's records are retained, since their texts could fill the heap.
+    for (int index = 0; index < nodes.size(); index++) {
       if (nodes.size() > MAX_RECORD_COUNT) {
         throw new ContractRejection(
             "the provenance has more than "
                 + MAX_RECORD_COUNT
                 + " records; ask for that of each of the receipt's parents");
       }
-      Row row = loadRow(request, nodes.get(rows.size()));
-      rows.add(row);
-      row.sources().stream().filter(seenNodes::add).forEach(nodes::add);
+      loadRow(request, nodes.get(index)).sources().stream()
+          .filter(seenNodes::add)
+          .forEach(nodes::add);
     }
-    json.putObjects(
-        "rows",
-        source.selectPage(rows),
-        (row, item) -> {
+    json.putRows(
+        source,
+        source.selectPage(nodes),
+        (pageNode, item) -> {
+          Row row = loadRow(request, pageNode);
           String id = formatId(request.state(), row.node());
           item.putText("id", id);
           item.putText("kind", id.substring(0, id.indexOf('/')));

@@ -2,6 +2,7 @@ package org.wuhollow.grain;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
@@ -35,16 +36,16 @@ final class RecordQueries {
             request,
             GrainKeys.buildReceiptPrefix(warehouseId),
             GrainKeys.buildReceiptKey(warehouseId, fromSerial));
-    json.putObjects(
-        "receipts",
-        page.entries(),
-        (entry, item) ->
-            writeReceipt(
-                request.state(),
-                new Title.OfReceipt(warehouseId, GrainKeys.parseSerial(entry.key())),
-                GrainState.decodeReceipt(entry),
-                item));
-    page.nextKey().ifPresent(key -> json.putNumber("next_serial", GrainKeys.parseSerial(key), 0));
+    page.writeEntries(
+            json,
+            "receipts",
+            (entry, item) ->
+                writeReceipt(
+                    request.state(),
+                    new Title.OfReceipt(warehouseId, GrainKeys.parseSerial(entry.key())),
+                    GrainState.decodeReceipt(entry),
+                    item))
+        .ifPresent(key -> json.putNumber("next_serial", GrainKeys.parseSerial(key), 0));
   }
 
   static void getBalance(Request request, JsonObject json) {
@@ -73,13 +74,13 @@ final class RecordQueries {
   static void listSites(Request request, JsonObject json) {
     String prefix = GrainKeys.buildSiteKey(request.arguments().getOrganizationId("warehouse"), "");
     Page page = scanPage(request, prefix, prefix + getStartIdentifier(request, "from_site"));
-    json.putObjects(
-        "sites",
-        page.entries(),
-        (entry, item) ->
-            new RecordJson(request.state(), item)
-                .writeSite(entry.key().substring(prefix.length()), Site.decode(entry.value())));
-    page.nextKey().ifPresent(key -> json.putText("next_site", key.substring(prefix.length())));
+    page.writeEntries(
+            json,
+            "sites",
+            (entry, item) ->
+                new RecordJson(request.state(), item)
+                    .writeSite(entry.key().substring(prefix.length()), Site.decode(entry.value())))
+        .ifPresent(key -> json.putText("next_site", key.substring(prefix.length())));
   }
 
   static void getLot(Request request, JsonObject json) {
@@ -119,11 +120,11 @@ final class RecordQueries {
             currency,
             "");
     Page page = scanPage(request, prefix, prefix + getStartIdentifier(request, "from_account"));
-    json.putObjects(
-        "accounts",
-        page.entries(),
-        (entry, item) -> writeAccount(request.state(), entry.key(), entry.value(), item));
-    page.nextKey().ifPresent(key -> json.putText("next_account", key.substring(prefix.length())));
+    page.writeEntries(
+            json,
+            "accounts",
+            (entry, item) -> writeAccount(request.state(), entry.key(), entry.value(), item))
+        .ifPresent(key -> json.putText("next_account", key.substring(prefix.length())));
   }
 
   static void getShipment(Request request, JsonObject json) {
@@ -153,7 +154,14 @@ final class RecordQueries {
         .writeAccount(KeySegments.parse(key), "balance", IntegerValues.decode(value));
   }
 
-  record Page(List<StateEntry> entries, Optional<String> nextKey) {}
+  record Page(List<StateEntry> entries, Optional<String> nextKey) {
+    /** Writes the entries that fit, and returns the key at which the next page starts. */
+    Optional<String> writeEntries(
+        JsonObject json, String name, BiConsumer<StateEntry, JsonObject> entryWriter) {
+      int count = json.putPage(name, entries, entryWriter);
+      return count < entries.size() ? Optional.of(entries.get(count).key()) : nextKey;
+    }
+  }
 
   private static Page scanPage(Request request, String prefix, String startKey) {
     return scanPage(request, prefix, startKey, MAX_PAGE_ROWS);

@@ -31,6 +31,8 @@ final class MemoryReportSource implements ReportSource {
   private final Map<String, BigInteger> totals = new HashMap<>();
   private final Map<String, BigInteger> invariants = new HashMap<>();
 
+  private int pageRowCount;
+
   MemoryReportSource(ContractHarness harness) {
     this.harness = harness;
   }
@@ -57,6 +59,15 @@ final class MemoryReportSource implements ReportSource {
             (name, amount) -> totals.merge(name, BigInteger.valueOf(amount), BigInteger::add));
       }
     }
+  }
+
+  int getPageRowCount() {
+    return pageRowCount;
+  }
+
+  @Override
+  public void truncatePage(int rowCount) {
+    pageRowCount = rowCount;
   }
 
   @Override

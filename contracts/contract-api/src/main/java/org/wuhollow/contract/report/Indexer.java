@@ -51,6 +51,11 @@ public interface Indexer {
   /** Adds an entry's amounts to named sums over the whole state, which no function changes. */
   default void addInvariants(StateEntry entry, ObjLongConsumer<String> sums) {}
 
+  /** Returns the first of the bundled contract's versions that all keep the current invariants. */
+  default int getFirstInvariantVersion() {
+    return Integer.MAX_VALUE;
+  }
+
   /**
    * Returns the integer that a write replaced. Without it, a key that both writes and deltas change
    * cannot be read below its last write.

@@ -16,6 +16,15 @@ public interface ReportSource {
   /** The times of {@link #sumTotals} are multiples of this, which suits every time zone. */
   long TOTAL_INTERVAL_MS = 15 * 60_000;
 
+  /** A page ends with the first row that takes its encoded size above this. */
+  int MAX_PAGE_BYTES = 2 << 20;
+
+  /**
+   * Leaves the page's rows after the first {@code rowCount} to the next page. Only the handler
+   * knows the encoded size of a row.
+   */
+  void truncatePage(int rowCount);
+
   Optional<StateEntry> findEntry(String key);
 
   /** Visits each entry once for each of its terms that has the prefix and passes the filter. */

@@ -26,6 +26,7 @@ import org.wuhollow.contract.StateEntry;
 /** Runs one function against a snapshot and records what it reads and would change. */
 public final class Simulation implements ContractContext {
   private static final int MAX_KEY_BYTES = 512;
+  private static final int MAX_CACHED_QUERY_KEYS = 64;
 
   /**
    * Validators keep block time within six minutes of the timestamp, so a bound that is this far
@@ -125,6 +126,10 @@ public final class Simulation implements ContractContext {
 
   @Override
   public Optional<StateEntry> get(String key) {
+    if (function.isQuery() && keyStates.size() >= MAX_CACHED_QUERY_KEYS) {
+      // A query records no reads, so its values need not accumulate on the heap.
+      keyStates.clear();
+    }
     return loadKeyState(key).readEntry();
   }
 

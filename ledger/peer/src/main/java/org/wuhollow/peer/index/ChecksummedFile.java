@@ -1,24 +1,50 @@
 package org.wuhollow.peer.index;
 
+import com.google.protobuf.ByteString;
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.Checksums;
-import org.wuhollow.storage.PageCacheAdvice;
 
 /**
  * A file of an index: "WHQI", a u32 version, the content, and the CRC32C of all that. It is never
  * synced, since a damaged index is rebuilt.
+ *
+ * <p>Opening it verifies that checksum, and computes one for each page, which every later read
+ * verifies. It is not memory-mapped, because an unreadable page would then crash the JVM, and it
+ * holds no descriptor between reads. One thread at a time uses it.
  */
 final class ChecksummedFile {
-  private static final long HEADER = 0x57485149_00000001L;
+  static final int CONTENT_OFFSET = Long.BYTES;
 
-  private ChecksummedFile() {}
+  private static final long HEADER = 0x57485149_00000001L;
+  private static final int PAGE_BYTES = 4_096;
+
+  private record Page(int index, ByteBuffer bytes) {
+    static final Page NONE = new Page(-1, ByteBuffer.allocate(0));
+  }
+
+  private final Path path;
+  private final int endOffset;
+  private final int[] pageChecksums;
+
+  /** A search alternates between a table of offsets and the records, so two pages are cached. */
+  private Page lastPage = Page.NONE;
+
+  private Page previousPage = Page.NONE;
+
+  private ChecksummedFile(Path path, int endOffset, int[] pageChecksums) {
+    this.path = path;
+    this.endOffset = endOffset;
+    this.pageChecksums = pageChecksums;
+  }
 
   static ByteWriter createWriter() {
     return new ByteWriter().writeRaw(ByteBuffer.allocate(Long.BYTES).putLong(HEADER).array());
@@ -32,23 +58,78 @@ final class ChecksummedFile {
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  /** Maps the file without its checksum. The position is at the content. */
-  static ByteBuffer mapFile(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      ByteBuffer bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
-      int endOffset = bytes.limit() - Integer.BYTES;
-      if (endOffset < Long.BYTES
-          || bytes.getLong(0) != HEADER
-          || bytes.getInt(endOffset) != Checksums.computeCrc32c(bytes.slice(0, endOffset))) {
-        throw new IOException(file + " is damaged or has another format version");
-      }
-      // Only now, since the checksum reads sequentially.
-      PageCacheAdvice.adviseRandomReads(MemorySegment.ofBuffer(bytes));
-      return bytes.slice(0, endOffset).position(Long.BYTES);
-    }
-  }
-
   static void writeInt(ByteWriter writer, int value) {
     writer.writeRaw(ByteBuffer.allocate(Integer.BYTES).putInt(value).array());
+  }
+
+  static ChecksummedFile openFile(Path path) throws IOException {
+    long endOffset = Files.size(path) - Integer.BYTES;
+    if (endOffset < CONTENT_OFFSET || endOffset > Integer.MAX_VALUE) {
+      throw new IOException(path + " is damaged: its checksum would be at offset " + endOffset);
+    }
+    int pageCount = (int) Math.ceilDiv(endOffset, PAGE_BYTES);
+    var file = new ChecksummedFile(path, (int) endOffset, new int[pageCount]);
+    try (var input = new DataInputStream(Files.newInputStream(path))) {
+      var checksum = new CRC32C();
+      byte[] page = new byte[PAGE_BYTES];
+      for (int index = 0; index < pageCount; index++) {
+        int length = file.getPageLength(index);
+        input.readFully(page, 0, length);
+        checksum.update(page, 0, length);
+        file.pageChecksums[index] = Checksums.computeCrc32c(page, 0, length);
+      }
+      if (input.readInt() != (int) checksum.getValue() || file.readPage(0).getLong(0) != HEADER) {
+        throw new IOException(path + " is damaged or has another format version");
+      }
+    }
+    return file;
+  }
+
+  static ByteString readContent(Path path) throws IOException {
+    ChecksummedFile file = openFile(path);
+    return ByteString.copyFrom(file.readBytes(CONTENT_OFFSET, file.endOffset - CONTENT_OFFSET));
+  }
+
+  /** Returns the offset at which the content ends. */
+  int getEndOffset() {
+    return endOffset;
+  }
+
+  /** Throws if the range is unreadable, or has changed since the file was opened. */
+  byte[] readBytes(int offset, int length) throws IOException {
+    Objects.checkFromIndexSize(offset, length, endOffset);
+    byte[] bytes = new byte[length];
+    for (int copiedLength = 0; copiedLength < length; ) {
+      int position = offset + copiedLength;
+      int chunkLength = Math.min(length - copiedLength, PAGE_BYTES - position % PAGE_BYTES);
+      readPage(position / PAGE_BYTES).get(position % PAGE_BYTES, bytes, copiedLength, chunkLength);
+      copiedLength += chunkLength;
+    }
+    return bytes;
+  }
+
+  private ByteBuffer readPage(int index) throws IOException {
+    if (lastPage.index() != index) {
+      Page page = previousPage.index() == index ? previousPage : loadPage(index);
+      previousPage = lastPage;
+      lastPage = page;
+    }
+    return lastPage.bytes();
+  }
+
+  private Page loadPage(int index) throws IOException {
+    byte[] bytes = new byte[getPageLength(index)];
+    try (var file = new RandomAccessFile(path.toFile(), "r")) {
+      file.seek((long) index * PAGE_BYTES);
+      file.readFully(bytes);
+    }
+    if (Checksums.computeCrc32c(bytes, 0, bytes.length) != pageChecksums[index]) {
+      throw new IOException(path + " is damaged in the page at offset " + index * PAGE_BYTES);
+    }
+    return new Page(index, ByteBuffer.wrap(bytes));
+  }
+
+  private int getPageLength(int index) {
+    return Math.min(PAGE_BYTES, endOffset - index * PAGE_BYTES);
   }
 }

@@ -16,11 +16,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 
 /**
@@ -74,8 +78,8 @@ public final class ContractIndexes {
     return indexer.getTermKeyPrefixes().stream().sorted().toList();
   }
 
-  /** Returns whether the contract has not been upgraded above {@code height}. */
-  public boolean hasCurrentContractVersion(long height) {
+  /** Returns whether every version of the contract above {@code height} keeps the invariants. */
+  public boolean hasInvariantsAt(long height) {
     LedgerView ledger = environment.ledger();
     if (height >= ledger.getHeight()) {
       return true;
@@ -85,9 +89,14 @@ public final class ContractIndexes {
     NetworkConfiguration current = ledger.getConfiguration();
     Configuration earlier =
         number == 0 ? current.getGenesis().getConfiguration() : readConfiguration(number);
-    int version = Objects.requireNonNull(current.findContract(contractId)).getVersion();
+    ContractDefinition latest = Objects.requireNonNull(current.findContract(contractId));
+    int minVersion =
+        latest.getCodeHash().isEmpty()
+            ? Math.min(latest.getVersion(), indexer.getFirstInvariantVersion())
+            : latest.getVersion();
     return earlier.getContractsList().stream()
-        .anyMatch(contract -> contract.getId() == contractId && contract.getVersion() == version);
+        .anyMatch(
+            contract -> contract.getId() == contractId && contract.getVersion() >= minVersion);
   }
 
   private Configuration readConfiguration(long number) {
@@ -116,22 +125,36 @@ public final class ContractIndexes {
     }
     return terms.runSearch(
         () -> {
-          visitTerms(generation, termPrefix, termFilter, start, visitor);
+          visitTerms(generation.listSources(), termPrefix, termFilter, start, visitor);
           return true;
         });
   }
 
+  /** As {@link #searchTerms}, in a temporary index of {@code entries}. */
+  public void searchEntries(
+      Stream<StateEntry> entries,
+      String termPrefix,
+      Predicate<String> termFilter,
+      Candidate start,
+      Visitor visitor) {
+    var buffer = new TermBuffer(contractId, indexer);
+    entries.forEach(
+        entry ->
+            buffer.addEntry(
+                StateKeys.create(contractId, entry.key()),
+                UnsafeByteOperations.unsafeWrap(entry.value())));
+    visitTerms(List.of(buffer), termPrefix, termFilter, start, visitor);
+  }
+
   private static void visitTerms(
-      Generation generation,
+      List<PostingSource> sources,
       String termPrefix,
       Predicate<String> termFilter,
       Candidate start,
       Visitor visitor) {
     Iterator<PostingSource.Term> merged =
         Iterators.mergeSorted(
-            generation.listSources().stream()
-                .map(source -> source.iterateTerms(start.term()))
-                .toList(),
+            sources.stream().map(source -> source.iterateTerms(start.term())).toList(),
             Comparator.comparing(PostingSource.Term::name));
     PostingSource.Term next = Iterators.getNext(merged, null);
     for (boolean isFirst = true;

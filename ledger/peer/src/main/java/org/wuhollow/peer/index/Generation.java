@@ -92,8 +92,7 @@ final class Generation {
   static Generation load(IndexEnvironment environment, IndexDefinition definition, Path directory)
       throws IOException {
     ByteReader manifest =
-        new ByteReader(
-            ByteString.copyFrom(ChecksummedFile.mapFile(directory.resolve(MANIFEST_NAME))));
+        new ByteReader(ChecksummedFile.readContent(directory.resolve(MANIFEST_NAME)));
     if (!Hash.decode(manifest).equals(environment.ledger().getConfiguration().getNetworkId())
         || manifest.readInt() != definition.indexer().getVersion()) {
       throw new IOException(directory + " is of another network or indexer version");

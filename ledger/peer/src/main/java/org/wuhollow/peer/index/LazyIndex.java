@@ -86,6 +86,7 @@ final class LazyIndex {
       return search.get();
     } catch (MalformedRunException e) {
       LOG.warn("Rebuilding the index in {}: {}", directory, e.getMessage());
+      previous = null;
       throw startRebuild();
     }
   }

@@ -1,6 +1,6 @@
 package org.wuhollow.peer.index;
 
-/** A run has a correct checksum but cannot be decoded. Building the index again repairs it. */
+/** A run is damaged, unreadable or cannot be decoded. Building the index again repairs it. */
 final class MalformedRunException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 

@@ -3,8 +3,8 @@ package org.wuhollow.peer.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +17,7 @@ import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
 
 /**
- * An immutable, memory-mapped file of postings.
+ * An immutable file of postings. A search throws {@link MalformedRunException} at any damage.
  *
  * <pre>
  * run     := (bytes term, bytes postings)*, u32 offset of each term, u32 term count
@@ -25,24 +25,28 @@ import org.wuhollow.core.codec.MalformedDataException;
  * </pre>
  */
 final class Run implements PostingSource {
-  /** Not a ByteString, since wrapping a mapped buffer in one copies it to the heap. */
-  private final ByteBuffer file;
+  private record Field(int offset, int length) {}
+
+  private final ChecksummedFile file;
 
   private final int termCount;
   private final int tableOffset;
 
-  private Run(ByteBuffer file) {
+  private Run(ChecksummedFile file, int termCount) {
     this.file = file;
-    termCount = file.getInt(file.limit() - Integer.BYTES);
-    tableOffset = file.limit() - Integer.BYTES * (termCount + 1);
+    this.termCount = termCount;
+    tableOffset = file.getEndOffset() - Integer.BYTES * (termCount + 1);
   }
 
   static Run open(Path path) throws IOException {
-    Run run = new Run(ChecksummedFile.mapFile(path));
-    if (run.termCount < 0 || run.termCount >= run.file.remaining() / Integer.BYTES) {
-      throw new IOException(path + " cannot hold its " + run.termCount + " terms");
+    ChecksummedFile file = ChecksummedFile.openFile(path);
+    int termCount =
+        Ints.fromByteArray(file.readBytes(file.getEndOffset() - Integer.BYTES, Integer.BYTES));
+    if (termCount < 0
+        || termCount >= (file.getEndOffset() - ChecksummedFile.CONTENT_OFFSET) / Integer.BYTES) {
+      throw new IOException(path + " cannot hold its " + termCount + " terms");
     }
-    return run;
+    return new Run(file, termCount);
   }
 
   static Run create(Path path, PostingSource source) throws IOException {
@@ -92,61 +96,62 @@ final class Run implements PostingSource {
       throw new MalformedRunException(
           "term " + index + " has the offsets " + startOffset + " to " + endOffset);
     }
-    ByteBuffer record = file.slice(startOffset, endOffset - startOffset);
     try {
+      Field name = readField(startOffset, endOffset);
+      Field postings = readField(name.offset() + name.length(), endOffset);
       return new PostingSource.Term(
-          new String(copyBytes(readField(record)), UTF_8), new Postings(readField(record)));
+          new String(readBytes(name.offset(), name.length()), UTF_8),
+          () -> decodePostings(readBytes(postings.offset(), postings.length())));
     } catch (MalformedDataException e) {
       throw new MalformedRunException("term " + index + " is malformed: " + e.getMessage());
     }
   }
 
-  /** Returns a view of the length-prefixed field at the position, and advances past it. */
-  private static ByteBuffer readField(ByteBuffer record) {
-    var prefix =
-        new ByteReader(copyBytes(record.slice().limit(Math.min(Long.BYTES, record.remaining()))));
+  /** Locates the length-prefixed field at {@code offset}, in a record up to {@code endOffset}. */
+  private Field readField(int offset, int endOffset) {
+    var prefix = new ByteReader(readBytes(offset, Math.min(Long.BYTES, endOffset - offset)));
     int length = prefix.readInt("field length", 0, Integer.MAX_VALUE);
-    int startOffset = record.position() + prefix.getPosition();
-    if (length > record.limit() - startOffset) {
+    int startOffset = offset + prefix.getPosition();
+    if (length > endOffset - startOffset) {
       throw new MalformedDataException("a field of " + length + " bytes exceeds the record");
     }
-    record.position(startOffset + length);
-    return record.slice(startOffset, length);
+    return new Field(startOffset, length);
   }
 
-  private static byte[] copyBytes(ByteBuffer view) {
-    byte[] bytes = new byte[view.limit()];
-    view.get(0, bytes);
-    return bytes;
+  private byte[] readBytes(int offset, int length) {
+    try {
+      return file.readBytes(offset, length);
+    } catch (IOException e) {
+      throw new MalformedRunException("cannot read a run: " + e);
+    }
   }
 
   private int getTermOffset(int index) {
-    return index == termCount ? tableOffset : file.getInt(tableOffset + Integer.BYTES * index);
+    return index == termCount
+        ? tableOffset
+        : Ints.fromByteArray(readBytes(tableOffset + Integer.BYTES * index, Integer.BYTES));
   }
 
-  private record Postings(ByteBuffer encoded) implements Iterable<byte[]> {
-    @Override
-    public Iterator<byte[]> iterator() {
-      ByteReader reader = new ByteReader(copyBytes(encoded));
-      return new AbstractIterator<>() {
-        private byte[] previous = new byte[0];
+  private static Iterator<byte[]> decodePostings(byte[] encoded) {
+    ByteReader reader = new ByteReader(encoded);
+    return new AbstractIterator<>() {
+      private byte[] previous = new byte[0];
 
-        @Override
-        protected byte @Nullable [] computeNext() {
-          if (reader.getRemaining() == 0) {
-            return endOfData();
-          }
-          try {
-            int sharedLength = reader.readInt("shared length", 0, previous.length);
-            int suffixLength = reader.readCount();
-            previous = Arrays.copyOf(previous, sharedLength + suffixLength);
-            reader.readRaw(previous, sharedLength, suffixLength);
-            return previous;
-          } catch (MalformedDataException e) {
-            throw new MalformedRunException("a posting is malformed: " + e.getMessage());
-          }
+      @Override
+      protected byte @Nullable [] computeNext() {
+        if (reader.getRemaining() == 0) {
+          return endOfData();
         }
-      };
-    }
+        try {
+          int sharedLength = reader.readInt("shared length", 0, previous.length);
+          int suffixLength = reader.readCount();
+          previous = Arrays.copyOf(previous, sharedLength + suffixLength);
+          reader.readRaw(previous, sharedLength, suffixLength);
+          return previous;
+        } catch (MalformedDataException e) {
+          throw new MalformedRunException("a posting is malformed: " + e.getMessage());
+        }
+      }
+    };
   }
 }

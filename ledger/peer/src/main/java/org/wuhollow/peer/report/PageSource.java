@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
@@ -29,7 +30,6 @@ final class PageSource implements ReportSource {
   /** A page that takes longer, or grows larger, ends early. */
   private static final long MAX_PAGE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final long MAX_PAGE_VALUE_BYTES = 2 << 20;
   private static final int SCAN_ROW_COUNT = 256;
   private static final int MAX_UNINDEXED_KEY_COUNT = 20_000;
 
@@ -39,6 +39,11 @@ final class PageSource implements ReportSource {
   private final PageCursor cursor;
   private final int rowLimit;
   private final long startNanos = System.nanoTime();
+
+  /** For each row of the page, the cursor of a page that would start with it. */
+  private final List<PageCursor> rowCursors = new ArrayList<>();
+
+  private boolean hasCheckedInvariants;
   private long valueBytes;
 
   private @Nullable PageCursor nextCursor;
@@ -69,10 +74,10 @@ final class PageSource implements ReportSource {
     if (!isScanCursor && searchTerms(termPrefix, termFilter, start, collector)) {
       return collector.entries;
     }
-    // An invariant that is computed now need not hold for another version of the contract.
-    if (!cursor.term().isEmpty()
-        || !requireIndexes().hasCurrentContractVersion(state.getHeight())) {
-      throw rejectUnindexedHeight();
+    if (!cursor.term().isEmpty()) {
+      // The earlier pages came from another index, so this one must have the same order.
+      searchUnindexedTerms(termPrefix, termFilter, start, collector);
+      return collector.entries;
     }
     Predicate<StateEntry> hasTerm =
         entry ->
@@ -92,47 +97,47 @@ final class PageSource implements ReportSource {
   @Override
   public void forEachEntry(
       String termPrefix, Predicate<String> termFilter, Consumer<StateEntry> visitor) {
-    boolean isIndexed =
-        searchTerms(
-            termPrefix,
-            termFilter,
-            new ContractIndexes.Candidate(termPrefix, ByteString.EMPTY),
-            new ContractIndexes.Visitor() {
-              @Override
-              public boolean visitTerm(String term) {
-                return true;
-              }
+    var start = new ContractIndexes.Candidate(termPrefix, ByteString.EMPTY);
+    var candidateVisitor =
+        new ContractIndexes.Visitor() {
+          @Override
+          public boolean visitTerm(String term) {
+            return true;
+          }
 
-              @Override
-              public boolean visitCandidate(ContractIndexes.Candidate candidate) {
-                findEntryWithTerm(candidate).ifPresent(visitor);
-                return true;
-              }
-            });
-    if (!isIndexed) {
-      for (ByteString key : listKeysWithTerms()) {
-        findEntry(key.toStringUtf8())
-            .ifPresent(
-                entry ->
-                    requireIndexes().listTerms(entry.key(), entry.value()).stream()
-                        .filter(term -> term.startsWith(termPrefix) && termFilter.test(term))
-                        .forEach(_ -> visitor.accept(entry)));
-      }
+          @Override
+          public boolean visitCandidate(ContractIndexes.Candidate candidate) {
+            findEntryWithTerm(candidate).ifPresent(visitor);
+            return true;
+          }
+        };
+    if (!searchTerms(termPrefix, termFilter, start, candidateVisitor)) {
+      searchUnindexedTerms(termPrefix, termFilter, start, candidateVisitor);
     }
   }
 
   /** Replaces the index below its start, for a state whose history fits in the cache. */
-  private List<ByteString> listKeysWithTerms() {
+  private void searchUnindexedTerms(
+      String termPrefix,
+      Predicate<String> termFilter,
+      ContractIndexes.Candidate start,
+      ContractIndexes.Visitor visitor) {
     List<ByteString> keys = new ArrayList<>();
-    for (String keyPrefix : requireIndexes().listTermKeyPrefixes()) {
-      ByteString prefix = ByteString.copyFromUtf8(keyPrefix);
-      keys.addAll(state.listCurrentKeys(prefix, prefix, MAX_UNINDEXED_KEY_COUNT + 1));
-    }
-    if (keys.size() > MAX_UNINDEXED_KEY_COUNT
-        || !requireIndexes().hasCurrentContractVersion(state.getHeight())) {
+    boolean isComplete =
+        visitKeys(
+            requireIndexes().listTermKeyPrefixes(),
+            ByteString.EMPTY,
+            key -> keys.add(key) && keys.size() <= MAX_UNINDEXED_KEY_COUNT);
+    if (!isComplete) {
       throw rejectUnindexedHeight();
     }
-    return keys;
+    requireIndexes()
+        .searchEntries(
+            keys.stream().flatMap(key -> findEntry(key.toStringUtf8()).stream()),
+            termPrefix,
+            termFilter,
+            start,
+            visitor);
   }
 
   @Override
@@ -151,18 +156,29 @@ final class PageSource implements ReportSource {
       List<String> keyPrefixes,
       Function<String, Optional<StateEntry>> entryReader,
       EntryCollector collector) {
+    visitKeys(
+        keyPrefixes,
+        cursor.key(),
+        key -> collector.visitPosition("", key, () -> entryReader.apply(key.toStringUtf8())));
+  }
+
+  /**
+   * Visits the keys from {@code startKey} on, and returns false as soon as {@code visitor} does.
+   */
+  private boolean visitKeys(
+      List<String> keyPrefixes, ByteString startKey, Predicate<ByteString> visitor) {
     for (String keyPrefix : keyPrefixes) {
       ByteString prefix = ByteString.copyFromUtf8(keyPrefix);
-      boolean isCursorAbove = StateKeys.compare(cursor.key(), prefix) > 0;
-      if (isCursorAbove && !cursor.key().startsWith(prefix)) {
+      boolean isStartAbove = StateKeys.compare(startKey, prefix) > 0;
+      if (isStartAbove && !startKey.startsWith(prefix)) {
         continue;
       }
       List<ByteString> keys =
-          state.listCurrentKeys(prefix, isCursorAbove ? cursor.key() : prefix, SCAN_ROW_COUNT);
+          state.listCurrentKeys(prefix, isStartAbove ? startKey : prefix, SCAN_ROW_COUNT);
       while (!keys.isEmpty()) {
         for (ByteString key : keys) {
-          if (!collector.visitPosition("", key, () -> entryReader.apply(key.toStringUtf8()))) {
-            return;
+          if (!visitor.test(key)) {
+            return false;
           }
         }
         keys =
@@ -170,6 +186,7 @@ final class PageSource implements ReportSource {
                 prefix, StateKeys.createSuccessor(keys.getLast()), SCAN_ROW_COUNT);
       }
     }
+    return true;
   }
 
   @Override
@@ -180,7 +197,21 @@ final class PageSource implements ReportSource {
 
   @Override
   public BigInteger getInvariant(String name) {
+    if (!hasCheckedInvariants && !requireIndexes().hasInvariantsAt(state.getHeight())) {
+      throw new ContractRejection(
+          "the report needs sums that the contract's version at height "
+              + state.getHeight()
+              + " did not keep; give a height from its upgrade on");
+    }
+    hasCheckedInvariants = true;
     return requireIndexes().getInvariant(name);
+  }
+
+  @Override
+  public void truncatePage(int rowCount) {
+    if (rowCount < rowCursors.size()) {
+      nextCursor = rowCursors.get(rowCount);
+    }
   }
 
   private Optional<StateEntry> findEntryWithTerm(ContractIndexes.Candidate candidate) {
@@ -228,6 +259,7 @@ final class PageSource implements ReportSource {
       }
       HistoricalState.LinkedRevision linked = state.readRevision(keyBytes, version);
       revisions.add(linked.revision());
+      rowCursors.add(cursor.withNumber(version));
       valueBytes += linked.revision().entry().value().length;
       version = HistoricalState.getPreviousVersion(keyBytes, linked);
     }
@@ -239,6 +271,7 @@ final class PageSource implements ReportSource {
     int startIndex = (int) Math.min(cursor.number(), rows.size());
     int endIndex = Math.min(startIndex + rowLimit, rows.size());
     nextCursor = endIndex < rows.size() ? cursor.withNumber(endIndex) : null;
+    IntStream.range(startIndex, endIndex).mapToObj(cursor::withNumber).forEach(rowCursors::add);
     return rows.subList(startIndex, endIndex);
   }
 
@@ -263,7 +296,7 @@ final class PageSource implements ReportSource {
   }
 
   private boolean isBudgetSpent() {
-    return valueBytes > MAX_PAGE_VALUE_BYTES
+    return valueBytes > MAX_PAGE_BYTES
         || state.hasReadManyBlocks()
         || System.nanoTime() - startNanos > MAX_PAGE_NANOS;
   }
@@ -303,6 +336,7 @@ final class PageSource implements ReportSource {
         return endPage(term, key);
       }
       entries.add(entry);
+      rowCursors.add(cursor.withPosition(term, key));
       valueBytes += entry.value().length;
       return true;
     }

@@ -25,7 +25,7 @@ final class ChecksummedFileTest {
                 200,
                 mutated -> {
                   Files.write(file, mutated.toByteArray());
-                  assertThat(ByteString.copyFrom(ChecksummedFile.mapFile(file))).isEqualTo(content);
+                  assertThat(ChecksummedFile.readContent(file)).isEqualTo(content);
                 },
                 IOException.class);
 

@@ -268,7 +268,7 @@ class ContractIndexesTest {
     try (Stream<Path> paths = Files.walk(directory)) {
       List<Path> files = paths.filter(Files::isRegularFile).sorted().toList();
       Path file = files.get(random.nextInt(files.size()));
-      ByteString content = ByteString.copyFrom(ChecksummedFile.mapFile(file));
+      ByteString content = ChecksummedFile.readContent(file);
       ChecksummedFile.writeFile(
           file,
           ChecksummedFile.createWriter().writeRaw(new ByteMutator(random).mutateBytes(content)));
