@@ -1,5 +1,7 @@
 package org.wuhollow.transport;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Contexts;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AuthenticationInterceptor extends ServerTransportFilter implements ServerInterceptor {
   private static final Attributes.Key<Connection> CONNECTION = Attributes.Key.create("connection");
+  private static final int MAX_DESCRIPTION_BYTES = 2_000;
   private static final Status NOT_A_MEMBER =
       Status.UNAUTHENTICATED.withDescription(
           "the connection's certificate has another identity, or none, in the current configuration");
@@ -134,8 +137,22 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
     @Override
     public void close(Status status, Metadata trailers) {
       if (!isRevoked) {
-        super.close(status, trailers);
+        super.close(shortenDescription(status), trailers);
       }
+    }
+
+    /** A client discards trailers of over 8 KiB, and percent-encoding can triple a text's bytes. */
+    private static Status shortenDescription(Status status) {
+      String text = status.getDescription();
+      if (text == null || text.getBytes(UTF_8).length <= MAX_DESCRIPTION_BYTES) {
+        return status;
+      }
+      // Each half has at most four bytes per code point.
+      int codePointCount = MAX_DESCRIPTION_BYTES / 8;
+      return status.withDescription(
+          text.substring(0, text.offsetByCodePoints(0, codePointCount))
+              + "..."
+              + text.substring(text.offsetByCodePoints(text.length(), -codePointCount)));
     }
   }
 }

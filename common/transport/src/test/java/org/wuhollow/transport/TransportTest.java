@@ -109,6 +109,24 @@ class TransportTest {
   }
 
   @Test
+  void refusalWithALongDescriptionKeepsItsCode() throws IOException {
+    startServer(issueNode(north, "orderer1"));
+    var blocks =
+        DeliveryServiceGrpc.newBlockingStub(
+                openTransport(issueNode(south, "south-peer1")).getChannel(1))
+            .withWaitForReady()
+            .deliver(DeliverRequest.getDefaultInstance());
+    String description = "no parameter " + "ж🌽".repeat(1_500) + " exists";
+    var _ =
+        deliveryWriter.thenAccept(
+            writer -> writer.fail(Status.INVALID_ARGUMENT.withDescription(description)));
+
+    assertThatThrownBy(blocks::hasNext)
+        .hasMessageStartingWith("INVALID_ARGUMENT: no parameter ж🌽")
+        .hasMessageEndingWith("🌽 exists");
+  }
+
+  @Test
   void invalidHostMakesOnlyItsNodeUnavailable() throws IOException {
     Genesis.Builder genesis = configuration.getGenesis().toBuilder();
     genesis.getConfigurationBuilder().getPeersBuilder(0).setHost("grain_node_1");
