@@ -56,6 +56,7 @@ final class NodeChannel extends ManagedChannel {
 
   NodeChannel(
       NodeDefinition node,
+      int windowBytes,
       SslContext sslContext,
       TrafficTracing tracing,
       Consumer<NodeChannel> onShutdown) {
@@ -78,7 +79,7 @@ final class NodeChannel extends ManagedChannel {
             .directExecutor()
             .decompressorRegistry(TransportLimits.DECOMPRESSORS)
             .disableRetry()
-            .flowControlWindow(TransportLimits.FLOW_CONTROL_WINDOW_BYTES)
+            .flowControlWindow(windowBytes)
             .maxInboundMessageSize(TransportLimits.MAX_RESPONSE_BYTES)
             .build();
     watchState(TransportLimits.MIN_RECONNECT_DELAY.toMillis());

@@ -115,7 +115,7 @@ public final class Transport implements AutoCloseable {
           && !replaced.isCertificateRefused()) {
         return replaced;
       }
-      channel = openChannel(node);
+      channel = openChannel(node, TransportLimits.FLOW_CONTROL_WINDOW_BYTES);
       sharedChannels.put(nodeId, channel);
     }
     if (replaced != null) {
@@ -126,7 +126,14 @@ public final class Transport implements AutoCloseable {
 
   /** Opens a separate connection, for traffic that must not queue behind the shared channel's. */
   public ManagedChannel createChannel(int nodeId) {
-    return openChannel(getNode(nodeId));
+    return createChannel(nodeId, TransportLimits.FLOW_CONTROL_WINDOW_BYTES);
+  }
+
+  /**
+   * {@code windowBytes} bounds what the connection buffers of responses that no call has requested.
+   */
+  public ManagedChannel createChannel(int nodeId, int windowBytes) {
+    return openChannel(getNode(nodeId), windowBytes);
   }
 
   /** Returns the configuration that decides whom this transport trusts and can reach. */
@@ -184,10 +191,10 @@ public final class Transport implements AutoCloseable {
     return node;
   }
 
-  private NodeChannel openChannel(NodeDefinition node) {
+  private NodeChannel openChannel(NodeDefinition node, int windowBytes) {
     SslContext sslContext =
         buildSslContext(SslContextBuilder.forClient().keyManager(keyManager), node.getId());
-    var channel = new NodeChannel(node, sslContext, tracing, openChannels::remove);
+    var channel = new NodeChannel(node, windowBytes, sslContext, tracing, openChannels::remove);
     openChannels.add(channel);
     if (isClosed) {
       channel.shutdownNow();

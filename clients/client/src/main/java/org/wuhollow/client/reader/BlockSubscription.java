@@ -2,12 +2,17 @@ package org.wuhollow.client.reader;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
@@ -16,64 +21,127 @@ import org.wuhollow.protocol.StoredBlock;
 
 /** The committed blocks of one peer, on a connection of their own. */
 final class BlockSubscription implements AutoCloseable {
-  /** Flow control bounds the queue to this many blocks. */
-  private static final int PREFETCH_BLOCK_COUNT = 4;
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final BlockMemory PROCESS_MEMORY =
+      new BlockMemory(HEAP_BYTES / 8, System::nanoTime);
+
+  /** What a stream reads ahead, in direct memory, which the JVM limits to the size of the heap. */
+  private static final int WINDOW_BYTES = Math.clamp(HEAP_BYTES / 1_024, 64 << 10, 8 << 20);
 
   /** A block, or the end of the stream. */
   sealed interface Message {
     record OfBlock(StoredBlock block) implements Message {}
 
     record OfEnd(Status status) implements Message {}
+
+    /** Other streams needed the memory. */
+    record OfEviction() implements Message {}
   }
 
   private final NodeDefinition peer;
   private final ManagedChannel channel;
   private final ClientCall<DeliverRequest, StoredBlock> call;
   private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
+  private final Queue<Supplier<LedgerEvent>> pendingEvents = new ArrayDeque<>();
+  private final BlockMemory.Lease memory = PROCESS_MEMORY.openLease(this::handleEviction);
+  private boolean isBlockRequested;
+  private boolean isClosed;
 
   BlockSubscription(PeerCaller caller, NodeDefinition peer, long startHeight) {
     this.peer = peer;
-    channel = caller.createChannel(peer);
+    channel = caller.createChannel(peer, WINDOW_BYTES);
     call =
         caller
             .attachCredential(channel)
-            .newCall(DeliveryServiceGrpc.getDeliverCommittedMethod(), CallOptions.DEFAULT);
+            .newCall(
+                DeliveryServiceGrpc.getDeliverCommittedMethod(),
+                CallOptions.DEFAULT.withStreamTracerFactory(new MemoryMeter()));
     call.start(
         new ClientCall.Listener<>() {
           @Override
           public void onMessage(StoredBlock block) {
-            messages.add(new Message.OfBlock(block));
+            memory.completeBlock();
+            addMessage(new Message.OfBlock(block));
           }
 
           @Override
           public void onClose(Status status, Metadata trailers) {
-            messages.add(new Message.OfEnd(status));
+            addMessage(new Message.OfEnd(status));
           }
         },
         new Metadata());
     call.sendMessage(DeliverRequest.newBuilder().setStartHeight(startHeight).build());
     call.halfClose();
-    call.request(PREFETCH_BLOCK_COUNT);
   }
 
   NodeDefinition getPeer() {
     return peer;
   }
 
+  /** Frees the previous block, so its events must have been taken. */
   @Nullable Message pollMessage(long timeoutNanos) {
+    if (!isBlockRequested) {
+      isBlockRequested = true;
+      memory.releaseBlock();
+      call.request(1);
+    }
     try {
       Message message = messages.poll(timeoutNanos, TimeUnit.NANOSECONDS);
-      if (message instanceof Message.OfBlock) {
-        call.request(1);
-      }
+      isBlockRequested = !(message instanceof Message.OfBlock);
       return message;
     } catch (InterruptedException e) {
       throw PeerCaller.handleInterrupt();
     }
   }
 
+  /** Keeps the undecoded events of the last block, unless it is evicted. */
+  synchronized void addEvents(List<Supplier<LedgerEvent>> events) {
+    if (!isClosed) {
+      pendingEvents.addAll(events);
+    }
+  }
+
+  synchronized @Nullable Supplier<LedgerEvent> takeEvent() {
+    return pendingEvents.poll();
+  }
+
   @Override
   public void close() {
+    closeWith(new Message.OfEnd(Status.CANCELLED));
+  }
+
+  private void handleEviction() {
+    closeWith(new Message.OfEviction());
+  }
+
+  private void closeWith(Message lastMessage) {
+    synchronized (this) {
+      isClosed = true;
+      pendingEvents.clear();
+      messages.clear();
+      messages.add(lastMessage);
+    }
+    memory.close();
     channel.shutdownNow();
+  }
+
+  private synchronized void addMessage(Message message) {
+    if (!isClosed) {
+      messages.add(message);
+    }
+  }
+
+  /** Charges a block while it arrives, since its size is unknown before. */
+  private final class MemoryMeter extends ClientStreamTracer.Factory {
+    @Override
+    public ClientStreamTracer newClientStreamTracer(
+        ClientStreamTracer.StreamInfo info, Metadata headers) {
+      return new ClientStreamTracer() {
+        @Override
+        public void inboundWireSize(long byteCount) {
+          memory.addBytes(byteCount);
+        }
+      };
+    }
   }
 }

@@ -1,5 +1,7 @@
 package org.wuhollow.client.reader;
 
+import com.google.common.collect.Lists;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,7 +9,10 @@ import org.wuhollow.core.block.StoredTransaction;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.StoredBlock;
 
-/** A committed block. A configuration block has no transactions. */
+/**
+ * A committed block. A configuration block has no transactions. A transaction is decoded at each
+ * access, since it can then take fifty times its size.
+ */
 public record BlockView(BlockSummary summary, List<TransactionView> transactions) {
   static BlockView decode(NetworkConfiguration configuration, StoredBlock block) {
     BlockSummary summary = BlockSummary.decode(block);
@@ -18,14 +23,14 @@ public record BlockView(BlockSummary summary, List<TransactionView> transactions
             subject -> subjectsByIndex.put(subject.getTransactionIndex(), subject.getSubject()));
     return new BlockView(
         summary,
-        StoredTransaction.decodeAll(block).stream()
-            .map(
+        Collections.unmodifiableList(
+            Lists.transform(
+                StoredTransaction.decodeAll(block),
                 stored ->
                     TransactionView.decode(
                         configuration,
                         summary.height(),
                         stored,
-                        subjectsByIndex.getOrDefault(stored.index(), 0)))
-            .toList());
+                        subjectsByIndex.getOrDefault(stored.index(), 0)))));
   }
 }

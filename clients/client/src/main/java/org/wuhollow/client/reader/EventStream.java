@@ -2,14 +2,14 @@ package org.wuhollow.client.reader;
 
 import io.grpc.Status;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerException;
@@ -34,10 +34,9 @@ public final class EventStream implements AutoCloseable {
 
   private final PeerCaller caller;
   private final EventFilter filter;
-  private final Deque<LedgerEvent> pendingEvents = new ArrayDeque<>();
   private final Set<Integer> peerIdsWithoutHeight = new HashSet<>();
-  private EventCursor returnedCursor;
   private EventCursor receivedCursor;
+  private int pendingEventCount;
   private int peerIndex;
   private int failureCount;
   private long idleNanos;
@@ -50,7 +49,6 @@ public final class EventStream implements AutoCloseable {
   EventStream(PeerCaller caller, EventCursor cursor, EventFilter filter) {
     this.caller = caller;
     this.filter = filter;
-    returnedCursor = cursor;
     receivedCursor = cursor;
     checkCursor();
   }
@@ -63,17 +61,17 @@ public final class EventStream implements AutoCloseable {
    *     cursor's block
    */
   public Optional<LedgerEvent> pollEvent(Duration timeout) {
-    if (pendingEvents.isEmpty()) {
+    LedgerEvent event = takeEvent();
+    if (event == null) {
       receiveBlock(timeout);
+      event = takeEvent();
     }
-    LedgerEvent event = pendingEvents.poll();
-    returnedCursor = event == null || pendingEvents.isEmpty() ? receivedCursor : event.cursor();
     return Optional.ofNullable(event);
   }
 
   /** Returns the position up to which every matching event has been returned. */
   public EventCursor getCursor() {
-    return returnedCursor;
+    return receivedCursor;
   }
 
   /** Returns why the stream has no peer at the moment, or empty if it has one. */
@@ -87,6 +85,20 @@ public final class EventStream implements AutoCloseable {
     closeSubscription();
   }
 
+  /** The cursor passes only returned events, since an eviction drops the others. */
+  private @Nullable LedgerEvent takeEvent() {
+    Supplier<LedgerEvent> decoder = openSubscription().takeEvent();
+    if (decoder == null) {
+      return null;
+    }
+    LedgerEvent event = decoder.get();
+    receivedCursor =
+        --pendingEventCount == 0
+            ? EventCursor.atEndOfBlock(event.cursor().height())
+            : event.cursor();
+    return event;
+  }
+
   private void receiveBlock(Duration timeout) {
     long startNanos = System.nanoTime();
     do {
@@ -96,17 +108,22 @@ public final class EventStream implements AutoCloseable {
               timeout.toNanos() - (System.nanoTime() - startNanos), STALL_CHECK_NANOS - idleNanos);
       switch (current.pollMessage(waitNanos)) {
         case BlockSubscription.Message.OfBlock message -> {
-          if (acceptBlock(current.getPeer(), message.block())) {
+          if (acceptBlock(current, message.block())) {
             return;
           }
         }
         case BlockSubscription.Message.OfEnd end -> handleEnd(current.getPeer(), end.status());
+        case BlockSubscription.Message.OfEviction unused -> {
+          closeSubscription();
+          PeerCaller.sleepBeforeRetry();
+        }
         case null -> handleIdle(current.getPeer(), Math.max(0, waitNanos));
       }
     } while (System.nanoTime() - startNanos < timeout.toNanos());
   }
 
-  private boolean acceptBlock(NodeDefinition peer, StoredBlock block) {
+  private boolean acceptBlock(BlockSubscription source, StoredBlock block) {
+    NodeDefinition peer = source.getPeer();
     BlockHeader header = BlockHeader.decode(block.getBlock().getSignedHeader().getHeader());
     if (header.height() != receivedCursor.getNextHeight()) {
       handleEnd(
@@ -131,21 +148,29 @@ public final class EventStream implements AutoCloseable {
     }
     caller.recordHeight(header.height());
     int startIndex = header.height() == receivedCursor.height() ? receivedCursor.index() + 1 : 0;
+    List<Supplier<LedgerEvent>> events = new ArrayList<>();
     for (StoredTransaction stored :
         StoredTransaction.decodeRange(block, startIndex, block.getFlags().size())) {
       BundleEntry.Transaction entry = stored.findValidEntry();
       if (entry != null) {
-        TransactionContent content =
-            TransactionContent.decode(
-                configuration, entry.salt(), entry.proposal(), entry.result());
-        if (filter.matches(content)) {
-          pendingEvents.add(
-              new LedgerEvent(
-                  new EventCursor(header.height(), stored.index()), header.timeMs(), content));
+        // A decoded transaction can take fifty times its size.
+        Supplier<LedgerEvent> decoder =
+            () ->
+                new LedgerEvent(
+                    new EventCursor(header.height(), stored.index()),
+                    header.timeMs(),
+                    TransactionContent.decode(
+                        configuration, entry.salt(), entry.proposal(), entry.result()));
+        if (filter.equals(EventFilter.ALL) || filter.matches(decoder.get().content())) {
+          events.add(decoder);
         }
       }
     }
-    receivedCursor = EventCursor.atEndOfBlock(header.height());
+    source.addEvents(events);
+    pendingEventCount = events.size();
+    if (events.isEmpty()) {
+      receivedCursor = EventCursor.atEndOfBlock(header.height());
+    }
     peerIdsWithoutHeight.clear();
     isCursorConfirmed = true;
     denialCount = 0;

@@ -152,8 +152,8 @@ final class PeerCaller {
     return peers;
   }
 
-  ManagedChannel createChannel(NodeDefinition peer) {
-    return transport.createChannel(peer.getId());
+  ManagedChannel createChannel(NodeDefinition peer, int windowBytes) {
+    return transport.createChannel(peer.getId(), windowBytes);
   }
 
   <T> T callOwnPeer(Duration timeout, Attempt<T> attempt) {

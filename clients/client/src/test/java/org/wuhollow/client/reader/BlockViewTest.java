@@ -3,6 +3,10 @@ package org.wuhollow.client.reader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +19,7 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Event;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
@@ -56,29 +61,17 @@ class BlockViewTest {
                     createEntry(ByteString.EMPTY, result)),
                 List.of())
             .encode();
-    Hash hash = TestConfigurations.GENESIS.getHash();
-    StoredBlock.Builder block =
-        StoredBlock.newBuilder()
-            .setCommitHash(hash.toByteString())
-            .setFlags(
-                ByteString.copyFrom(
-                    new byte[] {
-                      ValidityFlag.MALFORMED_VALUE,
-                      ValidityFlag.MALFORMED_VALUE,
-                      ValidityFlag.READ_CONFLICT_VALUE,
-                      ValidityFlag.CANCELLED_VALUE,
-                      ValidityFlag.MALFORMED_VALUE
-                    }));
-    block
-        .getBlockBuilder()
-        .addPayloads(Batches.encode(List.of(malformedBundle, bundle)))
-        .getSignedHeaderBuilder()
-        .setHeader(
-            new BlockHeader(
-                    BlockHeader.Kind.BATCHES, 1, 0, 0, hash, List.of(hash), ByteString.EMPTY)
-                .encode());
+    byte[] flags = {
+      ValidityFlag.MALFORMED_VALUE,
+      ValidityFlag.MALFORMED_VALUE,
+      ValidityFlag.READ_CONFLICT_VALUE,
+      ValidityFlag.CANCELLED_VALUE,
+      ValidityFlag.MALFORMED_VALUE
+    };
 
-    BlockView decoded = BlockView.decode(TestConfigurations.GENESIS, block.build());
+    BlockView decoded =
+        BlockView.decode(
+            TestConfigurations.GENESIS, createBlock(flags, List.of(malformedBundle, bundle)));
 
     assertThat(decoded.summary().transactionCount()).isEqualTo(5);
     assertThat(decoded.summary().invalidCount()).isEqualTo(5);
@@ -91,6 +84,56 @@ class BlockViewTest {
     assertThat(transactions.get(2).content().orElseThrow().arguments())
         .isEqualTo(Map.of("key", "a"));
     assertThat(transactions.get(3).explanation()).contains("cancelled");
+  }
+
+  @Test
+  void decodesOnlyTheTransactionsThatAreRead() {
+    int transactionCount = 30;
+    ByteString proposal =
+        new Proposal(1, "admin", 1, 0, List.of(), ByteString.EMPTY, 0, 9).encode();
+    var events = Collections.nCopies(16_000, new Event(ByteString.EMPTY, ByteString.EMPTY));
+    ByteString result =
+        new TransactionResult(
+                1, 0, OrganizationSet.of(1), List.of(), List.of(), events, ByteString.EMPTY)
+            .encode();
+    ByteString bundle =
+        new Bundle(Collections.nCopies(transactionCount, createEntry(proposal, result)), List.of())
+            .encode();
+    byte[] flags = new byte[transactionCount];
+    Arrays.fill(flags, (byte) ValidityFlag.VALID_VALUE);
+    StoredBlock block = createBlock(flags, List.of(bundle));
+    assertThat(
+            BlockView.decode(TestConfigurations.GENESIS, block)
+                .transactions()
+                .getLast()
+                .content()
+                .orElseThrow()
+                .events())
+        .hasSameSizeAs(events);
+
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    BlockView decoded = BlockView.decode(TestConfigurations.GENESIS, block);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(4L * bundle.size());
+    assertThat(decoded.summary().transactionCount()).isEqualTo(transactionCount);
+  }
+
+  private static StoredBlock createBlock(byte[] flags, List<ByteString> bundles) {
+    Hash hash = TestConfigurations.GENESIS.getHash();
+    StoredBlock.Builder block =
+        StoredBlock.newBuilder()
+            .setCommitHash(hash.toByteString())
+            .setFlags(ByteString.copyFrom(flags));
+    block
+        .getBlockBuilder()
+        .addPayloads(Batches.encode(bundles))
+        .getSignedHeaderBuilder()
+        .setHeader(
+            new BlockHeader(
+                    BlockHeader.Kind.BATCHES, 1, 0, 0, hash, List.of(hash), ByteString.EMPTY)
+                .encode());
+    return block.build();
   }
 
   private static BundleEntry createEntry(ByteString proposal, ByteString result) {

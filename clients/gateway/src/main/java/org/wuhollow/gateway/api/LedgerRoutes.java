@@ -1,11 +1,15 @@
 package org.wuhollow.gateway.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.LedgerClient;
@@ -28,15 +32,16 @@ import org.wuhollow.protocol.ValidityFlag;
 /** Blocks, transactions and their statuses. */
 final class LedgerRoutes {
   private static final int MAX_TRANSACTION_ROWS = 1_000;
+  private static final int MAX_PAGE_BYTES = 2 << 20;
   private static final Pattern TRANSACTION_ID = Pattern.compile("[0-9a-fA-F]{64}");
 
   private final LedgerClient client;
   private final TransactionDocuments documents;
   private final LedgerReader reader;
 
-  /** A decoded block can take tens of megabytes. */
+  /** A permit covers a block of tens of megabytes, until the response is encoded. */
   private final ConcurrencyLimit blockLimit =
-      new ConcurrencyLimit("block reads", 8, Duration.ofSeconds(10));
+      ConcurrencyLimit.createForHeap("block reads", 8, 128 << 20, Duration.ofSeconds(10));
 
   /** Consecutive requests page through one block. */
   private volatile @Nullable BlockView lastBlock;
@@ -63,7 +68,7 @@ final class LedgerRoutes {
     return nextHeight == 0 ? json : json.put("next_height", Long.toString(nextHeight));
   }
 
-  ObjectNode getBlock(Request request, Caller caller) {
+  Response getBlock(Request request, Caller caller) {
     Parameters parameters = Parameters.parse(request, "from_index", "limit", "only");
     long fromIndex = parameters.findInteger("from_index", 0, Integer.MAX_VALUE).orElse(0L);
     long limit = parameters.findInteger("limit", 1, MAX_TRANSACTION_ROWS).orElse(100L);
@@ -71,26 +76,33 @@ final class LedgerRoutes {
     if (only.isPresent() && !only.get().equals("invalid")) {
       throw Problem.ofInvalidRequest("only is '" + only.get() + "', but must be 'invalid'");
     }
-    BlockView block =
-        fetchBlock(
-            caller,
-            Parameters.parseInteger(
-                "height", request.getPathParameter("height"), 1, CallOptions.MAX_HEIGHT));
+    long height =
+        Parameters.parseInteger(
+            "height", request.getPathParameter("height"), 1, CallOptions.MAX_HEIGHT);
+    return respondFromBlock(
+        caller, height, block -> describePage(block, (int) fromIndex, limit, only.isPresent()));
+  }
+
+  private ObjectNode describePage(
+      BlockView block, int fromIndex, long limit, boolean isOnlyInvalid) {
     ObjectNode json = LedgerDocuments.describeBlock(block.summary());
     ArrayNode transactions = json.putArray("transactions");
-    for (TransactionView transaction : block.transactions()) {
-      if (transaction.index() >= fromIndex
-          && (only.isEmpty() || transaction.flag() != ValidityFlag.VALID)) {
-        if (transactions.size() == limit) {
-          return json.put("next_index", transaction.index());
+    long pageBytes = 0;
+    for (int index = fromIndex; index < block.transactions().size(); index++) {
+      TransactionView transaction = block.transactions().get(index);
+      if (!isOnlyInvalid || transaction.flag() != ValidityFlag.VALID) {
+        if (transactions.size() == limit || pageBytes >= MAX_PAGE_BYTES) {
+          return json.put("next_index", index);
         }
-        transactions.add(LedgerDocuments.describeTransaction(transaction, documents));
+        byte[] encoded = Json.encode(LedgerDocuments.describeTransaction(transaction, documents));
+        pageBytes += encoded.length;
+        transactions.addRawValue(new RawValue(new String(encoded, UTF_8)));
       }
     }
     return json;
   }
 
-  ObjectNode getTransaction(Request request, Caller caller) {
+  Response getTransaction(Request request, Caller caller) {
     Parameters.parse(request);
     Hash id = parseTransactionId(request);
     long height = client.getHeight();
@@ -106,8 +118,12 @@ final class LedgerRoutes {
                                 + ", up to height "
                                 + height)
                         .addExtension("height", height));
-    return LedgerDocuments.describeTransaction(
-        fetchBlock(caller, status.getHeight()).transactions().get(status.getIndex()), documents);
+    return respondFromBlock(
+        caller,
+        status.getHeight(),
+        block ->
+            LedgerDocuments.describeTransaction(
+                block.transactions().get(status.getIndex()), documents));
   }
 
   ObjectNode getStatus(Request request, Caller caller) {
@@ -141,7 +157,8 @@ final class LedgerRoutes {
                     .addExtension("height", height));
   }
 
-  private BlockView fetchBlock(Caller caller, long height) {
+  private Response respondFromBlock(
+      Caller caller, long height, Function<BlockView, ObjectNode> describer) {
     return blockLimit.callWithPermit(
         () -> {
           BlockView block = lastBlock;
@@ -157,7 +174,7 @@ final class LedgerRoutes {
                                 "block " + height + " is not committed yet"));
             lastBlock = block;
           }
-          return block;
+          return Response.ofJson(describer.apply(block));
         });
   }
 

@@ -11,6 +11,7 @@ import org.wuhollow.gateway.http.ConcurrencyLimit;
 import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.Parameters;
 import org.wuhollow.gateway.http.Request;
+import org.wuhollow.gateway.http.Response;
 
 /** Runs a page of a contract's report. */
 final class ReportRoute {
@@ -19,14 +20,14 @@ final class ReportRoute {
   private final LedgerClient client;
   private final LedgerReader reader;
   private final ConcurrencyLimit reportLimit =
-      new ConcurrencyLimit("reports", 32, Duration.ofSeconds(5));
+      ConcurrencyLimit.createForHeap("reports", 32, 32 << 20, Duration.ofSeconds(5));
 
   ReportRoute(LedgerClient client, LedgerReader reader) {
     this.client = client;
     this.reader = reader;
   }
 
-  ObjectNode runReport(Request request, Caller caller) {
+  Response runReport(Request request, Caller caller) {
     Parameters parameters = Parameters.parseAll(request.getQuery());
     ReportQuery query =
         ReportQuery.of(
@@ -47,9 +48,13 @@ final class ReportRoute {
             .map(query::withHeight)
             .orElseGet(
                 () -> query.cursor().isEmpty() ? query.withMinHeight(client.getHeight()) : query);
-    ReportPage page =
-        reportLimit.callWithPermit(
-            () -> reader.withIdentity(caller.identity()).runReport(positioned));
+    return reportLimit.callWithPermit(
+        () ->
+            Response.ofJson(
+                describePage(reader.withIdentity(caller.identity()).runReport(positioned))));
+  }
+
+  private static ObjectNode describePage(ReportPage page) {
     ObjectNode json =
         Json.createObject()
             .put("height", Long.toString(page.height()))

@@ -3,6 +3,7 @@ package org.wuhollow.gateway.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,11 +56,13 @@ public final class TransactionDocuments {
       json.put("reference", content.reference());
     }
     putChanges(json, content.contract(), content.changes());
-    ArrayNode events = json.putArray("events");
-    content
-        .events()
-        .forEach(
-            event -> Json.putResult(events.addObject().put("name", event.name()), event.payload()));
+    // A tree of all events could take a hundred times the size of the transaction.
+    json.putPOJO(
+        "events",
+        Lists.transform(
+            content.events(),
+            event ->
+                Json.putResult(Json.createObject().put("name", event.name()), event.payload())));
     return Json.putResult(json, content.returnValue());
   }
 

@@ -21,6 +21,15 @@ public final class ConcurrencyLimit {
     permits = new Semaphore(maxCount, true);
   }
 
+  /** Allows one request per {@code heapBytesPerRequest} of the heap, from 2 to {@code maxCount}. */
+  public static ConcurrencyLimit createForHeap(
+      String subject, int maxCount, long heapBytesPerRequest, Duration maxWait) {
+    return new ConcurrencyLimit(
+        subject,
+        Math.clamp(Runtime.getRuntime().maxMemory() / heapBytesPerRequest, 2, maxCount),
+        maxWait);
+  }
+
   public <T> T callWithPermit(Supplier<T> task) {
     acquirePermit();
     try {
