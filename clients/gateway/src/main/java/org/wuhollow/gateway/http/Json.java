@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.TSFBuilder;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,10 +24,13 @@ import java.util.Locale;
 public final class Json {
   private static final int BUFFER_POOL_SIZE = 64;
 
+  /** With the enclosing document, this stays within the depth limits of common parsers. */
+  private static final int MAX_RESULT_DEPTH = 64;
+
   public static final ObjectMapper MAPPER =
       JsonMapper.builder(
               // The default pool is per thread, and a blocking request has a new virtual thread.
-              JsonFactory.builder()
+              createFactoryBuilder()
                   .recyclerPool(JsonRecyclerPools.newBoundedPool(BUFFER_POOL_SIZE))
                   .build())
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -35,7 +39,7 @@ public final class Json {
           .build();
 
   private static final JsonFactory UTF8_FACTORY =
-      JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
+      createFactoryBuilder().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
 
   private Json() {}
 
@@ -114,11 +118,21 @@ public final class Json {
     return UTF8_FACTORY.createParser(document);
   }
 
+  /** By default a factory keeps the field names of all documents, which callers choose. */
+  private static TSFBuilder<?, ?> createFactoryBuilder() {
+    return JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES);
+  }
+
   private static boolean isJson(ByteString value) {
     try (JsonParser parser = createParser(value.toByteArray())) {
-      return value.isValidUtf8()
-          && parser.nextToken() != null
-          && parser.skipChildren().nextToken() == null;
+      int depth;
+      do {
+        if (parser.nextToken() == null) {
+          return false;
+        }
+        depth = parser.getParsingContext().getNestingDepth();
+      } while (depth > 0 && depth <= MAX_RESULT_DEPTH);
+      return depth == 0 && parser.nextToken() == null && value.isValidUtf8();
     } catch (IOException e) {
       return false;
     }

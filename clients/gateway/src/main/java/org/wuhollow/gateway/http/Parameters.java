@@ -43,6 +43,7 @@ public final class Parameters {
           && valuesByName.put(name, parts.length == 1 ? "" : decodeComponent(parts[1])) != null) {
         throw Problem.ofInvalidRequest("query parameter '" + name + "' appears more than once");
       }
+      RequestBodies.checkArgumentCount(valuesByName.size());
     }
     return new Parameters(valuesByName);
   }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import org.wuhollow.core.transaction.Proposal;
 
 /** Strict parsing of JSON bodies. */
 public final class RequestBodies {
@@ -75,6 +76,7 @@ public final class RequestBodies {
       if (arguments.put(name, readText(parser, name)) != null) {
         throw createDuplicateProblem(name);
       }
+      checkArgumentCount(arguments.size());
     }
     return arguments;
   }
@@ -95,6 +97,13 @@ public final class RequestBodies {
       index += Character.charCount(codePoint);
     }
     return text;
+  }
+
+  /** A short argument takes many times its size in the heap, which no budget would count. */
+  static void checkArgumentCount(int argumentCount) {
+    if (argumentCount > Proposal.MAX_ARGUMENTS) {
+      throw Problem.ofInvalidRequest("the call has over " + Proposal.MAX_ARGUMENTS + " arguments");
+    }
   }
 
   public static Problem createDuplicateProblem(String name) {

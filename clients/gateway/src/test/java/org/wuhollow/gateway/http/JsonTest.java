@@ -58,6 +58,19 @@ class JsonTest {
         .isEqualTo(rows);
   }
 
+  @Test
+  void deeplyNestedResultIsBase64() {
+    jsonResultIsPassedThroughByteForByte("[".repeat(64) + "]".repeat(64));
+    otherResultIsBase64("[".repeat(65) + "]".repeat(65));
+  }
+
+  @Test
+  void fieldNamesAreNotRetainedBetweenDocuments() {
+    byte[] document = "{\"name of an unknown argument\": \"\"}".getBytes(UTF_8);
+    assertThat(RequestBodies.parseArguments(document).keySet().iterator().next())
+        .isNotSameAs(RequestBodies.parseArguments(document).keySet().iterator().next());
+  }
+
   private static String encodeResult(ByteString value) {
     return new String(Json.encode(Json.putResult(Json.createObject(), value)), UTF_8);
   }
