@@ -9,17 +9,33 @@ public interface Endpoint {
     void handleBody(byte[] body, Responder responder);
   }
 
-  /** A request that may send a body of up to {@code maxBodyBytes}. */
-  record Admission(int maxBodyBytes, Action action) {
+  /**
+   * A request that may send a body of up to {@code maxBodyBytes}.
+   *
+   * @param isPublic whether it needs no token, in which case it runs without waiting for a body
+   */
+  record Admission(int maxBodyBytes, Action action, boolean isPublic) {
     /** Tolerates the empty object that some clients send. */
     private static final int MAX_IGNORED_BODY_BYTES = 2;
+
+    public Admission(int maxBodyBytes, Action action) {
+      this(maxBodyBytes, action, false);
+    }
+
+    public Admission withAction(Action otherAction) {
+      return new Admission(maxBodyBytes, otherAction, isPublic);
+    }
+
+    public Admission asPublic() {
+      return new Admission(maxBodyBytes, action, true);
+    }
 
     public static Admission withoutBody(Consumer<Responder> action) {
       return new Admission(MAX_IGNORED_BODY_BYTES, (_, responder) -> action.accept(responder));
     }
 
     public static Admission ofResponse(Response response) {
-      return withoutBody(responder -> responder.sendResponse(response));
+      return withoutBody(responder -> responder.sendResponse(response)).asPublic();
     }
   }
 

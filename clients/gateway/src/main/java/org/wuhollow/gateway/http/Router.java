@@ -65,8 +65,7 @@ public final class Router implements Endpoint {
 
   private static Admission applyIfNoneMatch(Request request, Route route, Admission admission) {
     return route.method().equals("GET") && "*".equals(request.findHeader("if-none-match"))
-        ? new Admission(
-            admission.maxBodyBytes(),
+        ? admission.withAction(
             (body, responder) ->
                 admission.action().handleBody(body, new NotModifiedResponder(responder)))
         : admission;

@@ -16,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.gateway.http.Response;
 
@@ -37,6 +39,8 @@ public final class GatewayMetrics implements AutoCloseable {
   private final Timer commitTimer = registerTimer("commit");
   private final Timer queryTimer = registerTimer("query");
   private final MetricsWindow window;
+  private final AtomicLong scrapeCount = new AtomicLong();
+  private @Nullable Response lastScrape;
 
   public GatewayMetrics(InstantSource clock) {
     window = new MetricsWindow(clock);
@@ -90,8 +94,16 @@ public final class GatewayMetrics implements AutoCloseable {
     return window;
   }
 
+  /** Concurrent requests, which need no token, share a scrape that started after all of them. */
   public Response scrapeMetrics() {
-    return Response.ofText("text/plain; version=0.0.4; charset=utf-8", registry.scrape());
+    long earlierScrapeCount = scrapeCount.get();
+    synchronized (scrapeCount) {
+      if (lastScrape == null || scrapeCount.get() == earlierScrapeCount) {
+        scrapeCount.incrementAndGet();
+        lastScrape = Response.ofText("text/plain; version=0.0.4; charset=utf-8", registry.scrape());
+      }
+      return lastScrape;
+    }
   }
 
   @Override

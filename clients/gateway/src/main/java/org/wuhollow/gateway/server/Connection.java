@@ -6,8 +6,8 @@ import io.netty.channel.ChannelHandlerContext;
 
 /** The accounting and the timeouts of one connection. Confined to its event loop. */
 final class Connection {
-  /** What a queued write holds besides its content, including a response's headers. */
-  private static final int WRITE_OVERHEAD_BYTES = 512;
+  /** What a queued write holds besides its content, including its headers and its stream. */
+  private static final int WRITE_OVERHEAD_BYTES = 1_024;
 
   private final ServerLoop loop;
   private final Channel channel;
@@ -15,6 +15,10 @@ final class Connection {
   private long unsentBytes;
   private long idleSinceNanos = System.nanoTime();
   private long writeProgressNanos;
+  private boolean isInputPaused;
+  private boolean isClosed;
+  private Runnable inputResumer = () -> {};
+  private Runnable streamTimeoutChecker = () -> {};
 
   Connection(ServerLoop loop, Channel channel) {
     this.loop = loop;
@@ -29,6 +33,29 @@ final class Connection {
     return unsentBytes;
   }
 
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  boolean acceptsInput() {
+    return !isInputPaused && !isClosed;
+  }
+
+  void setInputResumer(Runnable inputResumer) {
+    this.inputResumer = inputResumer;
+  }
+
+  void setStreamTimeoutChecker(Runnable streamTimeoutChecker) {
+    this.streamTimeoutChecker = streamTimeoutChecker;
+  }
+
+  void setInputPaused(boolean isPaused) {
+    if (isInputPaused && !isPaused) {
+      inputResumer.run();
+    }
+    isInputPaused = isPaused;
+  }
+
   /** A request runs from the end of its body, so a slow sender counts as idle. */
   void recordRequestStart() {
     runningCount++;
@@ -41,6 +68,9 @@ final class Connection {
   }
 
   void trackWrite(ChannelFuture write, int contentBytes) {
+    if (isClosed) {
+      return;
+    }
     int byteCount = contentBytes + WRITE_OVERHEAD_BYTES;
     if (unsentBytes == 0) {
       writeProgressNanos = System.nanoTime();
@@ -50,10 +80,25 @@ final class Connection {
     var _ =
         write.addListener(
             _ -> {
-              unsentBytes -= byteCount;
-              writeProgressNanos = System.nanoTime();
-              loop.recordWriteEnd(byteCount);
+              if (!isClosed) {
+                unsentBytes -= byteCount;
+                writeProgressNanos = System.nanoTime();
+                loop.recordWriteEnd(byteCount);
+              }
             });
+  }
+
+  /** A client that is reading a long response is not idle. */
+  void recordWriteProgress() {
+    writeProgressNanos = System.nanoTime();
+    idleSinceNanos = writeProgressNanos;
+  }
+
+  /** Netty fails the unsent writes only in a later task. */
+  void recordClose() {
+    isClosed = true;
+    loop.recordWriteEnd(unsentBytes);
+    unsentBytes = 0;
   }
 
   void flushWrites() {
@@ -61,6 +106,7 @@ final class Connection {
   }
 
   void checkTimeouts() {
+    streamTimeoutChecker.run();
     long timeoutNanos = loop.getLimits().idleTimeout().toNanos();
     if (unsentBytes > 0) {
       if (System.nanoTime() - writeProgressNanos > timeoutNanos) {
@@ -73,6 +119,7 @@ final class Connection {
 
   /** Skips the closing messages of HTTP/2 and TLS, which would wait behind the unsent bytes. */
   void closeNow() {
+    recordClose();
     ChannelHandlerContext first = channel.pipeline().firstContext();
     if (first != null) {
       var _ = first.close();

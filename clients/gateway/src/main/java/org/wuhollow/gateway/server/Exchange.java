@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,15 @@ final class Exchange implements Responder {
   /** The body is held as bytes, as strings and as a proposal. */
   private static final int BODY_COPY_COUNT = 3;
 
+  /** The objects of one decoded header. */
+  private static final int HEADER_OVERHEAD_BYTES = 96;
+
+  /** The part of {@link MemoryBudget#CALL_OVERHEAD_BYTES} that covers the request's head. */
+  private static final int INCLUDED_HEAD_BYTES = 1_536;
+
+  /** Netty reports progress only at the end of a write. */
+  private static final int MAX_WRITE_BYTES = 16 << 10;
+
   private static final byte[] NO_BYTES = new byte[0];
 
   private final Connection connection;
@@ -50,6 +60,8 @@ final class Exchange implements Responder {
   private byte[] body = NO_BYTES;
   private int bodyBytes;
   private long reservedBytes;
+  private long publicReservedBytes;
+  private volatile long writeProgressNanos;
   private boolean isHead;
   private boolean isRunning;
   private boolean hasHead;
@@ -63,7 +75,9 @@ final class Exchange implements Responder {
   }
 
   /** Returns whether the request is admitted. The body of any other is discarded. */
-  boolean receiveHead(Request request) {
+  boolean receiveHead(
+      Request request,
+      Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> headers) {
     isHead = request.isHead();
     try {
       Endpoint.Admission admitted = loop.getEndpoint().admitRequest(request);
@@ -72,13 +86,25 @@ final class Exchange implements Responder {
         checkSize(
             admitted, Parameters.parseInteger("Content-Length", declaredBytes, 0, Long.MAX_VALUE));
       }
-      reserveBytes(MemoryBudget.CALL_OVERHEAD_BYTES);
+      long callBytes = estimateCallBytes(request, headers);
+      if (admitted.isPublic()) {
+        loop.getPublicRequestMemory().reserveBytes(callBytes);
+        publicReservedBytes = callBytes;
+      }
+      reserveBytes(callBytes);
       admission = admitted;
+      if (admitted.isPublic()) {
+        receiveEnd();
+      }
       return true;
     } catch (RuntimeException e) {
       refuseRequest(e);
       return false;
     }
+  }
+
+  boolean isReceivingBody() {
+    return admission != null;
   }
 
   void receiveContent(ByteBuf content) {
@@ -173,7 +199,12 @@ final class Exchange implements Responder {
           }
         });
     long timeoutMs = loop.getLimits().idleTimeout().toMillis();
-    if (!isWritten.completeOnTimeout(false, timeoutMs, TimeUnit.MILLISECONDS).join()) {
+    long progressNanos;
+    do {
+      progressNanos = writeProgressNanos;
+      isWritten.copy().completeOnTimeout(false, timeoutMs, TimeUnit.MILLISECONDS).join();
+    } while (!isWritten.isDone() && progressNanos != writeProgressNanos);
+    if (!isWritten.getNow(false)) {
       throw new IOException(
           "the client has disconnected, or has read nothing for " + timeoutMs + " ms");
     }
@@ -204,12 +235,27 @@ final class Exchange implements Responder {
     if (hasEnded) {
       return;
     }
-    byte[] content = isHead ? NO_BYTES : ByteString.copyFrom(chunks).toByteArray();
-    lastWrite = framing.writeContent(Unpooled.wrappedBuffer(content), isLast);
+    byte[] content =
+        isHead || connection.isClosed() ? NO_BYTES : ByteString.copyFrom(chunks).toByteArray();
+    int offset = 0;
+    for (; content.length - offset > MAX_WRITE_BYTES; offset += MAX_WRITE_BYTES) {
+      var _ =
+          framing
+              .writeContent(Unpooled.wrappedBuffer(content, offset, MAX_WRITE_BYTES), false)
+              .addListener(_ -> recordWriteProgress());
+    }
+    lastWrite =
+        framing.writeContent(
+            Unpooled.wrappedBuffer(content, offset, content.length - offset), isLast);
     connection.trackWrite(lastWrite, content.length);
     if (isLast) {
       releaseResources();
     }
+  }
+
+  private void recordWriteProgress() {
+    writeProgressNanos = System.nanoTime();
+    connection.recordWriteProgress();
   }
 
   private void reserveBytes(long byteCount) {
@@ -220,9 +266,23 @@ final class Exchange implements Responder {
   private void releaseResources() {
     hasEnded = true;
     loop.getLimits().requestMemory().releaseBytes(reservedBytes);
+    loop.getPublicRequestMemory().releaseBytes(publicReservedBytes);
     if (isRunning) {
       connection.recordRequestEnd();
     }
+  }
+
+  private static long estimateCallBytes(
+      Request request,
+      Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> headers) {
+    long targetBytes =
+        (long) request.getPath().length()
+            + Objects.requireNonNullElse(request.getQuery(), "").length();
+    long headBytes = BODY_COPY_COUNT * targetBytes;
+    for (var header : headers) {
+      headBytes += HEADER_OVERHEAD_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return MemoryBudget.CALL_OVERHEAD_BYTES + Math.max(0, headBytes - INCLUDED_HEAD_BYTES);
   }
 
   private static void checkSize(Endpoint.Admission admission, long sizeBytes) {

@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -76,15 +77,23 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     @Override
     public ChannelFuture writeContent(ByteBuf content, boolean isLast) {
       if (!isLast) {
-        return context.write(new DefaultHttpContent(content));
+        return context.write(new DefaultHttpContent(content)).addListener(this::closeIfFailed);
       }
       return context
           .write(new DefaultLastHttpContent(content))
+          .addListener(this::closeIfFailed)
           .addListener(
               _ -> {
                 isAnswered = true;
                 processMessages(context);
               });
+    }
+
+    /** Netty keeps the connection after a failed allocation, which would leave a gap in it. */
+    private void closeIfFailed(Future<?> write) {
+      if (!write.isSuccess()) {
+        connection.closeNow();
+      }
     }
 
     /** The rest of the request cannot be delimited, or will not arrive. */
@@ -129,7 +138,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
         currentRequest = null;
       }
       if (waitingMessages.isEmpty() || (currentRequest != null && currentRequest.isReceived)) {
-        context.channel().config().setAutoRead(waitingMessages.isEmpty());
+        connection.setInputPaused(!waitingMessages.isEmpty());
         return;
       }
       HttpObject message = waitingMessages.remove();
@@ -156,7 +165,8 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     if (message instanceof HttpRequest head) {
       boolean isAdmitted =
           current.exchange.receiveHead(
-              new Request(head.method().name(), head.uri(), head.headers()::getAll));
+              new Request(head.method().name(), head.uri(), head.headers()::getAll),
+              head.headers());
       if (HttpUtil.is100ContinueExpected(head)) {
         if (isAdmitted) {
           var _ =

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionDecoder;
 import io.netty.handler.codec.http2.Http2ConnectionEncoder;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -51,6 +52,8 @@ final class Http2Handler extends Http2ConnectionHandler {
           // In an outage, a correct client times out all its streams at once.
           .decoderEnforceMaxRstFramesPerWindow(
               2 * ServerLimits.MAX_STREAM_COUNT, RESET_WINDOW_SECONDS)
+          // Netty answers the cancellation of an unsent response with a reset of its own.
+          .encoderEnforceMaxRstFramesPerWindow(Integer.MAX_VALUE, RESET_WINDOW_SECONDS)
           .gracefulShutdownTimeoutMillis(0)
           .build();
     }
@@ -106,9 +109,9 @@ final class Http2Handler extends Http2ConnectionHandler {
 
     @Override
     public void onStreamClosed(Http2Stream stream) {
-      Exchange exchange = stream.getProperty(exchangeKey);
-      if (exchange != null) {
-        exchange.handleDisconnect();
+      StreamFraming framing = stream.getProperty(framingKey);
+      if (framing != null) {
+        framing.handleClose();
       }
     }
   }
@@ -116,6 +119,9 @@ final class Http2Handler extends Http2ConnectionHandler {
   private final class StreamFraming implements Exchange.Framing {
     private final ChannelHandlerContext context;
     private final Http2Stream stream;
+    private final Exchange exchange = new Exchange(connection, this);
+    private final long openedNanos = System.nanoTime();
+    private boolean isDraining;
 
     StreamFraming(ChannelHandlerContext context, Http2Stream stream) {
       this.context = context;
@@ -142,7 +148,50 @@ final class Http2Handler extends Http2ConnectionHandler {
         content.release();
         return context.newFailedFuture(new IOException("stream " + stream.id() + " is closed"));
       }
-      return encoder().writeData(context, stream.id(), content, 0, isLast, context.newPromise());
+      ChannelFuture write =
+          encoder().writeData(context, stream.id(), content, 0, isLast, context.newPromise());
+      return isLast && isReceiving()
+          ? write.addListener(_ -> connection.getLoop().enqueueWrite(this::drainRequest))
+          : write;
+    }
+
+    void checkTimeout() {
+      if (isReceiving()
+          && System.nanoTime() - openedNanos
+              > connection.getLoop().getLimits().idleTimeout().toNanos()) {
+        if (isDraining) {
+          resetStream(Http2Error.NO_ERROR);
+        } else if (exchange.isReceivingBody()) {
+          exchange.handleDisconnect();
+          resetStream(Http2Error.CANCEL);
+        }
+      }
+    }
+
+    void handleClose() {
+      exchange.handleDisconnect();
+      if (isDraining) {
+        connection.getLoop().removeDrainingStream();
+      }
+    }
+
+    /** Some clients lose an early response if a reset follows it, so a few streams can finish. */
+    private void drainRequest() {
+      if (isReceiving()) {
+        isDraining = connection.getLoop().tryAddDrainingStream();
+        if (!isDraining) {
+          resetStream(Http2Error.NO_ERROR);
+        }
+      }
+    }
+
+    private void resetStream(Http2Error error) {
+      connection.trackWrite(
+          encoder().writeRstStream(context, stream.id(), error.code(), context.newPromise()), 0);
+    }
+
+    private boolean isReceiving() {
+      return stream.state().remoteSideOpen() && !stream.isResetSent();
     }
 
     private boolean isWritable() {
@@ -151,7 +200,7 @@ final class Http2Handler extends Http2ConnectionHandler {
   }
 
   private final Connection connection;
-  private final Http2Connection.PropertyKey exchangeKey = connection().newKey();
+  private final Http2Connection.PropertyKey framingKey = connection().newKey();
 
   private Http2Handler(
       Connection connection,
@@ -176,7 +225,8 @@ final class Http2Handler extends Http2ConnectionHandler {
       FullHttpRequest request = upgrade.upgradeRequest();
       Exchange exchange = openExchange(context, Http2CodecUtil.HTTP_UPGRADE_STREAM_ID);
       exchange.receiveHead(
-          new Request(request.method().name(), request.uri(), request.headers()::getAll));
+          new Request(request.method().name(), request.uri(), request.headers()::getAll),
+          request.headers());
       exchange.receiveEnd();
     }
     context.fireUserEventTriggered(event);
@@ -187,7 +237,8 @@ final class Http2Handler extends Http2ConnectionHandler {
     if (headers.method() == null || headers.path() == null) {
       exchange.refuseRequest(Problem.ofInvalidRequest("the request lacks :method or :path"));
     } else if (exchange.receiveHead(
-            new Request(headers.method().toString(), headers.path().toString(), headers::getAll))
+            new Request(headers.method().toString(), headers.path().toString(), headers::getAll),
+            headers)
         && headers.contains(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, true)) {
       Http2Headers head =
           new DefaultHttp2Headers().status(HttpResponseStatus.CONTINUE.codeAsText());
@@ -196,14 +247,33 @@ final class Http2Handler extends Http2ConnectionHandler {
   }
 
   private Exchange openExchange(ChannelHandlerContext context, int streamId) {
+    // Without TLS, a connection has an unused second handler.
+    connection.setStreamTimeoutChecker(this::checkStreamTimeouts);
     Http2Stream stream = connection().stream(streamId);
-    Exchange exchange = new Exchange(connection, new StreamFraming(context, stream));
-    stream.setProperty(exchangeKey, exchange);
-    return exchange;
+    var framing = new StreamFraming(context, stream);
+    stream.setProperty(framingKey, framing);
+    return framing.exchange;
   }
 
   private @Nullable Exchange findExchange(int streamId) {
     Http2Stream stream = connection().stream(streamId);
-    return stream == null ? null : stream.getProperty(exchangeKey);
+    StreamFraming framing = stream == null ? null : stream.getProperty(framingKey);
+    return framing == null ? null : framing.exchange;
+  }
+
+  private void checkStreamTimeouts() {
+    try {
+      connection()
+          .forEachActiveStream(
+              stream -> {
+                StreamFraming framing = stream.getProperty(framingKey);
+                if (framing != null && framing.isReceiving()) {
+                  connection.getLoop().enqueueWrite(framing::checkTimeout);
+                }
+                return true;
+              });
+    } catch (Http2Exception e) {
+      throw new IllegalStateException("the visitor throws no Http2Exception", e);
+    }
   }
 }

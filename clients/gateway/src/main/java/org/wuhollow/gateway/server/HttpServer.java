@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
@@ -43,6 +44,10 @@ import org.wuhollow.gateway.http.Endpoint;
 public final class HttpServer implements AutoCloseable {
   private static final int LOOP_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+
+  /** Otherwise a slow reader makes no visible progress until it has taken megabytes. */
+  private static final long MAX_KERNEL_UNSENT_BYTES = 256 << 10;
+
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -71,10 +76,12 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     this.limits = limits;
     this.tls = tls;
+    var budgets = new SharedBudgets(limits);
     group.forEach(
         executor ->
             loops.put(
-                executor, new ServerLoop(executor, LOOP_COUNT, endpoint, limits, statusListener)));
+                executor, new ServerLoop(executor, budgets, endpoint, limits, statusListener)));
+    loops.values().forEach(budgets::addLoop);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(group)
@@ -161,6 +168,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel) {
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_KERNEL_UNSENT_BYTES);
     changeConnectionCount(channel.parent(), 1);
     var _ = channel.closeFuture().addListener(_ -> changeConnectionCount(channel.parent(), -1));
     ServerLoop loop = Objects.requireNonNull(loops.get(channel.eventLoop()));

@@ -91,11 +91,17 @@ final class Pipelines {
       channel
           .pipeline()
           .addLast(
+              new InputGate(connection),
               new CleartextHttp2ServerUpgradeHandler(
                   codec, new UpgradeHandler(codec, connection), Http2Handler.create(connection)),
               new Http1Handler(connection));
     } else {
-      channel.pipeline().addLast(tls.newHandler(channel.alloc()), new ProtocolSelector(connection));
+      channel
+          .pipeline()
+          .addLast(
+              tls.newHandler(channel.alloc()),
+              new InputGate(connection),
+              new ProtocolSelector(connection));
     }
     channel.pipeline().addLast(LAST_HANDLER, new FailureHandler());
   }

@@ -15,10 +15,16 @@ public record ServerLimits(
   static final int MAX_HEADER_BYTES = 8_192;
   static final int MAX_STREAM_COUNT = 16_384;
 
+  /** Codecs, TLS and waiting input take a fraction of this, partly in direct memory. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 128 << 10;
+
   /** Returns limits that fit this JVM's heap. */
   public static ServerLimits createDefaults() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     return new ServerLimits(
-        8_192, new MemoryBudget(heapBytes / 6), heapBytes / 8, Duration.ofSeconds(30));
+        Math.clamp(heapBytes / HEAP_BYTES_PER_CONNECTION, 1, 8_192),
+        new MemoryBudget(heapBytes / 6),
+        heapBytes / 8,
+        Duration.ofSeconds(30));
   }
 }

@@ -6,6 +6,7 @@ import io.netty.util.AsciiString;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.wuhollow.gateway.http.Endpoint;
+import org.wuhollow.gateway.http.MemoryBudget;
 import org.wuhollow.transport.BatchingWindow;
 
 /** One event loop with its connections. Only {@link #enqueueWrite} may be called from elsewhere. */
@@ -25,11 +27,13 @@ final class ServerLoop {
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(1);
 
   private static final int MAX_WRITE_BATCH_SIZE = 1_024;
+  private static final int MAX_WRITE_BACKLOG = 2 * MAX_WRITE_BATCH_SIZE;
+  private static final int MAX_DRAINING_STREAM_COUNT = 1_024;
   private static final int TIMEOUT_CHECKS_PER_TIMEOUT = 6;
 
   private final Endpoint endpoint;
   private final ServerLimits limits;
-  private final long maxUnsentBytes;
+  private final SharedBudgets budgets;
   private final IntConsumer statusListener;
   private final BatchingWindow<Runnable> writes;
   private final Set<Connection> connections = new HashSet<>();
@@ -37,20 +41,21 @@ final class ServerLoop {
   private final Map<AsciiString, AsciiString> encodedHeaders = new LinkedHashMap<>();
   private Map<String, String> lastHeaders = Map.of();
   private long unsentBytes;
+  private int drainingStreamCount;
   private long dateSecond;
   private AsciiString date = AsciiString.EMPTY_STRING;
 
   ServerLoop(
       EventExecutor executor,
-      int loopCount,
+      SharedBudgets budgets,
       Endpoint endpoint,
       ServerLimits limits,
       IntConsumer statusListener) {
     this.endpoint = endpoint;
     this.limits = limits;
-    this.maxUnsentBytes = limits.maxUnsentBytes() / loopCount;
+    this.budgets = budgets;
     this.statusListener = statusListener;
-    // The budget of open requests bounds the queue.
+    // The budget of open requests bounds the queue, and hasWriteBacklog the refusals in it.
     writes =
         new BatchingWindow<>(
             executor, WRITE_INTERVAL, MAX_WRITE_BATCH_SIZE, Integer.MAX_VALUE, this::runWrites);
@@ -71,10 +76,39 @@ final class ServerLoop {
     return limits;
   }
 
+  MemoryBudget getPublicRequestMemory() {
+    return budgets.getPublicRequestMemory();
+  }
+
+  boolean hasWriteBacklog() {
+    return writes.getPendingCount() > MAX_WRITE_BACKLOG;
+  }
+
+  /** Counts an HTTP/2 stream that is answered, but whose request has not ended. */
+  boolean tryAddDrainingStream() {
+    if (drainingStreamCount == MAX_DRAINING_STREAM_COUNT) {
+      return false;
+    }
+    drainingStreamCount++;
+    return true;
+  }
+
+  void removeDrainingStream() {
+    drainingStreamCount--;
+  }
+
   Connection addConnection(Channel channel) {
     Connection connection = new Connection(this, channel);
     connections.add(connection);
-    var _ = channel.closeFuture().addListener(_ -> connections.remove(connection));
+    var _ =
+        channel
+            .closeFuture()
+            .addListener(
+                _ -> {
+                  connection.recordClose();
+                  connections.remove(connection);
+                  unflushedConnections.remove(connection);
+                });
     return connection;
   }
 
@@ -89,9 +123,11 @@ final class ServerLoop {
   void recordWrite(Connection connection, int byteCount) {
     unflushedConnections.add(connection);
     unsentBytes += byteCount;
+    budgets.addUnsentBytes(byteCount);
   }
 
-  void recordWriteEnd(int byteCount) {
+  void recordWriteEnd(long byteCount) {
+    budgets.addUnsentBytes(-byteCount);
     unsentBytes -= byteCount;
   }
 
@@ -116,15 +152,27 @@ final class ServerLoop {
     return date;
   }
 
+  /** Closes the connections with the most unsent bytes, until the loop is within its limit. */
+  void enforceUnsentLimit() {
+    if (budgets.isOverUnsentLimit(unsentBytes)) {
+      flushConnections();
+    }
+    while (budgets.isOverUnsentLimit(unsentBytes)) {
+      Collections.max(connections, Comparator.comparingLong(Connection::getUnsentBytes)).closeNow();
+    }
+  }
+
   private void runWrites(List<Runnable> batch) {
-    batch.forEach(Runnable::run);
+    for (Runnable write : batch) {
+      write.run();
+      enforceUnsentLimit();
+    }
+    flushConnections();
+  }
+
+  private void flushConnections() {
     List<Connection> written = List.copyOf(unflushedConnections);
     unflushedConnections.clear();
     written.forEach(Connection::flushWrites);
-    if (unsentBytes > maxUnsentBytes) {
-      connections.stream()
-          .max(Comparator.comparingLong(Connection::getUnsentBytes))
-          .ifPresent(Connection::closeNow);
-    }
   }
 }
