@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.wuhollow.bench.load.Gateways;
+import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.gateway.access.TokenStore;
 import org.wuhollow.governance.Endpoint;
 
@@ -72,7 +73,8 @@ public final class LocalGateways implements Gateways, AutoCloseable {
 
   @Override
   public String createToken(String identity) throws IOException {
-    TokenStore.CreatedToken token = tokens.createToken(identity, false, TOKEN_VALIDITY);
+    TokenStore.CreatedToken token =
+        tokens.createToken(ClientIdentity.load(directory, identity), false, TOKEN_VALIDITY);
     tokenIds.add(token.stored().id());
     return token.text();
   }

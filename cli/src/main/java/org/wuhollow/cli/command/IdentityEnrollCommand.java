@@ -2,6 +2,7 @@ package org.wuhollow.cli.command;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.wuhollow.client.IdentityAdministration;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.crypto.VerifyingKey;
+import org.wuhollow.gateway.access.TokenStore;
 import org.wuhollow.transport.OrganizationDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,6 +63,8 @@ final class IdentityEnrollCommand implements Callable<Integer> {
     // The key is stored first: a crash must not leave an enrolled identity without one.
     OrganizationDirectory organization = clientOptions.loadOrganization();
     if (!organization.hasIdentityKey(name)) {
+      // A token of an earlier release names no key, and would act as the new holder of the name.
+      new TokenStore(organization.getPath(), InstantSource.system()).revokeIdentityTokens(name);
       organization.saveIdentityKey(name, SigningKey.generate());
     }
     return organization.loadIdentityKey(name).getVerifyingKey();

@@ -74,13 +74,13 @@ final class TokenCommand {
                 validityDays,
                 MAX_VALIDITY_DAYS));
       }
-      String name = clientOptions.loadIdentity(identity).name();
+      ClientIdentity signer = clientOptions.loadIdentity(identity);
       Duration validity = Duration.ofDays(validityDays);
       TokenStore store = openStore(clientOptions);
       TokenStore.CreatedToken token =
           mayApprove
               ? store.createGovernanceToken(validity)
-              : store.createToken(name, isReadOnly, validity);
+              : store.createToken(signer, isReadOnly, validity);
       output.printResult(describeToken(token.stored()).put("token", token.text()), token.text());
       output.printProgress(
           "Token %s acts as %s until %s"

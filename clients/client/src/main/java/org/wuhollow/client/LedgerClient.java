@@ -48,7 +48,14 @@ public interface LedgerClient extends AutoCloseable {
    * Settles {@code reference} as never applied, unless it is settled already. The outcome is that
    * of whichever transaction holds the reference, so it can be {@link Outcome.AlreadyCommitted}.
    */
-  CompletableFuture<Outcome> cancel(ClientIdentity identity, String reference, Duration timeout);
+  default CompletableFuture<Outcome> cancel(
+      ClientIdentity identity, String reference, Duration timeout) {
+    return cancel(identity, reference, timeout, AttemptListener.NONE);
+  }
+
+  /** Cancels {@code reference}, with a listener as in {@link Operation#withListener}. */
+  CompletableFuture<Outcome> cancel(
+      ClientIdentity identity, String reference, Duration timeout, AttemptListener listener);
 
   /** Cancels {@code reference} within {@link Operation#DEFAULT_TIMEOUT}. */
   default CompletableFuture<Outcome> cancel(ClientIdentity identity, String reference) {

@@ -9,8 +9,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.gateway.access.TokenStore;
 import org.wuhollow.gateway.api.ApiRoutes;
 import org.wuhollow.gateway.api.WarmUp;
 import org.wuhollow.gateway.http.Router;
@@ -22,6 +25,8 @@ import org.wuhollow.transport.OrganizationDirectory;
 
 /** A running gateway. All callers share one SDK client, and so its bundles and signatures. */
 public final class Gateway implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
+
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final URI uri;
 
@@ -32,6 +37,7 @@ public final class Gateway implements AutoCloseable {
       throws IOException {
     try {
       SslContext tls = settings.tls() == null ? null : settings.tls().createContext();
+      bindOldTokens(organization);
       // Callbacks only encode a response and queue it, so they need no thread of their own.
       LedgerClient client = LedgerClient.open(organization.getPath(), Runnable::run);
       closers.push(client::close);
@@ -97,6 +103,17 @@ public final class Gateway implements AutoCloseable {
   public synchronized void close() {
     while (!closers.isEmpty()) {
       closers.pop().run();
+    }
+  }
+
+  /** A directory that is read-only, or has a damaged token, must not stop the other tokens. */
+  private static void bindOldTokens(OrganizationDirectory organization) {
+    try {
+      new TokenStore(organization.getPath(), InstantSource.system()).bindTokensToKeys(organization);
+    } catch (IOException | IllegalArgumentException e) {
+      LOGGER.warn(
+          "Cannot bind the tokens of an earlier release to their identities' keys; replace any such token: {}",
+          e.toString());
     }
   }
 

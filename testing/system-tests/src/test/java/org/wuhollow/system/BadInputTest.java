@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.cli.Main;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.NodeSettings;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
@@ -152,6 +154,22 @@ class BadInputTest {
     cluster
         .runCommand("identity enroll --as warehouse1 clerk --roles warehouse")
         .assertFailure("this key of identity clerk is revoked");
+  }
+
+  @Test
+  void revokedKeyStaysRefusedAfterAnotherKey() throws IOException {
+    String enrollment = "identity enroll --as warehouse1 weigher --roles warehouse";
+    String firstKey =
+        HexFormat.of().formatHex(SigningKey.generate().getVerifyingKey().getBytes().toByteArray());
+    cluster.runCommand(enrollment, "--public-key", firstKey).assertSuccess();
+    cluster.runCommand("identity revoke --as warehouse1 weigher").assertSuccess();
+    cluster.runCommand(enrollment).assertSuccess();
+    cluster.runCommand(enrollment).assertSuccess();
+    cluster.runCommand("identity revoke --as warehouse1 weigher").assertSuccess();
+
+    cluster
+        .runCommand(enrollment, "--public-key", firstKey)
+        .assertFailure("this key of identity weigher is revoked");
   }
 
   @Test

@@ -8,8 +8,10 @@ import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.ProblemCode;
@@ -26,7 +28,11 @@ public final class Authenticator {
   }
 
   /** A token that was not revoked at {@code checkedNanos}. */
-  private record Lease(String token, Caller caller, long checkedNanos) {}
+  private record Lease(String token, Caller caller, long checkedNanos) {
+    boolean isValid() {
+      return System.nanoTime() - checkedNanos < TokenStore.LEASE_DURATION.toNanos();
+    }
+  }
 
   private final TokenStore store;
   private final IdentityLoader identityLoader;
@@ -52,24 +58,60 @@ public final class Authenticator {
   }
 
   public Caller authenticateToken(String text) {
-    long nowNanos = System.nanoTime();
     Lease lease = findLease(text);
-    if (lease != null && nowNanos - lease.checkedNanos() < TokenStore.LEASE_DURATION.toNanos()) {
-      checkExpiry(lease.caller());
-      return lease.caller();
-    }
-    Caller caller = lease == null ? loadCaller(text) : lease.caller();
-    checkToken(caller);
-    leasesByTokenId.put(caller.tokenId(), new Lease(text, caller, nowNanos));
+    Caller caller = lease == null ? renewLease(text, loadCaller(text)) : refreshCaller(lease);
+    checkExpiry(caller);
     return caller;
   }
 
   /** Throws if the token was revoked or has expired since {@code caller} was authenticated. */
   public void checkToken(Caller caller) {
+    checkExpiry(refreshCaller(Objects.requireNonNull(leasesByTokenId.get(caller.tokenId()))));
+  }
+
+  /** Returns a listener that stops an operation once {@link #checkToken} would throw. */
+  public AttemptListener createSubmissionCheck(Caller caller) {
+    return new AttemptListener() {
+      @Override
+      public boolean isAuthorized() {
+        try {
+          checkToken(caller);
+          return true;
+        } catch (Problem _) {
+          return false;
+        }
+      }
+    };
+  }
+
+  private Caller refreshCaller(Lease lease) {
+    return lease.isValid() ? lease.caller() : renewLease(lease.token(), lease.caller());
+  }
+
+  private Caller renewLease(String text, Caller caller) {
+    long nowNanos = System.nanoTime();
     if (store.isRevoked(caller.tokenId())) {
       throw createUnknownTokenProblem();
     }
-    checkExpiry(caller);
+    Caller current =
+        caller.identity().name().equals(ClientIdentity.ADMIN_NAME)
+            ? reloadAdminKey(caller)
+            : caller;
+    leasesByTokenId.put(caller.tokenId(), new Lease(text, current, nowNanos));
+    return current;
+  }
+
+  /** Only the admin's key can change without a revocation, so only its tokens follow the file. */
+  private Caller reloadAdminKey(Caller caller) {
+    try {
+      ClientIdentity admin = identityLoader.loadIdentity(ClientIdentity.ADMIN_NAME);
+      return TokenStore.formatPublicKey(admin).equals(TokenStore.formatPublicKey(caller.identity()))
+          ? caller
+          : new Caller(
+              caller.tokenId(), caller.expiry(), caller.isReadOnly(), caller.mayApprove(), admin);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private @Nullable Lease findLease(String text) {
@@ -84,12 +126,24 @@ public final class Authenticator {
     try {
       TokenRecord stored =
           store.findToken(text).orElseThrow(Authenticator::createUnknownTokenProblem);
+      if (store.isRevoked(stored.id())) {
+        throw createUnknownTokenProblem();
+      }
+      ClientIdentity identity = identityLoader.loadIdentity(stored.identity());
+      if (!stored.publicKey().isEmpty()
+          && !stored.publicKey().equals(TokenStore.formatPublicKey(identity))) {
+        throw new Problem(
+            ProblemCode.UNAUTHENTICATED,
+            "the token belongs to an earlier key of identity "
+                + identity.name()
+                + "; 'wuhollow token create' makes another");
+      }
       return new Caller(
           stored.id(),
           Instant.parse(stored.expires()),
           stored.readOnly(),
           stored.governance(),
-          identityLoader.loadIdentity(stored.identity()));
+          identity);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -30,11 +30,11 @@ public final class EnrollmentChecker {
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
 
   /**
-   * The last answer, with the time at which it arrived or a refresh last failed. Before the first
-   * answer, both {@code roles} and {@code refusal} are null.
+   * The last answer, with the time at which it arrived or, if it is stale, a refresh last failed.
+   * Before the first answer, both {@code roles} and {@code refusal} are null.
    */
   private record Enrollment(
-      @Nullable List<String> roles, @Nullable String refusal, long checkedNanos) {
+      @Nullable List<String> roles, @Nullable String refusal, long checkedNanos, boolean isStale) {
     Optional<List<String>> findRoles() {
       if (refusal != null) {
         throw new Problem(ProblemCode.FORBIDDEN, refusal);
@@ -67,7 +67,7 @@ public final class EnrollmentChecker {
         enrollments.put(
             identity,
             CompletableFuture.completedFuture(
-                new Enrollment(null, e.getMessage(), System.nanoTime())));
+                new Enrollment(null, e.getMessage(), System.nanoTime(), false)));
       }
       throw e;
     }
@@ -78,10 +78,12 @@ public final class EnrollmentChecker {
   }
 
   /**
-   * Throws unless a peer has accepted the identity, and the client has reached {@code minHeight}.
+   * Throws unless a peer has just accepted the identity, and the client has reached {@code
+   * minHeight}.
    */
   public void checkEnrollment(ClientIdentity identity, long minHeight, Duration timeout) {
-    if (minHeight > client.getHeight() || findRoles(identity).isEmpty()) {
+    Enrollment known = enrollments.compute(identity, this::refreshEnrollment).join();
+    if (minHeight > client.getHeight() || known.findRoles().isEmpty() || known.isStale()) {
       CompletableFuture<Enrollment> enrollment = fetchEnrollment(identity, minHeight, timeout);
       enrollment.join();
       enrollments.put(identity, enrollment);
@@ -95,14 +97,14 @@ public final class EnrollmentChecker {
             || System.nanoTime() - known.resultNow().checkedNanos() < CACHE_DURATION.toNanos())) {
       return known;
     }
-    Enrollment last = known == null ? new Enrollment(null, null, 0) : known.resultNow();
+    Enrollment last = known == null ? new Enrollment(null, null, 0, true) : known.resultNow();
     return fetchEnrollment(identity, 0, REFRESH_TIMEOUT)
         .exceptionally(
             failure -> {
               Problem problem = Problem.fromFailure(failure);
               return problem.getCode() == ProblemCode.FORBIDDEN
-                  ? new Enrollment(null, problem.getMessage(), System.nanoTime())
-                  : new Enrollment(last.roles(), last.refusal(), System.nanoTime());
+                  ? new Enrollment(null, problem.getMessage(), System.nanoTime(), false)
+                  : new Enrollment(last.roles(), last.refusal(), System.nanoTime(), true);
             });
   }
 
@@ -116,7 +118,8 @@ public final class EnrollmentChecker {
             : Query.of(identity, "identity", "get_identity", Map.of("name", identity.name()));
     return client
         .evaluate(query.withMinHeight(minHeight).withTimeout(timeout))
-        .thenApply(result -> new Enrollment(parseRoles(isAdmin, result), null, System.nanoTime()));
+        .thenApply(
+            result -> new Enrollment(parseRoles(isAdmin, result), null, System.nanoTime(), false));
   }
 
   private List<String> parseRoles(boolean isAdmin, QueryResult result) {

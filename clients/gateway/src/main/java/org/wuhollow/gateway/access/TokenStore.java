@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -30,6 +31,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.gateway.http.Json;
+import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.PublicFiles;
 
 /** An organization's tokens, one file each, so that commands and gateways need no lock. */
@@ -56,18 +58,23 @@ public final class TokenStore {
     this.clock = clock;
   }
 
-  public CreatedToken createToken(String identity, boolean isReadOnly, Duration validity)
+  public CreatedToken createToken(ClientIdentity identity, boolean isReadOnly, Duration validity)
       throws IOException {
-    return storeToken(identity, isReadOnly, false, validity);
+    return storeToken(
+        identity.name(),
+        identity.name().equals(ClientIdentity.ADMIN_NAME) ? "" : formatPublicKey(identity),
+        isReadOnly,
+        false,
+        validity);
   }
 
   /** Creates a token of the admin that can also approve proposals, which no other token can. */
   public CreatedToken createGovernanceToken(Duration validity) throws IOException {
-    return storeToken(ClientIdentity.ADMIN_NAME, false, true, validity);
+    return storeToken(ClientIdentity.ADMIN_NAME, "", false, true, validity);
   }
 
   private CreatedToken storeToken(
-      String identity, boolean isReadOnly, boolean mayApprove, Duration validity)
+      String identity, String publicKey, boolean isReadOnly, boolean mayApprove, Duration validity)
       throws IOException {
     String id = generateHex(ID_BYTES);
     String text = PREFIX + id + "_" + generateHex(SECRET_BYTES);
@@ -77,16 +84,50 @@ public final class TokenStore {
             TokenRecord.FORMAT_VERSION,
             id,
             identity,
+            publicKey,
             isReadOnly,
             mayApprove,
             now.toString(),
             now.plus(validity).toString(),
             computeHash(text));
+    writeRecord(stored);
+    return new CreatedToken(text, stored);
+  }
+
+  private void writeRecord(TokenRecord stored) throws IOException {
     Path temporaryFile = Files.createTempFile(Files.createDirectories(directory), ".", ".tmp");
     Files.write(temporaryFile, Json.encode(stored), StandardOpenOption.SYNC);
-    Files.move(temporaryFile, getFile(id), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(temporaryFile, getFile(stored.id()), StandardCopyOption.ATOMIC_MOVE);
     PublicFiles.forceToDisk(directory);
-    return new CreatedToken(text, stored);
+  }
+
+  /** Binds each token that an earlier release wrote to the key that its identity has now. */
+  public void bindTokensToKeys(OrganizationDirectory organization) throws IOException {
+    for (TokenRecord token : listTokens()) {
+      String name = token.identity();
+      if (token.publicKey().isEmpty()
+          && !name.equals(ClientIdentity.ADMIN_NAME)
+          && organization.hasIdentityKey(name)) {
+        String publicKey =
+            formatPublicKey(new ClientIdentity(name, organization.loadIdentityKey(name)));
+        writeRecord(
+            new TokenRecord(
+                token.formatVersion(),
+                token.id(),
+                name,
+                publicKey,
+                token.readOnly(),
+                token.governance(),
+                token.created(),
+                token.expires(),
+                token.sha256()));
+      }
+    }
+  }
+
+  static String formatPublicKey(ClientIdentity identity) {
+    return HexFormat.of()
+        .formatHex(identity.signingKey().getVerifyingKey().getBytes().toByteArray());
   }
 
   /** Returns once no gateway on this directory accepts the token any more. */
@@ -192,6 +233,7 @@ public final class TokenStore {
                 TokenRecord.FORMAT_VERSION));
       }
       ((ObjectNode) json).putIfAbsent("governance", BooleanNode.FALSE);
+      ((ObjectNode) json).putIfAbsent("public_key", TextNode.valueOf(""));
       TokenRecord stored =
           Json.MAPPER
               .readerFor(TokenRecord.class)

@@ -66,7 +66,7 @@ public final class ApiRoutes {
   }
 
   public Router createRouter(MemoryBudget requestMemory) throws IOException {
-    new ContractCalls(client, metrics).addRoutes(tokenRouter, requestMemory);
+    new ContractCalls(client, authenticator, metrics).addRoutes(tokenRouter, requestMemory);
     addReadRoutes();
     addGovernanceRoutes();
     addPublicRoutes();
@@ -101,7 +101,7 @@ public final class ApiRoutes {
   }
 
   private void addGovernanceRoutes() {
-    var governance = new GovernanceRoutes(organization, client);
+    var governance = new GovernanceRoutes(organization, client, this::checkAccess);
     addLedgerRead("/v1/governance", governance::getGovernance);
     addGovernanceStep("/v1/governance/draft", governance::draftProposal);
     addGovernanceStep("/v1/governance/review", governance::reviewProposal);
@@ -157,8 +157,8 @@ public final class ApiRoutes {
         "GET",
         path,
         _ ->
-            Endpoint.Admission.withoutBody(
-                responder -> BlockingCalls.startCall(action, responder)));
+            Endpoint.Admission.withoutBody(responder -> BlockingCalls.startCall(action, responder))
+                .asPublic());
   }
 
   /** The route runs once the client has reached the request's Min-Height. */
@@ -181,6 +181,8 @@ public final class ApiRoutes {
                 request,
                 responder -> {
                   Object result = route.apply(request, caller);
+                  // The route can have waited for a height above a revocation.
+                  authenticator.checkToken(caller);
                   responder.sendResponse(
                       result instanceof Response response ? response : Response.ofJson(result));
                 }));
@@ -192,14 +194,15 @@ public final class ApiRoutes {
         responder -> BlockingCalls.startTimedCall(action, responder, timeout));
   }
 
-  /** Also refuses an identity that is not enrolled. */
+  /** Also refuses an identity or a token that is revoked by then. */
   private void waitForMinHeight(CallOptions options, Caller caller) {
     enrollments.checkEnrollment(
         caller.identity(), options.minHeight(), options.getTimeout(LedgerReader.DEFAULT_TIMEOUT));
+    authenticator.checkToken(caller);
   }
 
   private void checkAccess(Caller caller) {
     authenticator.checkToken(caller);
-    enrollments.checkEnrollment(caller.identity(), 0, LedgerReader.DEFAULT_TIMEOUT);
+    enrollments.checkNotRefused(caller.identity());
   }
 }

@@ -10,6 +10,7 @@ import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Query;
 import org.wuhollow.client.QueryResult;
+import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.http.Endpoint;
 import org.wuhollow.gateway.http.Json;
@@ -38,11 +39,13 @@ final class ContractCalls {
   }
 
   private final LedgerClient client;
+  private final Authenticator authenticator;
   private final ResultEncoder resultEncoder = new ResultEncoder();
   private final TransactionDocuments documents;
   private final GatewayMetrics metrics;
 
-  ContractCalls(LedgerClient client, GatewayMetrics metrics) {
+  ContractCalls(LedgerClient client, Authenticator authenticator, GatewayMetrics metrics) {
+    this.authenticator = authenticator;
     this.client = client;
     this.documents = TransactionDocuments.createDecoding(client::getConfiguration);
     this.metrics = metrics;
@@ -59,9 +62,7 @@ final class ContractCalls {
         (request, caller) -> admitArguments(request, caller, this::previewTransaction));
     router.addRoute("GET", "/v1/contracts/{contract}/queries/{name}", this::admitQuery);
     router.addRoute(
-        "POST",
-        "/v1/batch",
-        new BatchRoute(this, router.authenticator(), requestMemory)::admitBatch);
+        "POST", "/v1/batch", new BatchRoute(this, authenticator, requestMemory)::admitBatch);
     router.addRoute("POST", "/v1/references/cancel", this::admitCancellation);
   }
 
@@ -84,7 +85,8 @@ final class ContractCalls {
     return Endpoint.Admission.withoutBody(
         responder ->
             respondWhenDone(
-                client.cancel(caller.identity(), key, timeout),
+                client.cancel(
+                    caller.identity(), key, timeout, authenticator.createSubmissionCheck(caller)),
                 outcome -> OutcomeResponses.describeCancellation(key, outcome),
                 responder::sendResponse));
   }
@@ -100,7 +102,7 @@ final class ContractCalls {
             : call.toOperation().withReference(callerKey);
     String key = operation.reference();
     respondWhenDone(
-        client.submit(operation),
+        client.submit(operation.withListener(authenticator.createSubmissionCheck(call.caller()))),
         outcome -> {
           metrics.recordTransaction(outcome, System.nanoTime() - startNanos);
           return OutcomeResponses.describeOutcome(key, outcome);
@@ -116,8 +118,7 @@ final class ContractCalls {
             .withTimeout(call.options().getTimeout(Query.DEFAULT_TIMEOUT))
             .withMinHeight(call.options().minHeight());
     respondWhenDone(
-        client
-            .evaluate(query)
+        checkTokenAfter(client.evaluate(query), call.caller())
             .thenCompose(
                 result ->
                     resultEncoder.encodeResult(
@@ -137,9 +138,18 @@ final class ContractCalls {
 
   private void previewTransaction(Call call, Consumer<Response> consumer) {
     respondWhenDone(
-        client.simulate(call.toOperation()),
+        checkTokenAfter(client.simulate(call.toOperation()), call.caller()),
         simulation -> Response.ofJson(documents.describePreview(call.contract(), simulation)),
         consumer);
+  }
+
+  /** A read can wait for a Min-Height above a revocation. A rejection discloses state too. */
+  private <T> CompletableFuture<T> checkTokenAfter(CompletableFuture<T> read, Caller caller) {
+    return read.handle(
+        (_, _) -> {
+          authenticator.checkToken(caller);
+          return read.join();
+        });
   }
 
   private static Endpoint.Admission admitArguments(

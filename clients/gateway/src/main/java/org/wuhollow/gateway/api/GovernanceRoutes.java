@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -36,12 +37,15 @@ final class GovernanceRoutes {
 
   private final LedgerClient client;
   private final Member member;
+  private final Consumer<Caller> accessChecker;
 
   /** Each step verifies the signatures of all earlier updates. */
   private final ConcurrencyLimit stepLimit =
       new ConcurrencyLimit("governance requests", 4, Duration.ofSeconds(10));
 
-  GovernanceRoutes(OrganizationDirectory organization, LedgerClient client) {
+  GovernanceRoutes(
+      OrganizationDirectory organization, LedgerClient client, Consumer<Caller> accessChecker) {
+    this.accessChecker = accessChecker;
     this.client = client;
     member = Member.of(organization);
   }
@@ -64,6 +68,7 @@ final class GovernanceRoutes {
   ObjectNode draftProposal(byte[] body, Caller caller) {
     Map<String, String> fields = RequestBodies.parseArguments(body);
     return runStep(
+        caller,
         () -> {
           NetworkConfiguration current = client.refreshConfiguration().join();
           var draft = new ConfigurationDraft(current.getMessage());
@@ -74,7 +79,7 @@ final class GovernanceRoutes {
   }
 
   ObjectNode reviewProposal(byte[] body, Caller caller) {
-    return runStep(() -> describeProposal(parseProposal(body)));
+    return runStep(caller, () -> describeProposal(parseProposal(body)));
   }
 
   ObjectNode approveProposal(byte[] body, Caller caller) {
@@ -85,6 +90,7 @@ final class GovernanceRoutes {
               + " 'wuhollow token create admin --governance'");
     }
     return runStep(
+        caller,
         () ->
             describeProposal(
                 parseProposal(body).approve(member.getName(), caller.identity().signingKey())));
@@ -93,6 +99,7 @@ final class GovernanceRoutes {
   ObjectNode submitProposal(byte[] body, Caller caller) {
     ContractCalls.checkWritable(caller);
     return runStep(
+        caller,
         () -> {
           UpdateProposal proposal = parseProposal(body);
           long height = new UpdateSubmitter(member).submitProposal(proposal).height();
@@ -138,10 +145,14 @@ final class GovernanceRoutes {
     return ProposalDocuments.describeProposal(proposal, client.refreshConfiguration().join());
   }
 
-  private ObjectNode runStep(Step step) {
+  private ObjectNode runStep(Caller caller, Step step) {
     stepLimit.acquirePermit();
     try {
-      return step.run();
+      accessChecker.accept(caller);
+      ObjectNode result = step.run();
+      // An approval takes effect when its signature leaves the gateway.
+      accessChecker.accept(caller);
+      return result;
     } catch (IllegalArgumentException | ConfigurationException e) {
       throw Problem.ofInvalidRequest(String.valueOf(e.getMessage()));
     } catch (IOException e) {

@@ -14,8 +14,15 @@ record TokenRouter(Router router, Authenticator authenticator) {
     router.addRoute(
         method,
         pattern,
-        request ->
-            route.apply(
-                request, authenticator.authenticateCaller(request.findHeader("authorization"))));
+        request -> {
+          Caller caller = authenticator.authenticateCaller(request.findHeader("authorization"));
+          Endpoint.Admission admission = route.apply(request, caller);
+          // The sender decides how long after the headers the body arrives.
+          return admission.withAction(
+              (body, responder) -> {
+                authenticator.checkToken(caller);
+                admission.action().handleBody(body, responder);
+              });
+        });
   }
 }

@@ -77,13 +77,12 @@ public final class WarmUp {
 
   private static void sendRequests(
       @Nullable SslContext tls, TokenStore store, GatewayMetrics metrics) throws IOException {
-    String token = store.createToken("warm-up", false, Duration.ofHours(1)).text();
-    Authenticator authenticator =
-        new Authenticator(
-            store, name -> new ClientIdentity(name, SigningKey.generate()), InstantSource.system());
+    var identity = new ClientIdentity("warm-up", SigningKey.generate());
+    String token = store.createToken(identity, false, Duration.ofHours(1)).text();
+    Authenticator authenticator = new Authenticator(store, _ -> identity, InstantSource.system());
     ServerLimits limits = ServerLimits.createDefaults();
     Router router = new Router();
-    new ContractCalls(createStubClient(), metrics)
+    new ContractCalls(createStubClient(), authenticator, metrics)
         .addRoutes(new TokenRouter(router, authenticator), limits.requestMemory());
     try (HttpServer server =
         new HttpServer(

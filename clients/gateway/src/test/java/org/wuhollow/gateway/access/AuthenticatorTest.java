@@ -18,10 +18,12 @@ import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.testsupport.ByteMutator;
+import org.wuhollow.transport.OrganizationDirectory;
 
 class AuthenticatorTest {
   @TempDir private Path directory;
   private Instant now = Instant.parse("2030-01-01T00:00:00Z");
+  private SigningKey key = SigningKey.generate();
   private TokenStore store;
   private Authenticator authenticator;
   private TokenStore.CreatedToken token;
@@ -29,10 +31,8 @@ class AuthenticatorTest {
   @BeforeEach
   void createToken() throws IOException {
     store = new TokenStore(directory, () -> now);
-    authenticator =
-        new Authenticator(
-            store, name -> new ClientIdentity(name, SigningKey.generate()), () -> now);
-    token = store.createToken("clerk", false, Duration.ofDays(1));
+    authenticator = new Authenticator(store, name -> new ClientIdentity(name, key), () -> now);
+    token = store.createToken(new ClientIdentity("clerk", key), false, Duration.ofDays(1));
   }
 
   @Test
@@ -75,7 +75,6 @@ class AuthenticatorTest {
 
   @Test
   void mutatedTokenFileIsAcceptedRefusedOrReportedAsDamaged() throws IOException {
-    var key = SigningKey.generate();
     int refusalCount =
         new ByteMutator(new Random(1))
             .countRefusals(
@@ -97,6 +96,35 @@ class AuthenticatorTest {
   void otherFormatVersionIsRefused() throws IOException {
     Files.writeString(getTokenFile(), "{\"format_version\": 2}");
     assertThatThrownBy(store::listTokens).hasMessageContaining("format_version 1");
+  }
+
+  @Test
+  void tokenDoesNotActAsALaterHolderOfItsName() {
+    key = SigningKey.generate();
+    assertRefused(token.text(), "earlier key of identity clerk");
+  }
+
+  @Test
+  void tokenOfAnEarlierReleaseWorksAndIsBoundToTheCurrentKey() throws IOException {
+    String boundRecord = Files.readString(getTokenFile());
+    Files.writeString(getTokenFile(), boundRecord.replaceFirst("\"public_key\":\"\\w+\",", ""));
+    assertThat(getTokenFile()).content().doesNotContain("public_key");
+    authenticator.authenticateToken(token.text());
+
+    OrganizationDirectory organization = OrganizationDirectory.create(directory, "bank1", now);
+    organization.saveIdentityKey("clerk", key);
+    store.bindTokensToKeys(organization);
+    assertThat(getTokenFile()).hasContent(boundRecord);
+  }
+
+  @Test
+  void adminTokenFollowsARotatedKey() throws Exception {
+    String text =
+        store.createToken(new ClientIdentity("admin", key), false, Duration.ofDays(1)).text();
+    authenticator.authenticateToken(text);
+    key = SigningKey.generate();
+    Thread.sleep(TokenStore.LEASE_DURATION);
+    assertThat(authenticator.authenticateToken(text).identity().signingKey()).isSameAs(key);
   }
 
   private Path getTokenFile() {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -35,6 +36,10 @@ public final class IdentityContract implements Contract {
   private static final Pattern ROLE = Pattern.compile("[a-z][a-z0-9_-]{0,31}");
   private static final int MAX_ROLES_BYTES = 512;
   private static final int MAX_PAGE_ROWS = 1_000;
+  private static final int KEY_PREFIX_BYTES = 8;
+
+  /** Keeps a record within the 2 KiB that endorsers accept. */
+  private static final int MAX_REVOKED_KEY_COUNT = 100;
 
   @Override
   public ContractDescriptor getDescriptor() {
@@ -72,9 +77,17 @@ public final class IdentityContract implements Contract {
       throw new ContractRejection(
           "identity " + getName(key) + " is enrolled with another key; revoke it first");
     }
-    if (existing.isPresent()
-        && existing.get().getIsRevoked()
-        && existing.get().getPublicKey().equals(publicKey)) {
+    List<ByteString> revokedKeyPrefixes =
+        existing.map(IdentityContract::listRevokedKeyPrefixes).orElse(List.of());
+    if (revokedKeyPrefixes.size() > MAX_REVOKED_KEY_COUNT) {
+      throw new ContractRejection(
+          "identity "
+              + getName(key)
+              + " has over "
+              + MAX_REVOKED_KEY_COUNT
+              + " revoked keys; enroll another name");
+    }
+    if (revokedKeyPrefixes.stream().anyMatch(publicKey::startsWith)) {
       throw new ContractRejection(
           "this key of identity %1$s is revoked; enroll a new one, which the command generates once identities/%1$s.key is deleted"
               .formatted(getName(key)));
@@ -84,8 +97,17 @@ public final class IdentityContract implements Contract {
         ClientRecord.newBuilder()
             .setPublicKey(publicKey)
             .addAllRoles(parseRoles(context))
+            .addAllRevokedKeyPrefixes(revokedKeyPrefixes)
             .build()
             .toByteArray());
+  }
+
+  private static List<ByteString> listRevokedKeyPrefixes(ClientRecord client) {
+    List<ByteString> prefixes = new ArrayList<>(client.getRevokedKeyPrefixesList());
+    if (client.getIsRevoked() && client.getPublicKey().size() >= KEY_PREFIX_BYTES) {
+      prefixes.add(client.getPublicKey().substring(0, KEY_PREFIX_BYTES));
+    }
+    return prefixes;
   }
 
   private static void revokeIdentity(ContractContext context) {

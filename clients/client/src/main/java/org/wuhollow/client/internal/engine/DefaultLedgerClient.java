@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
@@ -104,9 +105,9 @@ public final class DefaultLedgerClient implements LedgerClient, HeightRecorder {
 
   @Override
   public CompletableFuture<Outcome> cancel(
-      ClientIdentity identity, String reference, Duration timeout) {
+      ClientIdentity identity, String reference, Duration timeout, AttemptListener listener) {
     return startOperation(
-        Operation.of(identity, "", "", Map.of()).withTimeout(timeout),
+        Operation.of(identity, "", "", Map.of()).withTimeout(timeout).withListener(listener),
         () -> ContractCall.createReferenceCall(identity, reference));
   }
 
