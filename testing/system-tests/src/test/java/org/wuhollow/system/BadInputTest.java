@@ -262,6 +262,8 @@ class BadInputTest {
       ByteString flags =
           Stream.generate(() -> blocks.next().getFlags())
               .filter(candidate -> candidate.byteAt(0) != ValidityFlag.VALID_VALUE)
+              // The other tests leave the records of their rejections.
+              .filter(candidate -> candidate.byteAt(0) != ValidityFlag.REJECTED_VALUE)
               .findFirst()
               .orElseThrow();
       assertThat(flags.toByteArray())
