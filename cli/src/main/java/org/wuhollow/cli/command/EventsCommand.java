@@ -1,7 +1,5 @@
 package org.wuhollow.cli.command;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -18,7 +16,6 @@ import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.gateway.api.TransactionDocuments;
-import org.wuhollow.transport.PublicFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -97,26 +94,28 @@ final class EventsCommand implements Callable<Integer> {
     var filter = new EventFilter(contracts, functions, organizations, keyPrefixes, eventNames);
     try (LedgerReader reader = clientOptions.openReader(identityOption);
         EventStream stream = reader.openEvents(resolveStart(reader), filter)) {
-      storeCursor(stream.getCursor());
       printEvents(stream, TransactionDocuments.createDecoding(reader::getConfiguration));
     }
     return ExitCodes.SUCCESS;
   }
 
   private void printEvents(EventStream stream, TransactionDocuments documents) throws IOException {
-    EventCursor storedCursor = stream.getCursor();
-    EventCursor cursor = storedCursor;
+    EventCursor cursor = stream.getCursor();
+    CursorFile position = cursorFile == null ? null : new CursorFile(cursorFile, cursor);
     boolean hasReportedFailure = false;
     for (long eventCount = 0; eventCount < maxEventCount && !isPastEnd(cursor); ) {
       Optional<LedgerEvent> event = stream.pollEvent(POLL_TIMEOUT);
       if (event.isPresent()) {
-        printEvent(event.get(), documents);
+        if (position == null) {
+          printEvent(event.get(), documents);
+        } else {
+          position.deliverEvent(() -> printEvent(event.get(), documents));
+        }
         eventCount++;
       }
       cursor = stream.getCursor();
-      if (isAtEndOfBlock(cursor) && !cursor.equals(storedCursor)) {
-        storeCursor(cursor);
-        storedCursor = cursor;
+      if (position != null && isAtEndOfBlock(cursor)) {
+        position.completeBlock(cursor);
       }
       Optional<String> failure = stream.findFailure();
       if (failure.isPresent() && !hasReportedFailure) {
@@ -124,7 +123,9 @@ final class EventsCommand implements Callable<Integer> {
       }
       hasReportedFailure = failure.isPresent();
     }
-    storeCursor(cursor);
+    if (position != null) {
+      position.storeCursor(cursor);
+    }
   }
 
   private void printEvent(LedgerEvent event, TransactionDocuments documents) {
@@ -158,11 +159,5 @@ final class EventsCommand implements Callable<Integer> {
       case "now" -> EventCursor.atEndOfBlock(reader.fetchHeight());
       default -> EventCursor.parse(startPosition);
     };
-  }
-
-  private void storeCursor(EventCursor cursor) throws IOException {
-    if (cursorFile != null) {
-      PublicFiles.writeFile(cursorFile, (cursor + "\n").getBytes(UTF_8));
-    }
   }
 }
