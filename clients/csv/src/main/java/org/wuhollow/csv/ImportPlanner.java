@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.wuhollow.contract.Caller;
@@ -29,9 +30,14 @@ public final class ImportPlanner {
   private static final Set<String> PERCENT_COLUMNS = Set.of("moisture", "base_moisture", "shrink");
   private static final Set<String> INTEGER_COLUMNS = Set.of("serial", "crop_year");
   private static final List<String> SUFFIXES = List.of("bu", "lb", "kg", "%");
+  private static final String MONTH = "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sept?|Oct|Nov|Dec)";
   private static final Pattern CONVERTED_TICKET =
       Pattern.compile(
-          "\\d{1,2}-(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)(-\\d{2,4})?|\\d([.,]\\d+)?E[+-]\\d{2,3}");
+          String.join(
+              "|",
+              "\\d{1,2}-" + MONTH + "(-\\d{2,4})?",
+              MONTH + "-(19|20)?\\d{2}",
+              "\\d([.,]\\d+)?E[+-]\\d{2,3}"));
   private static final Pattern REJECTED_ARGUMENT =
       Pattern.compile("argument (\\w+) (.*)", Pattern.DOTALL);
 
@@ -55,7 +61,10 @@ public final class ImportPlanner {
   private final NumberParser numbers;
   private final ContractHarness harness = new ContractHarness(new GrainContract());
   private final Caller caller;
-  private final Map<String, Long> rowNumbersByKey = new HashMap<>();
+
+  /** By column and canonical form, and then by spelling. */
+  private final Map<String, Map<String, Long>> rowNumbersByKey = new HashMap<>();
+
   private final Plan plan = new Plan(new ArrayList<>(), new ArrayList<>());
 
   private ImportPlanner(ReadOptions options, Warehouse warehouse) {
@@ -203,13 +212,21 @@ public final class ImportPlanner {
   }
 
   private void checkUnique(long rowNumber, String column, Map<String, String> arguments) {
-    String key = column + " " + arguments.get(column);
-    Long earlierRowNumber =
-        rowNumbersByKey.putIfAbsent(
-            column + " " + Tickets.canonicalize(arguments.getOrDefault(column, "")), rowNumber);
-    if (earlierRowNumber != null) {
-      throw new CellException(column, key + " is also in row " + earlierRowNumber);
+    String spelling = arguments.getOrDefault(column, "");
+    for (String form : Tickets.listCanonicalForms(spelling)) {
+      rowNumbersByKey
+          .getOrDefault(column + " " + form, Map.of())
+          .forEach(
+              (earlier, earlierRowNumber) -> {
+                if (Tickets.isSameTicket(earlier, spelling)) {
+                  throw new CellException(
+                      column, column + " " + spelling + " is also in row " + earlierRowNumber);
+                }
+              });
     }
+    rowNumbersByKey
+        .computeIfAbsent(column + " " + Tickets.canonicalize(spelling), _ -> new TreeMap<>())
+        .put(spelling, rowNumber);
   }
 
   private PlannedReceipt simulateIssue(long rowNumber, Map<String, String> arguments) {

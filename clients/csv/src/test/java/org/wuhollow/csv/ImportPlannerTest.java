@@ -70,6 +70,7 @@ final class ImportPlannerTest {
         "T1;2;80000;26480;18 | ticket T1 is also in row 2",
         "t-01;2;80000;26480;18 | ticket t-01 is also in row 2",
         "2-Jan;2;80000;26480;18 | how a spreadsheet rewrites",
+        "Oct-26;2;80000;26480;18 | how a spreadsheet rewrites",
         "1.2E+15;2;80000;26480;18 | how a spreadsheet rewrites",
         "T2;2;80000;26480; | moisture: the cell is empty",
         "T2;01;80000;26480;18 | serial 1 is also in row 2",

@@ -60,7 +60,7 @@ final class GrainArguments {
   /** Returns text that can be a key segment. */
   String getIdentifier(String name) {
     String text = arguments.getText(name, MAX_TEXT_BYTES);
-    if (!consistsOf(text, 1, MAX_IDENTIFIER_LENGTH, GrainArguments::isIdentifierCharacter)) {
+    if (!isIdentifier(text)) {
       throw rejectValue(name, "1 to 32 letters, digits, '.', '_' or '-'");
     }
     return text;
@@ -303,6 +303,10 @@ final class GrainArguments {
   private GrainArguments withValue(String name, String value) {
     return new GrainArguments(
         context, new Arguments(List.of(name), List.of(value)), acceptsFormerMembers);
+  }
+
+  static boolean isIdentifier(String text) {
+    return consistsOf(text, 1, MAX_IDENTIFIER_LENGTH, GrainArguments::isIdentifierCharacter);
   }
 
   static boolean isOrganizationId(String text) {

@@ -42,7 +42,8 @@ public final class GrainContract implements Contract, KeyPredictor {
           GuardRule.of("correspondent", 1),
           GuardRule.of("correction", 1, 2),
           GuardRule.of("reversal", 1, 2),
-          GuardRule.of("tender", 1));
+          GuardRule.of("tender", 1),
+          GuardRule.of("tender-queue", 1));
 
   // Ledgers store functions and arguments by index: only append.
   private static final List<ContractFunction> FUNCTIONS =
@@ -346,10 +347,19 @@ public final class GrainContract implements Contract, KeyPredictor {
               "loan",
               "amendment"),
           defineTransaction(
-              "tender_repayment", LoanOperations::tenderRepayment, "bank", "loan", "account"));
+              "tender_repayment", LoanOperations::tenderRepayment, "bank", "loan", "account"),
+          defineTransaction(
+              "collect_repayment", LoanOperations::collectRepayment, "borrower", "loan"),
+          defineTransaction(
+              "divert_shipment",
+              ShippingOperations::divertShipment,
+              "shipper",
+              "shipment",
+              "destination",
+              "destination_site"));
 
   private static final ContractDescriptor DESCRIPTOR =
-      new ContractDescriptor(NAME, 2, "AnyOf(3)", GUARD_RULES, FUNCTIONS);
+      new ContractDescriptor(NAME, 3, "AnyOf(3)", GUARD_RULES, FUNCTIONS);
 
   @Override
   public ContractDescriptor getDescriptor() {

@@ -2,6 +2,7 @@ package org.wuhollow.grain;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.wuhollow.contract.IntegerValues;
@@ -121,6 +122,8 @@ final class GrainRecordFormatter implements RecordFormatter {
             new LoanId(segments.getOrganizationId(2), issuerId, segments.getName()), "tendered");
         writer.json().putText("account", new String(value, UTF_8));
       }
+      case "tender-queue" ->
+          writer.json().putTexts("loans", List.of(new String(value, UTF_8).split(",", -1)));
       default -> writeBankRecord(writer, segments, value);
     }
   }

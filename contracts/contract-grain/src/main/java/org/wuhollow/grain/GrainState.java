@@ -125,13 +125,21 @@ final class GrainState implements OrganizationNames {
         : receipt.memos().inlineMemo();
   }
 
+  boolean isMember(int organizationId) {
+    return context.findOrganization(organizationId).isPresent();
+  }
+
+  boolean hasRole(int organizationId, String role) {
+    return context
+        .findOrganization(organizationId)
+        .filter(member -> member.roles().contains(role))
+        .isPresent();
+  }
+
   /** Any three members can create a title under the ID of one of them, whatever its roles. */
   void requireIssuerRole(Title title) {
     String role = title instanceof Title.OfReceipt ? Roles.WAREHOUSE : Roles.SHIPPER;
-    if (context
-        .findOrganization(title.getIssuerId())
-        .filter(issuer -> issuer.roles().contains(role))
-        .isEmpty()) {
+    if (!hasRole(title.getIssuerId(), role)) {
       throw new ContractRejection(
           "the issuer of " + describeTitle(title) + " does not have the role " + role);
     }

@@ -61,8 +61,21 @@ record LoanCollateral(GrainState state, LoanId id) {
             : Holding.ofHolder(id.borrowerId()));
   }
 
+  /** Skips the frozen receipt of a warehouse that has left, which must not freeze the others. */
   void moveReceipt(LoanTerms.Collateral item, Holding newHolding) {
-    state.putReceipt(item.title(), getPledgedReceipt(item).withHolding(newHolding));
+    if (state.isMember(item.title().warehouseId())) {
+      state.putReceipt(item.title(), getPledgedReceipt(item).withHolding(newHolding));
+    }
+  }
+
+  /** The end of a loan moves all receipts that are not frozen, so any one of them tells. */
+  boolean isSecured(LoanTerms terms) {
+    return terms.collateral().stream()
+        .filter(item -> state.isMember(item.title().warehouseId()))
+        .findFirst()
+        .flatMap(item -> state.findRecord(item.title().buildKey(), Receipt::decode))
+        .filter(receipt -> receipt.holding().equals(id.toPledge()))
+        .isPresent();
   }
 
   /** Returns whether the receipt secures the loan with the quantity that the terms record. */

@@ -1,8 +1,5 @@
 package org.wuhollow.grain;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import org.wuhollow.contract.ContractContext;
@@ -23,7 +20,6 @@ import org.wuhollow.grain.model.TermsStatus;
  */
 final class LoanOperations {
   private static final int OVERFLOW_ACCOUNT_ID_BYTES = 8;
-  private static final long TENDER_PERIOD_MS = Duration.ofDays(14).toMillis();
 
   private LoanOperations() {}
 
@@ -127,10 +123,34 @@ final class LoanOperations {
               + " of "
               + id.describeLoan(state));
     }
-    state.subtractCash(id.bankId(), id.borrowerId(), parsePayingAccount(arguments, terms), amount);
+    payLoan(request, id, terms, parsePayingAccount(arguments, terms), amount);
+  }
+
+  /** The tender, which the borrower signed and guards, is its consent. */
+  static void collectRepayment(Request request) {
+    GrainState state = request.state();
+    LoanId id = parseBorrowerLoanId(request);
+    LoanTerms terms = getOpenTerms(state, id);
+    request.requirePassed(
+        terms.maturityMs(),
+        () -> id.describeLoan(state) + " cannot be collected before its maturity, ");
+    String account =
+        new LoanTenders(request, id, terms)
+            .findCoveringAccount()
+            .orElseThrow(
+                () ->
+                    new ContractRejection(
+                        "the repayment of " + id.describeLoan(state) + " is not tendered in full"));
+    payLoan(request, id, terms, account, terms.computeOutstanding());
+  }
+
+  private static void payLoan(
+      Request request, LoanId id, LoanTerms terms, String account, Money amount) {
+    GrainState state = request.state();
+    state.subtractCash(id.bankId(), id.borrowerId(), account, amount);
     creditBank(request, id.bankId(), terms.servicing().bankAccount(), amount);
     putTerms(request, id, terms.withRepayment(amount.minorUnits()));
-    if (amount.equals(outstanding)) {
+    if (amount.equals(terms.computeOutstanding())) {
       var collateral = new LoanCollateral(state, id);
       terms.collateral().forEach(item -> collateral.releaseReceipt(terms, item));
       id.findLoan(state)
@@ -149,9 +169,7 @@ final class LoanOperations {
     LoanTerms terms = getOpenTerms(state, id);
     String account = parsePayingAccount(request.arguments(), terms);
     state.requireAccount(id.bankId(), id.borrowerId(), terms.principal().currency(), account);
-    // Reports at earlier heights follow the version that a write read.
-    var _ = request.context().get(id.buildTenderKey());
-    request.context().put(id.buildTenderKey(), account.getBytes(UTF_8));
+    new LoanTenders(request, id, terms).putTender(account);
   }
 
   /** Changes no key that the borrower guards: the terms are only read. */
@@ -170,8 +188,12 @@ final class LoanOperations {
     request.requirePassed(
         terms.maturityMs(),
         () -> id.describeLoan(state) + " cannot be enforced before its maturity, ");
-    requireNoFundedTender(request, id, terms);
+    new LoanTenders(request, id, terms).requireEnforceable();
     var collateral = new LoanCollateral(state, id);
+    if (!collateral.isSecured(terms)) {
+      throw new ContractRejection(
+          "the warehouses of all receipts of " + id.describeLoan(state) + " have left the network");
+    }
     terms.collateral().forEach(item -> collateral.moveReceipt(item, Holding.ofHolder(bankId)));
     request.context().put(id.buildStatusKey(), loan.withStatus(Loan.Status.ENFORCED).encode());
   }
@@ -203,29 +225,6 @@ final class LoanOperations {
         id,
         new LoanCollateral(state, id)
             .replaceReceipts(terms, terms.collateral(), amendment.collateral()));
-  }
-
-  private static void requireNoFundedTender(Request request, LoanId id, LoanTerms terms) {
-    GrainState state = request.state();
-    String account =
-        state.findRecord(id.buildTenderKey(), value -> new String(value, UTF_8)).orElse(null);
-    if (account == null) {
-      return;
-    }
-    Money outstanding = terms.computeOutstanding();
-    String accountKey =
-        GrainKeys.buildAccountKey(id.bankId(), id.borrowerId(), outstanding.currency(), account);
-    long endMs = Math.addExact(terms.maturityMs(), TENDER_PERIOD_MS);
-    // After the period the account is not read, so its payments cannot cause conflicts.
-    if (request.hasPassed(endMs)
-        || state.getIntegerOrZero(accountKey) >= outstanding.minorUnits()) {
-      request.requirePassed(
-          endMs,
-          () ->
-              "the repayment of "
-                  + id.describeLoan(state)
-                  + " is tendered, so it cannot be enforced before ");
-    }
   }
 
   private static String parsePayingAccount(GrainArguments arguments, LoanTerms terms) {

@@ -1,6 +1,10 @@
 package org.wuhollow.grain;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
@@ -9,7 +13,11 @@ import org.wuhollow.grain.model.Lot;
 import org.wuhollow.grain.model.Site;
 import org.wuhollow.grain.model.Tickets;
 
-/** Stores each lot under its canonical ticket, and finds it by any spelling. */
+/**
+ * Stores each lot under its canonical ticket, and finds it by any spelling. Different tickets with
+ * one canonical form, such as "26.10" and "26.01", form a chain of keys: "26-1", "26-1~1" and so
+ * on.
+ */
 final class Lots {
   private Lots() {}
 
@@ -20,22 +28,19 @@ final class Lots {
       throw new ContractRejection(
           "argument ticket is '" + ticket + "', but must have a letter or a number");
     }
-    String key = GrainKeys.buildLotKey(warehouseId, canonicalTicket);
-    Optional<StateEntry> existing = request.context().get(key);
+    ContractContext context = request.context();
+    Optional<StateEntry> existing = findCanonicalLot(context, warehouseId, ticket);
+    if (existing.isEmpty()
+        && !state.getSite(warehouseId, lot.goods().site()).hasCanonicalTickets()) {
+      existing = findVersionOneLot(context, warehouseId, ticket);
+    }
     if (existing.isPresent()) {
-      throw rejectDuplicate(
-          state, warehouseId, ticket, getTicket(key, Lot.decode(existing.get().value())));
+      throw rejectDuplicate(state, warehouseId, ticket, getTicket(existing.get()));
     }
-    if (!state.getSite(warehouseId, lot.goods().site()).hasCanonicalTickets()) {
-      // No lot under another spelling can be created or deleted any more, so no read is needed.
-      new TicketSearch(warehouseId, ticket, request.context().getSnapshotKeys()::findFirstKey)
-          .findSpelling()
-          .ifPresent(
-              spelling -> {
-                throw rejectDuplicate(state, warehouseId, ticket, spelling);
-              });
-    }
-    request.context().put(key, lot.encode());
+    int chainLength = readChain(context, warehouseId, canonicalTicket).size();
+    context.put(
+        buildChainKey(warehouseId, canonicalTicket, chainLength),
+        (chainLength == 0 ? lot : lot.withTicketSpelling(ticket)).encode());
   }
 
   /** Finds the lot of a receipt's ticket, which needs no scan. */
@@ -43,27 +48,82 @@ final class Lots {
       ContractContext context, int warehouseId, String ticket) {
     return context
         .get(GrainKeys.buildLotKey(warehouseId, ticket))
-        .or(() -> context.get(GrainKeys.buildLotKey(warehouseId, Tickets.canonicalize(ticket))));
+        .filter(entry -> getTicket(entry).equals(ticket))
+        .or(() -> findCanonicalLot(context, warehouseId, ticket));
   }
 
-  /** Finds a lot by any spelling of its ticket. For queries and reports at the current height. */
+  /** Finds a lot by any spelling of its ticket. */
   static Optional<StateEntry> searchLot(Request request, int warehouseId, String ticket) {
-    ContractContext context = request.context();
-    var search =
-        new TicketSearch(
-            warehouseId,
-            ticket,
-            (startKey, endKey) ->
-                context.scan(startKey, endKey, 1).stream().findFirst().map(StateEntry::key));
-    return findIssuedLot(context, warehouseId, ticket)
+    return findIssuedLot(request.context(), warehouseId, ticket)
         .or(
             () ->
                 hasCanonicalTickets(request, warehouseId)
                     ? Optional.empty()
-                    : search
-                        .findSpelling()
-                        .flatMap(
-                            spelling -> context.get(GrainKeys.buildLotKey(warehouseId, spelling))));
+                    : findVersionOneLot(request.context(), warehouseId, ticket));
+  }
+
+  /**
+   * Reads every key under which the same ticket can be issued, so that two concurrent issues
+   * conflict. Of several matches it returns the closest spelling.
+   */
+  private static Optional<StateEntry> findCanonicalLot(
+      ContractContext context, int warehouseId, String ticket) {
+    List<StateEntry> entries = new ArrayList<>();
+    for (String form : Tickets.listCanonicalForms(ticket)) {
+      entries.addAll(readChain(context, warehouseId, form));
+    }
+    for (String form : Tickets.listVersionTwoForms(ticket)) {
+      String key = GrainKeys.buildLotKey(warehouseId, form);
+      // The same ticket is no longer issued under such a key, so its absence needs no read.
+      if (context.getSnapshotKeys().containsKey(key)) {
+        context.get(key).ifPresent(entries::add);
+      }
+    }
+    entries.removeIf(entry -> !Tickets.isSameTicket(getTicket(entry), ticket));
+    return entries.stream()
+        .min(Comparator.comparingInt(entry -> rankSpelling(getTicket(entry), ticket)));
+  }
+
+  private static int rankSpelling(String spelling, String ticket) {
+    if (spelling.equals(ticket)) {
+      return 0;
+    }
+    return Tickets.canonicalizeSeparators(spelling).equals(Tickets.canonicalizeSeparators(ticket))
+        ? 1
+        : 2;
+  }
+
+  /**
+   * No lot is created or deleted under a key of version 1 any more, so the search needs no read.
+   */
+  private static Optional<StateEntry> findVersionOneLot(
+      ContractContext context, int warehouseId, String ticket) {
+    Function<String, Optional<StateEntry>> lotReader =
+        spelling ->
+            context
+                .get(GrainKeys.buildLotKey(warehouseId, spelling))
+                .filter(entry -> Tickets.isSameTicket(getTicket(entry), ticket));
+    return new TicketSearch(warehouseId, ticket, context.getSnapshotKeys()::findFirstKey)
+        .findSpelling(spelling -> lotReader.apply(spelling).isPresent())
+        .flatMap(lotReader);
+  }
+
+  private static List<StateEntry> readChain(
+      ContractContext context, int warehouseId, String canonicalTicket) {
+    List<StateEntry> chain = new ArrayList<>();
+    while (true) {
+      Optional<StateEntry> next =
+          context.get(buildChainKey(warehouseId, canonicalTicket, chain.size()));
+      if (next.isEmpty()) {
+        return chain;
+      }
+      chain.add(next.get());
+    }
+  }
+
+  private static String buildChainKey(int warehouseId, String canonicalTicket, int index) {
+    return GrainKeys.buildLotKey(
+        warehouseId, index == 0 ? canonicalTicket : canonicalTicket + "~" + index);
   }
 
   /** All sites of a warehouse agree on this, so any one of them tells. */
@@ -87,6 +147,10 @@ final class Lots {
   /** Returns the ticket as the warehouse gave it. */
   static String getTicket(String key, Lot lot) {
     return lot.ticketSpelling().isEmpty() ? KeySegments.parse(key).getName() : lot.ticketSpelling();
+  }
+
+  private static String getTicket(StateEntry entry) {
+    return getTicket(entry.key(), Lot.decode(entry.value()));
   }
 
   private static ContractRejection rejectDuplicate(

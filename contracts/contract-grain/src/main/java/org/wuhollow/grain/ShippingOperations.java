@@ -57,6 +57,13 @@ final class ShippingOperations {
             request.requireRole(Roles.SHIPPER), request.arguments().getIdentifier("shipment"));
     Shipment shipment = state.getShipment(title);
     state.requireStatus(title, shipment.holding(), TitleStatus.REQUESTED);
+    if (!state.hasRole(shipment.destinationId(), Roles.WAREHOUSE)) {
+      throw new ContractRejection(
+          state.describeTitle(title)
+              + " goes to "
+              + state.getName(shipment.destinationId())
+              + ", which is no longer a warehouse of the network; cancel it");
+    }
     Title.OfReceipt origin = shipment.origin();
     Receipt receipt = state.getReceipt(origin);
     state.requireLiveHolder(origin, receipt.holding(), shipment.holding().holderId());
@@ -77,6 +84,26 @@ final class ShippingOperations {
         shipment.holding().holderId());
     state.requireStatus(title, shipment.holding(), TitleStatus.REQUESTED);
     state.putShipment(title, shipment.withStatus(TitleStatus.CANCELLED));
+  }
+
+  /** Only the destination can deliver, so a bill of lading needs a new one after it has left. */
+  static void divertShipment(Request request) {
+    GrainArguments arguments = request.arguments();
+    GrainState state = request.state();
+    Title.OfShipment title = arguments.getShipmentTitle();
+    Shipment shipment = state.getShipment(title);
+    state.requireLiveHolder(title, shipment.holding(), request.requireOwnerRole());
+    if (state.hasRole(shipment.destinationId(), Roles.WAREHOUSE)) {
+      throw new ContractRejection(
+          state.describeTitle(title)
+              + " goes to "
+              + state.getName(shipment.destinationId())
+              + ", which can still take its delivery");
+    }
+    int destinationId = arguments.getOrganizationId("destination", Roles.WAREHOUSE);
+    String destinationSite = arguments.getIdentifier("destination_site");
+    state.getSite(destinationId, destinationSite);
+    state.putShipment(title, shipment.withDestination(destinationId, destinationSite));
   }
 
   static void acceptOutturn(Request request) {

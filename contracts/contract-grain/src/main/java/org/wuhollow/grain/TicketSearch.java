@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.grain.model.GrainKeys;
@@ -19,18 +20,27 @@ final class TicketSearch {
   private static final int MAX_SEEK_COUNT = 2_000;
 
   private final String lotPrefix;
-  private final String canonicalTicket;
+  private final String ticket;
   private final String significantCharacters;
   private final BiFunction<String, String, Optional<String>> firstKeyFinder;
+  private Predicate<String> spellingFilter = _ -> true;
   private int seekCount;
 
   /** {@code firstKeyFinder} returns the first key of a range. */
   TicketSearch(
       int warehouseId, String ticket, BiFunction<String, String, Optional<String>> firstKeyFinder) {
     this.lotPrefix = GrainKeys.buildLotKey(warehouseId, "");
-    this.canonicalTicket = Tickets.canonicalize(ticket);
-    this.significantCharacters = canonicalTicket.replace("0", "").replace("-", "");
+    this.ticket = ticket;
+    this.significantCharacters = Tickets.canonicalize(ticket).replace("0", "").replace("-", "");
     this.firstKeyFinder = firstKeyFinder;
+  }
+
+  /**
+   * Skips the keys that {@code filter} refuses: a later version's key is not its lot's spelling.
+   */
+  Optional<String> findSpelling(Predicate<String> filter) {
+    spellingFilter = filter;
+    return findSpelling();
   }
 
   /** Returns the ticket as its lot's key spells it. */
@@ -41,7 +51,7 @@ final class TicketSearch {
 
   /** {@code firstTicket} is the first that starts with {@code prefix}. */
   private Optional<String> searchBranch(String prefix, int matchedCount, String firstTicket) {
-    if (Tickets.canonicalize(firstTicket).equals(canonicalTicket)) {
+    if (Tickets.isSameTicket(firstTicket, ticket) && spellingFilter.test(firstTicket)) {
       return Optional.of(firstTicket);
     }
     String ceiling = firstTicket;
@@ -80,7 +90,7 @@ final class TicketSearch {
     if (++seekCount > MAX_SEEK_COUNT) {
       throw new ContractRejection(
           "the search for other spellings of ticket "
-              + canonicalTicket
+              + ticket
               + " needs more than "
               + MAX_SEEK_COUNT
               + " seeks");

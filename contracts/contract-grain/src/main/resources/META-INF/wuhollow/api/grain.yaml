@@ -143,7 +143,11 @@ functions:
     role: owner
     required: [bank, loan]
     parameters:
-      account: {description: "While this account holds all that is outstanding, the bank cannot enforce until 14 days after the maturity. Default: the loan's account."}
+      account: {description: "While this account holds all that is outstanding, the bank cannot enforce, and can collect it from the maturity on. Default: the loan's account."}
+  collect_repayment:
+    summary: Collect a tendered repayment
+    role: bank
+    required: [borrower, loan]
   request_credit:
     summary: Request a letter of credit
     role: owner
@@ -195,6 +199,10 @@ functions:
   cancel_shipment:
     summary: Cancel a shipment request
     required: [shipper, shipment]
+  divert_shipment:
+    summary: Divert a shipment whose destination has left
+    role: owner
+    required: [shipper, shipment, destination, destination_site]
   accept_outturn:
     summary: Accept an outturn
     role: owner

@@ -98,10 +98,12 @@ class FinanceOperationsTest extends GrainTestBase {
   }
 
   @Test
-  void fundedTenderPostponesEnforcementByFourteenDaysWithoutTheBank() {
+  void fundedTenderOfVersionTwoPostponesEnforcementByFourteenDays() {
     tenderFundedRepayment();
+    harness.deleteEntry("tender-queue/2/4/USD/reserve");
     harness.setTime(MATURITY.plus(Duration.ofDays(14)).minusMillis(1));
     assertRejected(bank, "enforce_loan loan=L1", "is tendered");
+    assertRejected(bank, "collect_repayment borrower=seller loan=L1", "not tendered in full");
     harness.setTime(MATURITY.plus(Duration.ofDays(14)));
     assertThat(invoke(bank, "enforce_loan loan=L1")).containsExactly("bank", "elevator");
   }

@@ -68,6 +68,10 @@ class ForgeryPropertyTest {
           "seller request_collateral_change bank=bank loan=L3 receipts=elevator/8",
           LOAN + " loan=L4 receipts=elevator/9",
           "seller withdraw_loan_request bank=bank loan=L4",
+          "elevator issue_receipt site=ames owner=seller grade=2 ticket=T10 serial=10 commodity=corn gross=5000bu",
+          LOAN + " loan=L5 receipts=elevator/10",
+          "bank open_loan borrower=seller loan=L5 bank_account=main",
+          "seller tender_repayment bank=bank loan=L5",
           SHIP + "B1" + AT + 3,
           SHIP + "B2" + AT + 4,
           "seller cancel_shipment shipper=barge shipment=B2",
@@ -105,6 +109,7 @@ class ForgeryPropertyTest {
                   "seller repay_loan bank=bank loan=L3",
                   "seller tender_repayment bank=bank loan=L3",
                   "bank enforce_loan loan=L3",
+                  "bank collect_repayment borrower=seller loan=L5",
                   "bank approve_collateral_change borrower=seller loan=L3 amendment=1",
                   "bank decide_credit credit=C1 decision=honor presentation=1",
                   "bank decide_credit credit=C3 decision=honor presentation=2",
@@ -133,11 +138,12 @@ class ForgeryPropertyTest {
               Set.of(
                   "settle_trade 10000 [1] []",
                   "open_loan 100000 [2] []",
+                  "collect_repayment -100000 [] [5000.00]",
                   "approve_collateral_change 0 [8] [5000.00]",
                   "accept_shipment 0 [3] [5000.00]",
                   "deliver_shipment 0 [B1] [5000.00]"),
           "buyer", Set.of("decide_credit -20000 [] [5000.00]"),
-          "bank", Set.of("repay_loan 100000 [7] []"));
+          "bank", Set.of("repay_loan 100000 [7] []", "repay_loan 100000 [10] []"));
 
   @ParameterizedTest
   @ValueSource(strings = {"seller", "buyer", "bank", "other-bank", "elevator", "barge", "port"})
@@ -165,6 +171,8 @@ class ForgeryPropertyTest {
                 .getDescriptor().functions().stream()
                     .filter(function -> !function.isQuery())
                     .map(ContractFunction::name)
+                    // It needs a destination that has left; see FormerMemberTest.
+                    .filter(name -> !name.equals("divert_shipment"))
                     .toList());
   }
 

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.spi.SimulationResult;
@@ -171,15 +173,36 @@ class GrainInvariantsTest extends AuditTestBase {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 1})
+  void findsEnforcementDespiteAFundedTender(long offsetMs) throws IOException {
+    commitLoans();
+    network.commit(SELLER, "tender_repayment bank=bank loan=L2");
+    network.timestampMs = 1000 + Duration.ofDays(14).toMillis() + offsetMs;
+    TestNetwork.Draft draft = network.simulate(BANK, "enforce_loan loan=L2");
+    draft.keys.removeIf(access -> access.key()[0] == 'a');
+    network.commit(BANK, "deposit_cash owner=seller account=main amount=5");
+    assertViolation(draft, "its repayment is tendered");
+  }
+
   @Test
-  void findsEnforcementDespiteAFundedTender() throws IOException {
+  void passesTwoTicketsWithOneCanonicalForm() throws IOException {
+    String issue = "issue_receipt site=ames owner=buyer commodity=corn grade=2 gross=1 ticket=";
+    network.commit(ELEVATOR, issue + "26.10 serial=2");
+    network.commit(ELEVATOR, issue + "26.01 serial=3");
+    storePeer("only");
+    assertThat(runAudit().failures()).isEmpty();
+  }
+
+  @Test
+  void passesTheCollectionOfATender() throws IOException {
     commitLoans();
     network.commit(BANK, "deposit_cash owner=seller account=main amount=5");
     network.commit(SELLER, "tender_repayment bank=bank loan=L2");
-    network.timestampMs = 1000 + Duration.ofDays(14).toMillis();
-    TestNetwork.Draft draft = network.simulate(BANK, "enforce_loan loan=L2");
-    draft.timestampMs = network.timestampMs - 1;
-    assertViolation(draft, "its repayment is tendered");
+    network.timestampMs = 1000;
+    network.commit(BANK, "collect_repayment borrower=seller loan=L2");
+    storePeer("only");
+    assertThat(runAudit().failures()).isEmpty();
   }
 
   @Test

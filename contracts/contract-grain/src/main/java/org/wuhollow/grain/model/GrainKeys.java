@@ -65,6 +65,11 @@ public final class GrainKeys {
     return "tender/" + borrowerId + "/" + bankId + "/" + loan;
   }
 
+  public static String buildTenderQueueKey(
+      int borrowerId, int bankId, String currency, String account) {
+    return "tender-queue/" + borrowerId + "/" + bankId + "/" + currency + "/" + account;
+  }
+
   public static String buildLoanKey(int bankId, String loan) {
     return "loan/" + bankId + "/" + loan;
   }

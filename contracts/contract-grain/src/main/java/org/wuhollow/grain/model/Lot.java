@@ -22,6 +22,20 @@ public record Lot(
     long serial,
     Title.@Nullable OfShipment shipment,
     String ticketSpelling) {
+  public Lot withTicketSpelling(String spelling) {
+    return new Lot(
+        goods,
+        net,
+        gross,
+        tare,
+        moistureBasisPoints,
+        cropYear,
+        ownerId,
+        serial,
+        shipment,
+        spelling);
+  }
+
   public byte[] encode() {
     ValueWriter writer = new ValueWriter();
     goods.write(writer);

@@ -38,6 +38,12 @@ public record Shipment(
     return withHolding(holding.withStatus(status));
   }
 
+  /** Returns a copy that goes to another site, and has no accepted outturn. */
+  public Shipment withDestination(int warehouseId, String site) {
+    return new Shipment(
+        goods, quantity, holding, origin, warehouseId, site, outturn, toleranceBasisPoints, null);
+  }
+
   public Shipment withAcceptedOutturn(AcceptedOutturn accepted) {
     return withChanges(holding, outturn, accepted);
   }

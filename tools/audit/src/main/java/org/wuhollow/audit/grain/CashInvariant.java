@@ -33,7 +33,8 @@ final class CashInvariant {
                     "the caller is not entitled to set the correspondent"));
     if (effects.isFunction("deposit_cash", "withdraw_cash")) {
       checkExternalPayment(effects);
-    } else if (!effects.isFunction("settle_trade", "open_loan", "repay_loan", "decide_credit")) {
+    } else if (!effects.isFunction(
+        "settle_trade", "open_loan", "repay_loan", "collect_repayment", "decide_credit")) {
       // CorrectionInvariant checks a reversal against its request.
       require(
           effects.cashDeltas.isEmpty() || effects.isFunction("approve_reversal"), "it moves cash");

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Proposal;
@@ -53,6 +54,7 @@ final class Effects {
   final Proposal proposal;
   final Result result;
   final FunctionDefinition function;
+  final Set<Integer> memberIds;
   private final StateView stateAfter;
   final List<TitleChange> titleChanges = new ArrayList<>();
   final List<Change> otherChanges = new ArrayList<>();
@@ -62,7 +64,13 @@ final class Effects {
   final Map<String, Long> stockDeltas = new HashMap<>();
   final Map<String, Long> liveQuantityDeltas = new HashMap<>();
 
-  Effects(Proposal proposal, Result result, FunctionDefinition function, StateView stateAfter) {
+  Effects(
+      Proposal proposal,
+      Result result,
+      FunctionDefinition function,
+      Set<Integer> memberIds,
+      StateView stateAfter) {
+    this.memberIds = memberIds;
     this.stateAfter = stateAfter;
     this.proposal = proposal;
     this.result = result;

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.CheckQueue;
@@ -30,6 +31,7 @@ import org.wuhollow.audit.validate.Transaction;
 import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.Organization;
 
 /**
  * Checks the opening state and then every valid grain transaction. An invariant that holds at the
@@ -49,6 +51,7 @@ public final class GrainInvariants implements AuditObserver {
   private StateView state = NO_STATE;
   private Findings findings = new Findings();
   private @Nullable ContractDefinition contract;
+  private Set<Integer> memberIds = Set.of();
   private boolean isOpeningChecked;
 
   /**
@@ -83,6 +86,10 @@ public final class GrainInvariants implements AuditObserver {
 
   @Override
   public void onConfiguration(Configuration configuration) {
+    memberIds =
+        configuration.getOrganizationsList().stream()
+            .map(Organization::getId)
+            .collect(Collectors.toUnmodifiableSet());
     configuration
         .getOrganizationsList()
         .forEach(
@@ -118,6 +125,7 @@ public final class GrainInvariants implements AuditObserver {
             transaction.proposal(),
             Objects.requireNonNull(transaction.result()),
             contract.getFunctions(functionId),
+            memberIds,
             needsState ? state : NO_STATE);
     if (needsState) {
       reportViolation(validated, effects);

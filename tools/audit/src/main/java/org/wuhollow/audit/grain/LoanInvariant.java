@@ -56,6 +56,9 @@ final class LoanInvariant {
         tender.isPresent() == effects.isFunction("tender_repayment"),
         "exactly tender_repayment records a tender");
     require(
+        tender.isPresent() || effects.findChange("tender-queue").isEmpty(),
+        "it changes a queue of tenders without a tender");
+    require(
         tender.isEmpty() || tender.get().getOrganizationId(1) == effects.proposal.organizationId(),
         "the tender is not the caller's");
     Optional<Effects.Change> terms = effects.findChange("loan-terms");
@@ -81,7 +84,8 @@ final class LoanInvariant {
         "it changes the loan's amounts, maturity or account");
     require(
         effects.proposal.organizationId()
-            == (effects.isFunction("open_loan", "enforce_loan", "approve_collateral_change")
+            == (effects.isFunction(
+                    "open_loan", "enforce_loan", "collect_repayment", "approve_collateral_change")
                 ? bankId
                 : borrowerId),
         "the caller is not entitled to change the loan");
@@ -97,6 +101,7 @@ final class LoanInvariant {
     switch (effects.function.getName()) {
       case "open_loan" -> checkOpening();
       case "repay_loan" -> checkRepayment();
+      case "collect_repayment" -> checkCollection();
       case "enforce_loan" -> checkEnforcement();
       case "request_collateral_change", "approve_collateral_change" -> checkAmendment();
       default -> checkRequest();
@@ -155,6 +160,16 @@ final class LoanInvariant {
         after.collateral(), repaid == total ? List.of() : after.collateral(), borrowerId);
   }
 
+  private void checkCollection() {
+    require(
+        effects.proposal.timestampMs() >= after.maturityMs(),
+        "the loan is collected before its maturity");
+    require(
+        readTenderQueue().contains(name),
+        "the loan is collected although its repayment is not tendered");
+    checkRepayment();
+  }
+
   private void checkEnforcement() {
     requireTermsTransition(TermsStatus.OPEN, before.status());
     requireStatusTransition(LoanStatus.ENFORCED);
@@ -162,23 +177,53 @@ final class LoanInvariant {
         effects.proposal.timestampMs() >= after.maturityMs(),
         "the loan is enforced before its maturity");
     require(
-        effects.proposal.timestampMs() - after.maturityMs() >= TENDER_PERIOD_MS
-            || !hasFundedTender(),
+        (effects.proposal.timestampMs() - after.maturityMs() >= TENDER_PERIOD_MS
+                || readTenderedBalance() < computeOutstanding(after))
+            && !isTenderCovered(),
         "the loan is enforced although its repayment is tendered");
     checkCollateral(after.collateral(), List.of(), bankId);
   }
 
-  private boolean hasFundedTender() {
-    StateValue tender = effects.findRecord("tender/" + borrowerId + "/" + bankId + "/" + name);
-    if (tender == null) {
-      return false;
+  /** Counts every earlier loan of the queue as open, so it requires no more than the contract. */
+  private boolean isTenderCovered() {
+    List<String> queue = readTenderQueue();
+    long remaining = readTenderedBalance();
+    for (String earlierName : queue.subList(0, Math.max(0, queue.indexOf(name)))) {
+      StateValue terms =
+          effects.findRecord("loan-terms/" + bankId + "/" + borrowerId + "/" + earlierName);
+      if (terms != null) {
+        remaining =
+            Math.max(0, remaining - computeOutstanding(GrainRecords.decodeLoanTerms(terms)));
+      }
     }
-    String accountPrefix =
-        "account/" + bankId + "/" + borrowerId + "/" + after.principal().currency() + "/";
-    StateValue account = effects.findRecord(accountPrefix + new String(tender.value(), UTF_8));
-    long total = Math.addExact(after.principal().minorUnits(), after.interest());
-    return account != null
-        && GrainRecords.decodeInteger(account) >= total - after.progress().repaid();
+    return queue.contains(name) && remaining >= computeOutstanding(after);
+  }
+
+  private List<String> readTenderQueue() {
+    return findTenderedRecord("tender-queue/" + borrowerId + "/" + bankId)
+        .map(queue -> List.of(new String(queue.value(), UTF_8).split(",", -1)))
+        .orElse(List.of());
+  }
+
+  private long readTenderedBalance() {
+    return findTenderedRecord("account/" + bankId + "/" + borrowerId)
+        .map(GrainRecords::decodeInteger)
+        .orElse(0L);
+  }
+
+  /** Returns the record whose key is {@code keyPrefix}, the currency and the tendered account. */
+  private Optional<StateValue> findTenderedRecord(String keyPrefix) {
+    return Optional.ofNullable(
+            effects.findRecord("tender/" + borrowerId + "/" + bankId + "/" + name))
+        .map(tender -> new String(tender.value(), UTF_8))
+        .map(
+            account ->
+                effects.findRecord(keyPrefix + "/" + after.principal().currency() + "/" + account));
+  }
+
+  private static long computeOutstanding(LoanTerms terms) {
+    return Math.addExact(terms.principal().minorUnits(), terms.interest())
+        - terms.progress().repaid();
   }
 
   private void checkAmendment() {
@@ -201,7 +246,8 @@ final class LoanInvariant {
                 || (effects.isVersionOne() && after.status() == TermsStatus.UNTRACKED)),
         "the loan's terms must not go from " + before.status() + " to " + after.status());
     require(
-        after.progress().repaid() == before.progress().repaid() || effects.isFunction("repay_loan"),
+        after.progress().repaid() == before.progress().repaid()
+            || effects.isFunction("repay_loan", "collect_repayment"),
         "the repaid amount changes");
   }
 
@@ -249,6 +295,13 @@ final class LoanInvariant {
                   && change.after().agreement().isEmpty()),
           "a released receipt does not get its earlier holding");
     }
+    // A receipt of a warehouse that has left cannot change.
+    oldItems.stream()
+        .filter(
+            item ->
+                !effects.memberIds.contains(item.warehouseId())
+                    && !newKeys.contains(item.buildKey()))
+        .forEach(item -> securingKeys.remove(item.buildKey()));
     require(securingKeys.equals(newKeys), "it changes other receipts than the loan's collateral");
   }
 

@@ -28,8 +28,9 @@ final class ShippingInvariant {
       Carriage after = GrainRecords.decodeCarriage(change.change().after());
       require(
           after.origin().equals(before.origin())
-              && after.destinationId() == before.destinationId()
-              && after.site().equals(before.site())
+              && (effects.isFunction("divert_shipment")
+                  || (after.destinationId() == before.destinationId()
+                      && after.site().equals(before.site())))
               && after.toleranceBasisPoints() == before.toleranceBasisPoints(),
           "the route or the tolerance of a shipment changes");
       if (effects.isFunction("accept_shipment")) {

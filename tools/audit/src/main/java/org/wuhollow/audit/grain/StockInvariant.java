@@ -20,6 +20,7 @@ final class StockInvariant {
   private static final int WEIGHT_SCALE = 3;
   private static final Pattern NONCANONICAL_TICKET =
       Pattern.compile("[^A-Z0-9-]|(?<![0-9])(-|0[0-9])|-(?![0-9])");
+  private static final Pattern CHAIN_INDEX = Pattern.compile("~[1-9][0-9]*$");
 
   private StockInvariant() {}
 
@@ -29,7 +30,9 @@ final class StockInvariant {
       if (change.getKeyType().equals("lot")) {
         require(
             effects.isVersionOne()
-                || !NONCANONICAL_TICKET.matcher(change.segments().getLast()).find(),
+                || !NONCANONICAL_TICKET
+                    .matcher(CHAIN_INDEX.matcher(change.segments().getLast()).replaceFirst(""))
+                    .find(),
             "the key of its lot is not a canonical ticket");
         GrainRecords.Lot lot = GrainRecords.decodeLot(change.after());
         Effects.addDelta(received, lot.goods().buildStockName(change.segments().get(1)), lot.net());

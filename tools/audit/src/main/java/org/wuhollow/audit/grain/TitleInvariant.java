@@ -87,7 +87,8 @@ final class TitleInvariant {
         "its quantity changes");
     if (before.status().isControlledByBank()) {
       boolean entersOrLeavesLoan =
-          effects.isFunction("open_loan", "repay_loan", "approve_collateral_change")
+          effects.isFunction(
+                  "open_loan", "repay_loan", "collect_repayment", "approve_collateral_change")
               && before.agreement().isEmpty() != after.agreement().isEmpty()
               && after.bankId() == before.bankId();
       require(
@@ -121,7 +122,7 @@ final class TitleInvariant {
                   && (callerId == before.holderId()
                       || callerId == change.change().getOrganizationId(1));
           case "release_pledge" -> callerId == before.bankId() && before.agreement().isEmpty();
-          case "enforce_loan", "decide_credit" -> callerId == before.bankId();
+          case "enforce_loan", "collect_repayment", "decide_credit" -> callerId == before.bankId();
           // The caller is the warehouse that issues the new receipt, and the holder stays.
           case "deliver_shipment" -> after.status() == TitleStatus.DELIVERED;
           default -> callerId == before.holderId() && before.status() == TitleStatus.LIVE;

@@ -1,0 +1,118 @@
+package org.wuhollow.grain;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.LoanTerms;
+
+/**
+ * A borrower's standing offers to repay loans, which it records without the bank. Each account has
+ * a queue of the loans that it is tendered for, so that the same cash covers only one.
+ */
+record LoanTenders(Request request, LoanId id, LoanTerms terms) {
+  private static final long GRACE_PERIOD_MS = Duration.ofDays(14).toMillis();
+  private static final int MAX_QUEUE_LENGTH = 32;
+
+  void putTender(String account) {
+    List<String> queue = new ArrayList<>(readQueue(account));
+    queue.removeIf(name -> getTenderedAmount(name, account) == 0);
+    if (!queue.contains(id.name())) {
+      queue.add(id.name());
+    }
+    if (queue.size() > MAX_QUEUE_LENGTH) {
+      throw new ContractRejection(
+          "account "
+              + account
+              + " is tendered for "
+              + MAX_QUEUE_LENGTH
+              + " open loans, which is the limit; use another account");
+    }
+    request.context().put(buildQueueKey(account), String.join(",", queue).getBytes(UTF_8));
+    // Reports at earlier heights follow the version that a write read.
+    var _ = request.context().get(id.buildTenderKey());
+    request.context().put(id.buildTenderKey(), account.getBytes(UTF_8));
+  }
+
+  /** Returns the tendered account, if it holds all that is due on this and earlier tenders. */
+  Optional<String> findCoveringAccount() {
+    return findAccount(id).filter(this::isCoveredBy);
+  }
+
+  void requireEnforceable() {
+    String message = "the repayment of " + id.describeLoan(request.state()) + " is tendered";
+    if (findCoveringAccount().isPresent()) {
+      throw new ContractRejection(
+          message + " in full, so it cannot be enforced; use collect_repayment");
+    }
+    // Contract version 2 kept no queue, and granted this period to any tender with enough cash.
+    long endMs = Math.addExact(terms.maturityMs(), GRACE_PERIOD_MS);
+    if (findAccount(id)
+        .filter(
+            account ->
+                request.hasPassed(endMs)
+                    || getBalance(account) >= terms.computeOutstanding().minorUnits())
+        .isPresent()) {
+      request.requirePassed(endMs, () -> message + ", so it cannot be enforced before ");
+    }
+  }
+
+  private boolean isCoveredBy(String account) {
+    List<String> queue = readQueue(account);
+    if (!queue.contains(id.name())) {
+      return false;
+    }
+    long remaining = getBalance(account);
+    for (String earlierName : queue.subList(0, queue.indexOf(id.name()))) {
+      remaining = Math.max(0, remaining - getTenderedAmount(earlierName, account));
+    }
+    return remaining >= terms.computeOutstanding().minorUnits();
+  }
+
+  /** Returns 0 for a loan that has ended, or whose tender now names another account. */
+  private long getTenderedAmount(String name, String account) {
+    GrainState state = request.state();
+    var loan = new LoanId(id.bankId(), id.borrowerId(), name);
+    // The bank can rewrite its status record, so the collateral tells whether the loan is open.
+    return findAccount(loan)
+        .filter(account::equals)
+        .flatMap(_ -> state.findRecord(loan.buildTermsKey(), LoanTerms::decode))
+        .filter(new LoanCollateral(state, loan)::isSecured)
+        .map(loanTerms -> loanTerms.computeOutstanding().minorUnits())
+        .orElse(0L);
+  }
+
+  /** Bounds a value that the borrower's guard could otherwise use to block enforcement. */
+  private List<String> readQueue(String account) {
+    return findText(buildQueueKey(account)).stream()
+        .flatMap(text -> Arrays.stream(text.split(",", MAX_QUEUE_LENGTH)))
+        .filter(GrainArguments::isIdentifier)
+        .toList();
+  }
+
+  private long getBalance(String account) {
+    return request
+        .state()
+        .getIntegerOrZero(
+            GrainKeys.buildAccountKey(
+                id.bankId(), id.borrowerId(), terms.principal().currency(), account));
+  }
+
+  private String buildQueueKey(String account) {
+    return GrainKeys.buildTenderQueueKey(
+        id.borrowerId(), id.bankId(), terms.principal().currency(), account);
+  }
+
+  private Optional<String> findAccount(LoanId loan) {
+    return findText(loan.buildTenderKey()).filter(GrainArguments::isIdentifier);
+  }
+
+  private Optional<String> findText(String key) {
+    return request.state().findRecord(key, value -> new String(value, UTF_8));
+  }
+}

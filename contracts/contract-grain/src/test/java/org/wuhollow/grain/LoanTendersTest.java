@@ -1,0 +1,99 @@
+package org.wuhollow.grain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The seller has the open loans L1 and L2 of 100 each, and their principals in its account. */
+class LoanTendersTest extends GrainTestBase {
+  private static final Instant MATURITY = Instant.parse("2030-06-01T00:00:00Z");
+  private static final Instant YEAR_LATER = MATURITY.plus(Duration.ofDays(365));
+  private static final String COLLECT = "collect_repayment borrower=seller loan=";
+
+  @BeforeEach
+  void openLoans() {
+    issueReceipt(2, "corn", "5000bu");
+    for (int number : List.of(1, 2)) {
+      invoke(
+          seller,
+          "request_loan bank=bank principal=100 account=main maturity="
+              + MATURITY
+              + " receipts=elevator/"
+              + number
+              + " loan=L"
+              + number);
+      invoke(bank, "open_loan borrower=seller bank_account=main loan=L" + number);
+    }
+  }
+
+  @Test
+  void bankThatBlocksTheRepaymentNeverGetsTheCollateral() {
+    assertThat(invoke(seller, "tender_repayment bank=bank loan=L1")).containsExactly("seller");
+    harness.setTime(YEAR_LATER);
+
+    assertRejected(bank, "enforce_loan loan=L1", "is tendered in full");
+  }
+
+  @Test
+  void bankCollectsATenderOnceFromTheMaturityOn() {
+    invoke(seller, "tender_repayment bank=bank loan=L1");
+    assertRejected(bank, COLLECT + "L1", "before its maturity");
+    harness.setTime(MATURITY);
+    assertRejected(bank, COLLECT + "L2", "not tendered");
+
+    invoke(bank, COLLECT + "L1");
+
+    assertRejected(bank, COLLECT + "L1", "is repaid");
+    assertCash("seller", "100.00");
+    assertCash("bank", "99900.00");
+    assertFields("get_receipt" + RECEIPT, "holder=seller", "status=live");
+  }
+
+  @Test
+  void bankEnforcesAloneOnceTheBorrowerUsesTheCash() {
+    invoke(seller, "tender_repayment bank=bank loan=L1");
+    harness.setTime(YEAR_LATER);
+    invoke(seller, "withdraw_cash bank=bank account=main amount=100.01");
+
+    assertThat(invoke(bank, "enforce_loan loan=L1")).containsExactly("bank", "elevator");
+  }
+
+  @Test
+  void sameCashCoversOnlyTheFirstTender() {
+    invoke(seller, "tender_repayment bank=bank loan=L2");
+    invoke(seller, "tender_repayment bank=bank loan=L1");
+    invoke(seller, "tender_repayment bank=bank loan=L2");
+    invoke(seller, "withdraw_cash bank=bank account=main amount=0.01");
+    harness.setTime(YEAR_LATER);
+
+    assertRejected(bank, COLLECT + "L1", "not tendered in full");
+    invoke(bank, "enforce_loan loan=L1");
+    assertRejected(bank, "enforce_loan loan=L2", "is tendered in full");
+  }
+
+  @Test
+  void endedLoanTakesNoCashFromALaterTenderWhateverTheBankRecords() {
+    byte[] openStatus = harness.findEntry("loan/4/L1").orElseThrow().value();
+    invoke(seller, "withdraw_cash bank=bank account=main amount=200");
+    invoke(seller, "tender_repayment bank=bank loan=L1");
+    invoke(seller, "tender_repayment bank=bank loan=L2");
+    harness.setTime(YEAR_LATER);
+    invoke(bank, "enforce_loan loan=L1");
+    invoke(bank, "deposit_cash owner=seller account=main amount=100");
+    forgeRecord("loan/4/L1", openStatus);
+
+    assertRejected(bank, "enforce_loan loan=L2", "is tendered in full");
+  }
+
+  @Test
+  void malformedTenderDoesNotBlockEnforcement() {
+    forgeRecord("tender/2/4/L1", new byte[1_000]);
+    harness.setTime(MATURITY);
+
+    assertThat(invoke(bank, "enforce_loan loan=L1")).containsExactly("bank", "elevator");
+  }
+}
