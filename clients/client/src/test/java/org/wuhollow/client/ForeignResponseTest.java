@@ -38,10 +38,12 @@ class ForeignResponseTest extends SimulatedClientTest {
       network.getPeer(peerId).scriptedFailures.addAll(Collections.nCopies(100, code));
     }
     network.changeConfiguration(next -> next.removePeers(5));
+    // A later refusal gets no retry at the same organization.
+    network.getPeer(31).latencyMs = 200;
 
     assertAllCommitted(
         List.of(network.run(network.openClient(ledger.configuration, 1, 1), createIncrement("a"))),
-        60);
+        500);
     assertThat(network.getPeer(31).proposalCount).isOne();
   }
 

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -36,6 +37,7 @@ import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
@@ -46,6 +48,7 @@ import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.SessionServiceGrpc;
 import org.wuhollow.protocol.SignedHeader;
+import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.transport.ReaderCredential;
 
 /** A reader of bank1 against in-process nodes with scripted answers. */
@@ -95,6 +98,18 @@ final class ScriptedNodeReaderTest {
 
     try (EventStream stream = reader.openEvents(new EventCursor(2, 0), EventFilter.ALL)) {
       assertThat(stream.getCursor()).isEqualTo(new EventCursor(2, 0));
+    }
+  }
+
+  @Test
+  void streamWaitsForBlocksThatNoOwnPeerHoldsYet() throws IOException {
+    startNode("bank1-peer1", createHeadService(encodeHeader(9)));
+
+    try (EventStream stream = reader.openEvents(new EventCursor(1, 0), EventFilter.ALL)) {
+      while (!stream.findFailure().orElse("").contains("OUT_OF_RANGE")) {
+        assertThat(stream.pollEvent(Duration.ofMillis(300))).isEmpty();
+      }
+      assertThat(stream.getCursor()).isEqualTo(new EventCursor(1, 0));
     }
   }
 
@@ -166,6 +181,11 @@ final class ScriptedNodeReaderTest {
 
   private static BindableService createHeadService(ByteString header) {
     return new DeliveryServiceGrpc.DeliveryServiceImplBase() {
+      @Override
+      public void deliverCommitted(DeliverRequest request, StreamObserver<StoredBlock> responses) {
+        responses.onError(Status.OUT_OF_RANGE.asException());
+      }
+
       @Override
       public void getHead(HeadRequest request, StreamObserver<HeadResponse> responses) {
         responses.onNext(

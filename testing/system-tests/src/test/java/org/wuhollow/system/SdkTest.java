@@ -187,6 +187,27 @@ class SdkTest {
   }
 
   @Test
+  void rejectsOverdraftsOfAnAccountThatChangesInEveryBlock() throws Exception {
+    awaitCommit(client.submit(createOpening(admin, "hot")));
+    Operation overdraft =
+        createOperation(
+            admin, "withdraw_cash", Map.of("bank", BANK, "account", "hot", "amount", "9000000"));
+    List<CompletableFuture<Outcome>> deposits = new ArrayList<>();
+    for (int count = 0; count < 5; count++) {
+      CompletableFuture<Outcome> outcome = client.submit(overdraft);
+      while (!outcome.isDone()) {
+        deposits.removeIf(CompletableFuture::isDone);
+        if (deposits.size() < 20) {
+          deposits.add(client.submit(createDeposit("hot")));
+        }
+        Thread.sleep(5);
+      }
+      assertThat(outcome.join()).isInstanceOf(Outcome.Rejected.class);
+    }
+    deposits.forEach(CompletableFuture::join);
+  }
+
+  @Test
   void rejectsWithdrawalsPastBound() throws IOException {
     awaitCommit(client.submit(createOpening(admin, "small")));
     awaitCommit(client.submit(createDeposit("small")));

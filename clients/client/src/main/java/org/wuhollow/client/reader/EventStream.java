@@ -4,11 +4,9 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ErrorCode;
@@ -29,12 +27,11 @@ import org.wuhollow.protocol.StoredBlock;
 public final class EventStream implements AutoCloseable {
   private static final long STALL_CHECK_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** Lets the peers reach a cursor that came from a faster one, which has since failed. */
-  private static final int CURSOR_CHECK_COUNT = 20;
+  /** Lets the nodes reach a cursor that came from a faster one, which has since failed. */
+  private static final long CURSOR_CHECK_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final PeerCaller caller;
   private final EventFilter filter;
-  private final Set<Integer> peerIdsWithoutHeight = new HashSet<>();
   private EventCursor receivedCursor;
   private int pendingEventCount;
   private int peerIndex;
@@ -43,22 +40,22 @@ public final class EventStream implements AutoCloseable {
   private String lastFailure = "";
   private @Nullable BlockSubscription subscription;
   private boolean isClosed;
-  private boolean isCursorConfirmed;
+
   private int denialCount;
 
   EventStream(PeerCaller caller, EventCursor cursor, EventFilter filter) {
     this.caller = caller;
     this.filter = filter;
     receivedCursor = cursor;
-    checkCursor();
+    checkInitialCursor();
   }
 
   /**
    * Returns the next event. Returns empty after {@code timeout}, and also after a block without a
    * matching event, so that the caller can store the advanced {@link #getCursor}.
    *
-   * @throws LedgerException if the stream is closed, its identity is revoked, or no peer holds the
-   *     cursor's block
+   * @throws LedgerException if the stream is closed, its identity is revoked, or the cursor is
+   *     above the ledger's height
    */
   public Optional<LedgerEvent> pollEvent(Duration timeout) {
     LedgerEvent event = takeEvent();
@@ -171,8 +168,6 @@ public final class EventStream implements AutoCloseable {
     if (events.isEmpty()) {
       receivedCursor = EventCursor.atEndOfBlock(header.height());
     }
-    peerIdsWithoutHeight.clear();
-    isCursorConfirmed = true;
     denialCount = 0;
     failureCount = 0;
     idleNanos = 0;
@@ -197,14 +192,7 @@ public final class EventStream implements AutoCloseable {
     if (status.getCode() == Status.Code.PERMISSION_DENIED && ++denialCount > peerCount) {
       throw new LedgerException(ErrorCode.UNAUTHORIZED, lastFailure);
     }
-    if (status.getCode() == Status.Code.OUT_OF_RANGE
-        && peerIdsWithoutHeight.add(peer.getId())
-        && peerIdsWithoutHeight.size() >= peerCount) {
-      peerIdsWithoutHeight.clear();
-      throw new LedgerException(
-          ErrorCode.UNAVAILABLE,
-          "no peer holds the blocks after cursor " + receivedCursor + "; " + lastFailure);
-    }
+
     if (++failureCount % peerCount == 0) {
       PeerCaller.sleepBeforeRetry();
     }
@@ -218,12 +206,12 @@ public final class EventStream implements AutoCloseable {
     }
     idleNanos = 0;
     failureCount = 0;
-    checkCursor();
     List<NodeDefinition> peers = caller.listPeers(caller.getOrganizationId());
+    List<Optional<HeadResponse>> heads = requestHeads(peers);
+    checkCursor(heads.subList(peers.size(), heads.size()));
     for (int i = 0; i < peers.size(); i++) {
       if (peers.get(i).getId() != currentPeer.getId()
-          && caller.requestHead(peers.get(i)).map(PeerCaller::getHeight).orElse(0L)
-              >= receivedCursor.getNextHeight()) {
+          && heads.get(i).map(PeerCaller::getHeight).orElse(0L) >= receivedCursor.getNextHeight()) {
         closeSubscription();
         peerIndex = i;
         return;
@@ -231,55 +219,62 @@ public final class EventStream implements AutoCloseable {
     }
   }
 
-  /**
-   * A cursor of another network would silently skip events. Without a ready peer and a quorum of
-   * orderers, a later call decides.
-   */
-  private void checkCursor() {
-    isCursorConfirmed |= receivedCursor.height() <= caller.getClientHeight();
-    long headHeight = -1;
-    for (int attempt = 0; attempt < CURSOR_CHECK_COUNT && !isCursorConfirmed; attempt++) {
-      for (NodeDefinition peer : caller.listPeers(caller.getOrganizationId())) {
-        headHeight =
-            Math.max(
-                headHeight,
-                caller
-                    .requestHead(peer)
-                    .filter(HeadResponse::getIsCurrent)
-                    .map(PeerCaller::getHeight)
-                    .orElse(-1L));
-        if (headHeight >= receivedCursor.height()) {
-          isCursorConfirmed = true;
-          return;
-        }
-      }
-      if (headHeight < 0) {
+  /** A cursor of another network would silently skip events. */
+  private void checkInitialCursor() {
+    long startNanos = System.nanoTime();
+    while (!isCursorConfirmed()) {
+      List<NodeDefinition> peers = caller.listPeers(caller.getOrganizationId());
+      List<Optional<HeadResponse>> heads = requestHeads(peers);
+      List<Optional<HeadResponse>> ordererHeads = heads.subList(peers.size(), heads.size());
+      if (findHeightBelowCursor(ordererHeads).isEmpty()) {
         return;
+      }
+      if (System.nanoTime() - startNanos > CURSOR_CHECK_NANOS) {
+        checkCursor(ordererHeads);
       }
       PeerCaller.sleepBeforeRetry();
     }
-    if (!isCursorConfirmed && isCursorAboveOrderers()) {
+  }
+
+  private boolean isCursorConfirmed() {
+    return receivedCursor.height() <= caller.getClientHeight();
+  }
+
+  /**
+   * Returns the heads of {@code peers}, then those of the orderers unless the cursor is confirmed.
+   */
+  private List<Optional<HeadResponse>> requestHeads(List<NodeDefinition> peers) {
+    List<NodeDefinition> nodes = new ArrayList<>(peers);
+    if (!isCursorConfirmed()) {
+      nodes.addAll(caller.getConfiguration(0).getOrderers());
+    }
+    return caller.requestHeads(nodes);
+  }
+
+  private void checkCursor(List<Optional<HeadResponse>> ordererHeads) {
+    Optional<Long> height = findHeightBelowCursor(ordererHeads);
+    if (height.isPresent()) {
       throw new LedgerException(
           ErrorCode.INVALID_REQUEST,
           "cursor "
               + receivedCursor
               + " is above the ledger's height, "
-              + headHeight
+              + height.get()
               + "; it is not from this network");
     }
   }
 
-  /** The own peers that answer can all be cut off. */
-  private boolean isCursorAboveOrderers() {
-    NetworkConfiguration configuration = caller.getConfiguration(0);
+  /** Needs a quorum of orderers, since the own peers that answer can all be cut off. */
+  private Optional<Long> findHeightBelowCursor(List<Optional<HeadResponse>> ordererHeads) {
     List<Long> heights =
-        caller.requestHeads(configuration.getOrderers()).stream()
+        ordererHeads.stream()
             .flatMap(Optional::stream)
             .filter(HeadResponse::getIsCurrent)
             .map(PeerCaller::getHeight)
             .toList();
-    return heights.size() >= configuration.getOrdererQuorum()
-        && Collections.max(heights) < receivedCursor.height();
+    return isCursorConfirmed() || heights.size() < caller.getConfiguration(0).getOrdererQuorum()
+        ? Optional.empty()
+        : Optional.of(Collections.max(heights)).filter(height -> height < receivedCursor.height());
   }
 
   private synchronized BlockSubscription openSubscription() {

@@ -228,14 +228,12 @@ final class PeerCaller {
     return client.getHeight();
   }
 
-  /** Asks all {@code nodes} at once, as {@link #requestHead(NodeDefinition)} asks one. */
+  /**
+   * Asks all {@code nodes} at once. A head is empty if its node does not answer, or its answer is
+   * malformed.
+   */
   List<Optional<HeadResponse>> requestHeads(List<NodeDefinition> nodes) {
     return findHeads(nodes, HEAD_TIMEOUT_MS);
-  }
-
-  /** Asks one node, once. Returns empty if it does not answer, or its answer is malformed. */
-  Optional<HeadResponse> requestHead(NodeDefinition node) {
-    return findHead(node, HEAD_TIMEOUT_MS);
   }
 
   /** Returns the index of the highest of {@code peers}, if that has reached the client's height. */
