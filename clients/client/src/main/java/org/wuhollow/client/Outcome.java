@@ -31,7 +31,7 @@ public sealed interface Outcome {
   /**
    * Applied by the transaction of another call, which holds the reference.
    *
-   * @param returnValue empty if the peer lacks that transaction's block
+   * @param returnValue empty if no reachable own peer has that transaction's block
    */
   record AlreadyCommitted(
       Hash transactionId, long height, int index, ByteString returnValue, int orderedAttemptCount)

@@ -366,7 +366,7 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
             !earlier.isReferenceCall()
                 && !earlier.computeRequestHash().equals(proposal.computeRequestHash()))
         .setHolderProposal(holder.proposal())
-        .setHolderResult(holder.result());
+        .setHolderResult(lacksOldBlocks ? ByteString.EMPTY : holder.result());
   }
 
   private ByteString createRecord(ResultKind kind, Proposal proposal, String message) {

@@ -5,6 +5,7 @@ import static org.wuhollow.client.FakeNetwork.createIncrement;
 import static org.wuhollow.client.FakeNetwork.createQuery;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.Failure;
@@ -65,6 +66,31 @@ class LaggingPeerTest extends SimulatedClientTest {
     assertAllCommitted(
         List.of(network.run(network.openClient(ledger.configuration, 1, 1), createIncrement("a"))),
         1_000);
+  }
+
+  @Test
+  void repeatGetsItsReturnValueFromThePeerThatHasTheBlock() {
+    Operation operation = createIncrement("a").withReference("r");
+    Outcome.Committed first = runExpecting(Outcome.Committed.class, operation);
+    var expected =
+        new Outcome.AlreadyCommitted(first.transactionId(), 1, 0, first.returnValue(), 0);
+    network.getPeer(11).lacksOldBlocks = true;
+
+    for (int count = 0; count < 2; count++) {
+      assertThat(network.run(client, operation).outcome()).isEqualTo(expected);
+      assertThat(loop.await(client.findOutcome(FakeNetwork.IDENTITY, "r"))).contains(expected);
+    }
+    network.getPeer(12).kill();
+    runExpecting(Outcome.AlreadyCommitted.class, operation);
+    assertThat(loop.await(client.findOutcome(FakeNetwork.IDENTITY, "r"))).isPresent();
+  }
+
+  @Test
+  void anotherOrganizationCannotMakeAContractUnknown() {
+    network.getPeers(1).forEach(FakePeer::kill);
+
+    runExpecting(
+        Outcome.Refused.class, Operation.of(FakeNetwork.IDENTITY, "second", "increment", Map.of()));
   }
 
   @Test

@@ -49,6 +49,7 @@ public final class DefaultLedgerClient implements LedgerClient, HeightRecorder {
   /** Bounds the memory of the calls and of every queue that they wait in. */
   private static final int MAX_OPEN_CALL_COUNT = 131_072;
 
+  private static final long RESOLVE_RETRY_DELAY_MS = 1_000;
   private static final Duration CONFIGURATION_UPDATE_TIMEOUT = Duration.ofSeconds(60);
 
   // Waking the event loop for each call would cost the caller more than the call itself.
@@ -273,8 +274,17 @@ public final class DefaultLedgerClient implements LedgerClient, HeightRecorder {
     try {
       contractCall = resolver.get();
     } catch (LedgerException e) {
-      if (isRefreshed) {
+      if (isRefreshed && topology.getOwnGroup().checkAvailability()) {
         call.fail(e);
+      } else if (isRefreshed) {
+        // Another organization's peer can have withheld an update.
+        loop.schedule(
+            RESOLVE_RETRY_DELAY_MS,
+            () -> {
+              if (call.isOpen()) {
+                resolve(call, resolver, consumer, false);
+              }
+            });
       } else {
         // A later configuration can have the name, or a higher limit.
         call.setProgress(

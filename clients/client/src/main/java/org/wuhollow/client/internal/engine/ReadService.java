@@ -112,9 +112,9 @@ final class ReadService {
     new StatusCall(topology, follower, nextPeerIndex++, locator, call).start();
   }
 
-  private PeerCall.Route createContractRoute(ContractCall contractCall) {
+  private PeerCall.Route createContractRoute(ContractCall contractCall, int peerIndex) {
     return topology
-        .createQueryRoute(nextPeerIndex++)
+        .createQueryRoute(peerIndex)
         .withInstalledContract(contractCall.isInstalled(topology.getConfiguration()));
   }
 
@@ -143,15 +143,19 @@ final class ReadService {
     for (int index = 0; index < queries.size(); index++) {
       items.add(new Item(queries.get(index), signatures.get(index)));
     }
-    new QueryCall(items).start();
+    new QueryCall(items, nextPeerIndex++, 0).start();
   }
 
   private final class QueryCall extends RetryingCall {
     private List<Item> items;
+    private int peerIndex;
+    private final int missingHolderBlockCount;
     private long surveyTimeMs;
 
-    QueryCall(List<Item> items) {
+    QueryCall(List<Item> items, int peerIndex, int missingHolderBlockCount) {
       super(loop);
+      this.peerIndex = peerIndex;
+      this.missingHolderBlockCount = missingHolderBlockCount;
       this.items = items;
     }
 
@@ -175,7 +179,7 @@ final class ReadService {
 
     @Override
     protected PeerCall.Route createRoute() {
-      return createContractRoute(items.getFirst().query().contractCall());
+      return createContractRoute(items.getFirst().query().contractCall(), peerIndex++);
     }
 
     @Override
@@ -187,9 +191,15 @@ final class ReadService {
     public void onSuccess(Peer peer, SessionResponse response) {
       boolean needsRetry = false;
       boolean needsSurvey = false;
+      List<Item> forwardedItems = new ArrayList<>();
       for (int index = 0; index < items.size(); index++) {
         QueryOutcome outcome = response.getQuery().getOutcomes(index);
         OpenQuery query = items.get(index).query();
+        if (Failures.lacksHolderResult(outcome.getFailure())
+            && missingHolderBlockCount + 1 < topology.getQueryGroup().getPeerCount()) {
+          forwardedItems.add(items.get(index));
+          continue;
+        }
         query.handler().accept(outcome, response.getHeight());
         if (needsHeightSurvey(outcome.getFailure(), query.call(), surveyTimeMs)) {
           needsSurvey = true;
@@ -200,6 +210,14 @@ final class ReadService {
                   interpretFailure(peer, outcome.getFailure(), response), response.getHeight());
           needsRetry |= query.call().isOpen();
         }
+      }
+      if (!forwardedItems.isEmpty()) {
+        items = items.stream().filter(item -> !forwardedItems.contains(item)).toList();
+        new QueryCall(
+                forwardedItems,
+                topology.getQueryGroup().getIndex(peer) + 1,
+                missingHolderBlockCount + 1)
+            .start();
       }
       if (needsSurvey) {
         topology.getHeightSurvey().surveyPeers(this::start);
@@ -262,7 +280,7 @@ final class ReadService {
 
     @Override
     protected PeerCall.Route createRoute() {
-      return createContractRoute(contractCall);
+      return createContractRoute(contractCall, nextPeerIndex++);
     }
 
     @Override

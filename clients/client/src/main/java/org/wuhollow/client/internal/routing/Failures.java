@@ -36,6 +36,12 @@ public final class Failures {
         : failure;
   }
 
+  /** Returns whether the failure names a reference's holder, whose block the peer lacks. */
+  public static boolean lacksHolderResult(Failure failure) {
+    return failure.getCode() == Failure.Code.REFERENCE_COMMITTED
+        && failure.getHolderResult().isEmpty();
+  }
+
   /** Returns whether the failure is about the peer's condition, and not about the request. */
   public static boolean isPeerFault(Failure failure) {
     ErrorCode code = toErrorCode(failure);

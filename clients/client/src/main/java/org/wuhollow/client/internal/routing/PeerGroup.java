@@ -250,6 +250,10 @@ public final class PeerGroup {
     return others.size();
   }
 
+  public int getPeerCount() {
+    return peers.size();
+  }
+
   public int getIndex(Peer peer) {
     return peers.indexOf(peer);
   }

@@ -295,7 +295,12 @@ final class ExecutionRound implements PeerCall.Listener {
       }
       case INVALID_REQUEST, CONTRACT_FAILED ->
           finishWithError(operation, Failures.toErrorCode(failure), message);
-      case REFERENCE_COMMITTED -> reportHolder(operation, proposal, failure);
+      case REFERENCE_COMMITTED -> {
+        if (!Failures.lacksHolderResult(failure)
+            || !listener.tryFindHolderBlock(operation, group.getIndex(peer) + 1)) {
+          reportHolder(operation, proposal, failure);
+        }
+      }
       case KEY_BUSY, RESULT_MISMATCH ->
           listener.retry(
               operation,

@@ -411,6 +411,16 @@ public final class OperationCoordinator {
     }
 
     @Override
+    public boolean tryFindHolderBlock(OpenOperation operation, int peerIndex) {
+      if (++((MutableOperation) operation).missingHolderBlockCount
+          >= topology.getOwnGroup().getPeerCount()) {
+        return false;
+      }
+      regroup(List.of(operation), peerIndex);
+      return true;
+    }
+
+    @Override
     public void finish(OpenOperation operation, IntFunction<Outcome> outcomeForAttemptCount) {
       if (!operation.isDone()) {
         MutableOperation mutable = (MutableOperation) operation;
@@ -436,6 +446,7 @@ public final class OperationCoordinator {
     int startInFlightCount;
     int orderedCount;
     int retryCount;
+    int missingHolderBlockCount;
     boolean hasConflicted;
     boolean isRejectionContended;
     boolean needsDirectSignature;

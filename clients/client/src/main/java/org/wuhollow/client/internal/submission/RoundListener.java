@@ -26,4 +26,10 @@ interface RoundListener {
   void retry(OpenOperation operation, RetryCause cause);
 
   void finish(OpenOperation operation, IntFunction<Outcome> outcomeForAttemptCount);
+
+  /**
+   * Asks the peer at {@code peerIndex} for the holder's block, unless all peers have been asked.
+   * Returns whether it does.
+   */
+  boolean tryFindHolderBlock(OpenOperation operation, int peerIndex);
 }
