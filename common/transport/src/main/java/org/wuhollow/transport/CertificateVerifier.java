@@ -1,5 +1,7 @@
 package org.wuhollow.transport;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertPathValidator;
@@ -29,7 +31,7 @@ final class CertificateVerifier {
   private record Acceptance(Hash configurationHash, Instant expiry, CallerIdentity identity) {}
 
   /** All clients of an organization present one certificate, twice for each connection. */
-  private final Map<ByteString, Acceptance> acceptances = new ConcurrentHashMap<>();
+  private final Map<HashCode, Acceptance> acceptances = new ConcurrentHashMap<>();
 
   private final Supplier<NetworkConfiguration> configurationSupplier;
   private final Clock clock;
@@ -49,8 +51,9 @@ final class CertificateVerifier {
    */
   CallerIdentity verifyCertificate(X509Certificate certificate) throws CertificateException {
     NetworkConfiguration configuration = getConfiguration();
-    ByteString encoded = ByteString.copyFrom(certificate.getEncoded());
-    Acceptance known = acceptances.get(encoded);
+    // Its issuer chooses the size of a certificate.
+    HashCode digest = Hashing.sha256().hashBytes(certificate.getEncoded());
+    Acceptance known = acceptances.get(digest);
     if (known != null
         && known.configurationHash().equals(configuration.getHash())
         && clock.instant().isBefore(known.expiry())) {
@@ -61,7 +64,7 @@ final class CertificateVerifier {
       acceptances.clear();
     }
     acceptances.put(
-        encoded,
+        digest,
         new Acceptance(configuration.getHash(), certificate.getNotAfter().toInstant(), identity));
     return identity;
   }

@@ -141,7 +141,7 @@ final class NodeChannel extends ManagedChannel {
                     method.getRequestMarshaller(),
                     BoundedMarshaller.wrap(method.getResponseMarshaller()))
                 .build(),
-            options
+            ResponseSizeLimits.applyLimit(method, options)
                 .withOnReadyThreshold(TransportLimits.READY_THRESHOLD_BYTES)
                 .withStreamTracerFactory(tracerFactory)),
         options.getOption(Transport.IS_IDLE_BETWEEN_REQUESTS));

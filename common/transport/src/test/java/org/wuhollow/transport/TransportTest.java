@@ -71,6 +71,7 @@ class TransportTest {
   private int port;
   private ServerLimits limits = ServerLimits.forProcess();
   private volatile long handlerDelayMs;
+  private volatile ByteString headCommitHash = ByteString.EMPTY;
 
   @BeforeEach
   void createConfiguration() {
@@ -124,6 +125,15 @@ class TransportTest {
     assertThatThrownBy(blocks::hasNext)
         .hasMessageStartingWith("INVALID_ARGUMENT: no parameter ж🌽")
         .hasMessageEndingWith("🌽 exists");
+  }
+
+  @Test
+  void headCannotBeAsLargeAsABlock() throws IOException {
+    startServer(issueNode(north, "orderer1"));
+    headCommitHash = ByteString.copyFrom(new byte[2 << 20]);
+
+    assertThatThrownBy(() -> callAs(issueNode(south, "south-peer1")))
+        .hasMessageStartingWith("RESOURCE_EXHAUSTED");
   }
 
   @Test
@@ -491,6 +501,7 @@ class TransportTest {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(handlerDelayMs));
             responses.onNext(
                 HeadResponse.newBuilder()
+                    .setCommitHash(headCommitHash)
                     .setFirstHeight(caller.organizationId() * 100L + caller.nodeId())
                     .build());
             responses.onCompleted();
