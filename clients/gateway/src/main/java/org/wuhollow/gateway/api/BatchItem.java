@@ -78,13 +78,17 @@ record BatchItem(
     if (isQuery && (fields.containsKey("transaction") || fields.containsKey("idempotency_key"))) {
       throw Problem.ofInvalidRequest("a query takes neither 'transaction' nor 'idempotency_key'");
     }
-    return new BatchItem(
-        contract,
-        function,
-        isQuery,
-        arguments == null ? Map.of() : arguments,
-        fields.get("idempotency_key"),
-        fields.get("min_height"),
-        fields.get("token"));
+    var item =
+        new BatchItem(
+            contract,
+            function,
+            isQuery,
+            arguments == null ? Map.of() : arguments,
+            fields.get("idempotency_key"),
+            fields.get("min_height"),
+            fields.get("token"));
+    // A malformed option must refuse the batch before any item starts.
+    var _ = new CallOptions(null, 0, null).applyItem(item);
+    return item;
   }
 }

@@ -102,7 +102,7 @@ final class GovernanceRoutes {
         caller,
         () -> {
           UpdateProposal proposal = parseProposal(body);
-          long height = new UpdateSubmitter(member).submitProposal(proposal).height();
+          long height = new UpdateSubmitter(member, client).submitProposal(proposal).height();
           return Json.createObject()
               .put("configuration_number", Long.toString(proposal.getNext().getNumber()))
               .put("height", Long.toString(height));

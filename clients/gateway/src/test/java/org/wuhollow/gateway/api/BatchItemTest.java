@@ -31,6 +31,8 @@ class BatchItemTest {
       [{"contract":"c","query":"q","transaction":"t"}]    | neither
       [{"contract":"c","transaction":"t","key":"k"}]      | unknown field 'key'
       [{"idempotency_key":"a","idempotency_key":"b"}]     | Duplicate
+      [{"contract":"c","transaction":"t","idempotency_key":""}] | item 0: Idempotency-Key
+      [{"contract":"c","query":"q","min_height":"abc"}]   | item 0: min_height
       [{"arguments":{},"arguments":{}}]                   | Duplicate
       [{"contract":"c","query":"q","arguments":{"a":1}}]  | JSON string
       """)
