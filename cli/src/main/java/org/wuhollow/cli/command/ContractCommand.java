@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
 final class ContractCommand {
   @Command(
       name = "inspect",
-      description = "Shows a JAR's hash and descriptor. Runs its code in a child process.")
+      description = "Shows a JAR's hash and descriptor. Runs its code in a sandbox.")
   void inspectJar(@Parameters(paramLabel = "JAR") Path jarFile, @Mixin Output output)
       throws IOException {
     String hash = ContractStore.checkJar(jarFile).toHex();

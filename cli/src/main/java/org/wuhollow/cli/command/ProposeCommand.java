@@ -226,8 +226,7 @@ final class ProposeCommand {
 
   @Command(
       name = "contract",
-      description =
-          "Approves a JAR as a new contract or an upgrade. Runs its code in a child process.")
+      description = "Approves a JAR as a new contract or an upgrade. Runs its code in a sandbox.")
   void approveContract(@Parameters(paramLabel = "JAR") Path jarFile, @Mixin ProposalOptions options)
       throws IOException, InterruptedException {
     Hash codeHash = ContractStore.checkJar(jarFile);

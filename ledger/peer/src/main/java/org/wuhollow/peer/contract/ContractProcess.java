@@ -19,10 +19,12 @@ import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
+import org.wuhollow.peer.contract.sandbox.SandboxLauncher;
+import org.wuhollow.storage.NativeFunction;
 
 /**
- * A child JVM that runs one JAR. It runs one call at a time, so killing it fails only that call.
- * Only {@link #close} is thread-safe.
+ * A child JVM that runs one JAR in a sandbox. It runs one call at a time, so killing it fails only
+ * that call. Only {@link #close} is thread-safe.
  */
 public final class ContractProcess implements AutoCloseable {
   private static final int HEAP_MIB = 128;
@@ -155,6 +157,8 @@ public final class ContractProcess implements AutoCloseable {
                 "it exhausted its heap of " + HEAP_MIB + " MiB (exit code 3)";
             case ContractHost.INTERRUPTED_READ_EXIT_CODE ->
                 "an error, such as a StackOverflowError, interrupted a read of the state";
+            case SandboxLauncher.UNAVAILABLE_EXIT_CODE ->
+                "its sandbox needs Linux 5.13 or later on x86-64 or AArch64, with Landlock and seccomp enabled";
             default -> "its process exited with code " + process.exitValue();
           };
     }
@@ -172,9 +176,28 @@ public final class ContractProcess implements AutoCloseable {
   }
 
   private static ProcessBuilder createProcessBuilder(Path jarFile) throws IOException {
+    String jarPath = jarFile.toAbsolutePath().toString();
+    if (jarPath.contains(File.pathSeparator)) {
+      // Each part would be an entry of the class path, and so be readable in the sandbox.
+      throw new IOException("the path of a contract's JAR must not contain ':', but is " + jarPath);
+    }
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     ProcessBuilder builder =
         new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            java,
+            "-Xmx32m",
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:-UsePerfData",
+            "-XX:+DisplayVMOutputToStderr",
+            "-Xlog:disable",
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            findLocation(SandboxLauncher.class)
+                + File.pathSeparator
+                + findLocation(NativeFunction.class),
+            SandboxLauncher.class.getName(),
+            java,
             "-Xms16m",
             "-Xmx" + HEAP_MIB + "m",
             "-XX:MaxMetaspaceSize=64m",
@@ -191,7 +214,7 @@ public final class ContractProcess implements AutoCloseable {
             "-Duser.language=en",
             "-Duser.country=",
             "-cp",
-            findApiLocation() + File.pathSeparator + jarFile.toAbsolutePath(),
+            findLocation(ContractHost.class) + File.pathSeparator + jarPath,
             ContractHost.class.getName());
     builder.environment().clear();
     // For file names only: the class path can hold any character.
@@ -200,12 +223,11 @@ public final class ContractProcess implements AutoCloseable {
     return builder.directory(new File("/")).redirectError(ProcessBuilder.Redirect.DISCARD);
   }
 
-  private static Path findApiLocation() throws IOException {
+  private static Path findLocation(Class<?> type) throws IOException {
     try {
-      return Path.of(
-          ContractHost.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+      return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
     } catch (URISyntaxException e) {
-      throw new IOException("cannot locate the wuhollow-contract-api JAR", e);
+      throw new IOException("cannot locate the JAR of " + type.getName(), e);
     }
   }
 }

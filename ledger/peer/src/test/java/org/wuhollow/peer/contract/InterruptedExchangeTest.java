@@ -19,7 +19,6 @@ import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
-import org.wuhollow.contract.spi.StateReader;
 
 class InterruptedExchangeTest {
   public static final class FaultyContract implements Contract {
@@ -72,18 +71,6 @@ class InterruptedExchangeTest {
       var other = CompletableFuture.runAsync(reads, task -> new Thread(task).start());
       reads.run();
       other.join();
-    }
-  }
-
-  private static final class EchoStateReader implements StateReader {
-    @Override
-    public Row get(byte[] key) {
-      return new Row(key, 1, List.of(), key);
-    }
-
-    @Override
-    public List<Row> scan(byte[] startKey, byte[] endKey, int rowLimit) {
-      return List.of(get(startKey));
     }
   }
 
