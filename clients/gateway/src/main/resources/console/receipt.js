@@ -87,6 +87,7 @@ function describeReceipt(receipt) {
       ["Credit", receipt.credit],
       ["Offer", offer && formatOffer(offer)],
       ["Memo", receipt.memo],
+      ["Memo of an unknown author", receipt.legacy_memo],
       ["Last note", receipt.note],
     ]),
   );

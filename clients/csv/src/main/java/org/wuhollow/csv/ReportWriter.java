@@ -24,20 +24,20 @@ public final class ReportWriter {
           Map.entry(
               "holdings",
               RECEIPT_COLUMNS
-                  + " bank loan credit parents shipper shipment destination destination_site note site_shortfall"),
+                  + " bank loan credit parents shipper shipment destination destination_site note site_shortfall legacy_memo"),
           Map.entry(
               "offers",
               RECEIPT_COLUMNS
-                  + " offer.buyer offer.price offer.currency offer.bank offer.account offer.expires note site_shortfall"),
+                  + " offer.buyer offer.price offer.currency offer.bank offer.account offer.expires note site_shortfall legacy_memo"),
           Map.entry(
               "collateral",
               RECEIPT_COLUMNS
-                  + " bank loan credit shipper shipment destination destination_site note site_shortfall"),
+                  + " bank loan credit shipper shipment destination destination_site note site_shortfall legacy_memo"),
           Map.entry(
               "receipt_history",
               "height index transaction_id time function organization identity arguments"
                   + " receipt.warehouse receipt.serial receipt.quantity receipt.unit receipt.holder"
-                  + " receipt.status receipt.bank receipt.memo receipt.note"),
+                  + " receipt.status receipt.bank receipt.memo receipt.note receipt.legacy_memo"),
           Map.entry(
               "daily_position",
               "start end warehouse site commodity unit opening issued delivered redeemed shipped adjusted closing corrected receipted shortfall"),

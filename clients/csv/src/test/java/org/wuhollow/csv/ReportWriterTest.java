@@ -57,8 +57,8 @@ final class ReportWriterTest {
   @Test
   void exportsShortfallOfOfferAndNetWeightOfLot() throws IOException {
     assertThat(writeRow("offers", DecimalSeparator.POINT, Map.of("site_shortfall", "40000.000")))
-        .contains(",site_shortfall\r\n")
-        .endsWith(",40000.000\r\n");
+        .contains(",site_shortfall,legacy_memo\r\n")
+        .endsWith(",40000.000,\r\n");
     assertThat(
             writeRow(
                 "provenance",

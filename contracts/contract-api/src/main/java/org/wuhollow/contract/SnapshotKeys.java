@@ -6,6 +6,9 @@ import java.util.Optional;
 public interface SnapshotKeys {
   boolean containsKey(String key);
 
+  /** Returns whether both keys exist, and one transaction or the initial state last wrote both. */
+  boolean areWrittenTogether(String firstKey, String secondKey);
+
   /** Returns the first key from {@code startKey} up to but excluding {@code endKey}. */
   Optional<String> findFirstKey(String startKey, String endKey);
 }

@@ -168,6 +168,14 @@ final class GrainIndexer implements Indexer {
     return 2;
   }
 
+  @Override
+  public void addInvariantChanges(KeyEffect effect, ObjLongConsumer<String> changes) {
+    if (effect.function().equals("adjust_stock")) {
+      byte[] difference = IntegerValues.encode(parseDifference(effect.returnValue()));
+      Shortfalls.addInvariants(new StateEntry(effect.key(), difference, List.of()), changes);
+    }
+  }
+
   static String buildOfferTerm(int buyerId) {
     return "offer/" + buyerId + "/";
   }

@@ -109,7 +109,8 @@ final class GrainRecordFormatter implements RecordFormatter {
       case "lot" -> writer.writeLot(key, Lot.decode(value));
       case "receipt" -> {
         Receipt receipt = Receipt.decode(value);
-        writer.writeReceipt(segments.toReceiptTitle(), receipt, receipt.memos().inlineMemo());
+        writer.writeReceipt(
+            segments.toReceiptTitle(), receipt, receipt.memos().inlineMemo(), false);
       }
       case "memo" -> {
         writer.writeTitle(segments.toReceiptTitle());

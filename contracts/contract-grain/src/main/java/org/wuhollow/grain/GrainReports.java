@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractContext;
@@ -17,6 +18,7 @@ import org.wuhollow.grain.model.Lot;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Shipment;
 import org.wuhollow.grain.model.Title;
+import org.wuhollow.grain.model.TitleStatus;
 
 /** The reports of the grain contract. docs/queries.md describes them. */
 final class GrainReports {
@@ -90,31 +92,48 @@ final class GrainReports {
           .ifPresent(lot -> keys.add(GrainKeys.buildReceiptKey(warehouse.id(), lot.serial())));
     }
     writeTitles(
-        request, source, keys.stream().map(context::get).flatMap(Optional::stream).toList(), json);
+        request,
+        source,
+        source.selectPage(keys.stream().map(context::get).flatMap(Optional::stream).toList()),
+        json);
   }
 
   /** The transaction that ended a receipt also wrote its successors, so they need no index. */
   private static void listSuccessors(Request request, ReportSource source, JsonObject json) {
     Title.OfReceipt title = request.arguments().getReceiptTitle();
-    List<String> keys =
-        request.state().getReceipt(title).holding().status().isInForce()
-            ? List.of()
-            : source.listKeysChangedWith(title.buildKey());
-    List<StateEntry> successors =
-        keys.stream()
-            .filter(
-                key ->
-                    key.startsWith(GrainKeys.buildReceiptPrefix(title.warehouseId()))
-                        || key.startsWith("shipment/"))
-            .map(request.context()::get)
-            .flatMap(Optional::stream)
-            .filter(
-                entry ->
-                    entry.key().startsWith(GrainIndexer.RECEIPT_PREFIX)
-                        ? Receipt.decode(entry.value()).parentSerials().contains(title.serial())
-                        : Shipment.decode(entry.value()).origin().equals(title))
-            .toList();
-    writeTitles(request, source, successors, json);
+    TitleStatus status = request.state().getReceipt(title).holding().status();
+    String keyPrefix =
+        status == TitleStatus.SHIPPED
+            ? "shipment/"
+            : GrainKeys.buildReceiptPrefix(title.warehouseId());
+    Predicate<StateEntry> filter = entry -> isSuccessor(entry, title);
+    List<StateEntry> page = List.of();
+    if (!status.isInForce() && status != TitleStatus.REDEEMED) {
+      List<String> keys = source.listKeysChangedWith(title.buildKey());
+      // A receipt that ended in the initial state has no transaction.
+      page =
+          keys.isEmpty()
+              ? source.scanEntries(keyPrefix, _ -> true, filter)
+              : source.selectPage(
+                  keys.stream()
+                      .filter(key -> key.startsWith(keyPrefix))
+                      .map(request.context()::get)
+                      .flatMap(Optional::stream)
+                      .filter(filter)
+                      .toList());
+    }
+    writeTitles(request, source, page, json);
+  }
+
+  private static boolean isSuccessor(StateEntry entry, Title.OfReceipt title) {
+    if (entry.key().startsWith(GrainIndexer.RECEIPT_PREFIX)) {
+      return Receipt.decode(entry.value()).parentSerials().contains(title.serial());
+    }
+    Shipment shipment = Shipment.decode(entry.value());
+    TitleStatus status = shipment.holding().status();
+    return shipment.origin().equals(title)
+        && status != TitleStatus.REQUESTED
+        && status != TitleStatus.CANCELLED;
   }
 
   private static void getReceipt(Request request, ReportSource source, JsonObject json) {
@@ -131,12 +150,21 @@ final class GrainReports {
         source.listRevisions(title.buildKey()),
         (revision, row) -> {
           writeOrigin(state, revision.origin(), row);
-          row.putObject(
-              "receipt",
-              item ->
-                  RecordQueries.writeReceipt(
-                      state, title, Receipt.decode(revision.entry().value()), item));
+          row.putObject("receipt", item -> writeRevision(state, title, revision, item));
         });
+  }
+
+  private static void writeRevision(
+      GrainState state, Title.OfReceipt title, Revision revision, JsonObject json) {
+    Receipt receipt = Receipt.decode(revision.entry().value());
+    if (receipt.memos().hasMemoKey()) {
+      RecordQueries.writeReceipt(state, title, receipt, json);
+      return;
+    }
+    Revision.Origin origin = revision.origin();
+    boolean isIssue =
+        origin == null || List.of("issue_receipt", "deliver_shipment").contains(origin.function());
+    new RecordJson(state, json).writeReceipt(title, receipt, receipt.memos().inlineMemo(), isIssue);
   }
 
   private static void writeOrigin(
@@ -154,10 +182,8 @@ final class GrainReports {
   }
 
   private static void writeTitles(
-      Request request, ReportSource source, List<StateEntry> entries, JsonObject json) {
+      Request request, ReportSource source, List<StateEntry> page, JsonObject json) {
     json.putRows(
-        source,
-        source.selectPage(entries),
-        (entry, row) -> RecordQueries.writeTitleEntry(request.state(), entry, row));
+        source, page, (entry, row) -> RecordQueries.writeTitleEntry(request.state(), entry, row));
   }
 }

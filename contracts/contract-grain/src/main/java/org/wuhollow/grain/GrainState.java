@@ -1,7 +1,5 @@
 package org.wuhollow.grain;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -118,11 +116,8 @@ final class GrainState implements OrganizationNames {
         : shipment.withStatus(TitleStatus.UNGUARDED);
   }
 
-  /** Returns the warehouse's memo. */
-  String getMemo(Title.OfReceipt title, Receipt receipt) {
-    return receipt.memos().hasMemoKey()
-        ? findRecord(GrainKeys.buildMemoKey(title), value -> new String(value, UTF_8)).orElse("")
-        : receipt.memos().inlineMemo();
+  ReceiptMemos getMemos(Title.OfReceipt title, Receipt receipt) {
+    return new ReceiptMemos(context, title, receipt);
   }
 
   boolean isMember(int organizationId) {
@@ -200,16 +195,7 @@ final class GrainState implements OrganizationNames {
 
   /** Writes no text but {@code note}; earlier notes remain in the receipt's history. */
   void putReceipt(Title.OfReceipt title, Receipt receipt, String note) {
-    Receipt.Memos memos = receipt.memos();
-    boolean hasInlineMemo = !memos.inlineMemo().isEmpty();
-    if (hasInlineMemo) {
-      String key = GrainKeys.buildMemoKey(title);
-      // Reports at earlier heights follow the version that a write read.
-      var _ = context.get(key);
-      context.put(key, memos.inlineMemo().getBytes(UTF_8));
-    }
-    Receipt stored =
-        receipt.withMemos(new Receipt.Memos(memos.hasMemoKey() || hasInlineMemo, "", note));
+    Receipt stored = receipt.withMemos(getMemos(title, receipt).moveMemo(note));
     putTitle(title, stored.encode(), stored.holding());
   }
 

@@ -80,18 +80,18 @@ final class HoldingReports {
   static void listTotals(Request request, ReportSource source, JsonObject json) {
     TermQuery query = parseQuery(request.arguments());
     var shortfalls = new Shortfalls(source);
-    Map<Commodity, CommodityTotal> totals = new EnumMap<>(Commodity.class);
-    source.forEachEntry(
-        query.prefix(),
-        query.filter(),
-        entry -> {
-          Load load = Load.decode(entry);
-          if (load.isInForce()) {
-            totals
-                .computeIfAbsent(load.goods().commodity(), _ -> new CommodityTotal())
-                .addLoad(entry, load);
-          }
-        });
+    Map<Commodity, CommodityTotal> totals =
+        source.reduceEntries(
+            query.prefix(),
+            query.filter(),
+            new EnumMap<Commodity, CommodityTotal>(Commodity.class),
+            (sums, entry) -> {
+              Load load = Load.decode(entry);
+              if (load.isInForce()) {
+                sums.computeIfAbsent(load.goods().commodity(), _ -> new CommodityTotal())
+                    .addLoad(entry, load);
+              }
+            });
     json.putObjects(
         "rows",
         List.copyOf(totals.entrySet()),

@@ -46,6 +46,9 @@ final class Lots {
   /** Finds the lot of a receipt's ticket, which needs no scan. */
   static Optional<StateEntry> findIssuedLot(
       ContractContext context, int warehouseId, String ticket) {
+    if (!GrainArguments.isIdentifier(ticket)) {
+      return Optional.empty();
+    }
     return context
         .get(GrainKeys.buildLotKey(warehouseId, ticket))
         .filter(entry -> getTicket(entry).equals(ticket))
@@ -149,8 +152,15 @@ final class Lots {
     return lot.ticketSpelling().isEmpty() ? KeySegments.parse(key).getName() : lot.ticketSpelling();
   }
 
+  /**
+   * A malformed lot, which its guard can write, must not fail the reports of its receipt's holder.
+   */
   private static String getTicket(StateEntry entry) {
-    return getTicket(entry.key(), Lot.decode(entry.value()));
+    try {
+      return getTicket(entry.key(), Lot.decode(entry.value()));
+    } catch (IllegalArgumentException _) {
+      return KeySegments.parse(entry.key()).getName();
+    }
   }
 
   private static ContractRejection rejectDuplicate(

@@ -41,7 +41,7 @@ record RecordJson(OrganizationNames names, JsonObject json) {
     }
   }
 
-  void writeReceipt(Title.OfReceipt title, Receipt receipt, String memo) {
+  void writeReceipt(Title.OfReceipt title, Receipt receipt, String memo, boolean isFromWarehouse) {
     writeTitle(title);
     writeGoods(receipt.goods(), receipt.quantity());
     writeHolding(receipt.holding());
@@ -51,7 +51,7 @@ record RecordJson(OrganizationNames names, JsonObject json) {
     if (!receipt.parentSerials().isEmpty()) {
       json.putTexts("parents", receipt.parentSerials());
     }
-    json.putNonEmptyText("memo", memo);
+    json.putNonEmptyText(isFromWarehouse ? "memo" : "legacy_memo", memo);
     json.putNonEmptyText("note", receipt.memos().note());
   }
 

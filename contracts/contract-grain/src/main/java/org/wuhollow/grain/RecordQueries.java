@@ -135,7 +135,10 @@ final class RecordQueries {
 
   static void writeReceipt(
       GrainState state, Title.OfReceipt title, Receipt receipt, JsonObject json) {
-    new RecordJson(state, json).writeReceipt(title, receipt, state.getMemo(title, receipt));
+    ReceiptMemos memos = state.getMemos(title, receipt);
+    String memo = memos.readMemo();
+    new RecordJson(state, json)
+        .writeReceipt(title, receipt, memo, memo.isEmpty() || memos.isFromWarehouse());
   }
 
   /** Writes the receipt or the bill of lading in {@code entry}. */

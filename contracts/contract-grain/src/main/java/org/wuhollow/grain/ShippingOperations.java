@@ -7,6 +7,7 @@ import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Shipment;
 import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.TitleStatus;
+import org.wuhollow.grain.model.WeightUnit;
 import org.wuhollow.grain.model.Weights;
 
 /**
@@ -138,7 +139,12 @@ final class ShippingOperations {
     Goods delivered = parseDeliveredGoods(request, shipment);
     Lot lot =
         WarehouseOperations.parseLot(arguments, delivered, shipment.holding().holderId(), title);
-    long outturnWeight = Weights.convertUnit(lot.net(), delivered.unit(), shipment.goods().unit());
+    WeightUnit unit = shipment.goods().unit();
+    // A conversion to the destination's unit and back must not show a loss.
+    long outturnWeight =
+        lot.net() == Weights.convertUnit(shipment.quantity(), unit, delivered.unit())
+            ? shipment.quantity()
+            : Weights.convertUnit(lot.net(), delivered.unit(), unit);
     boolean isAsShipped =
         delivered.grade().equals(shipment.goods().grade())
             && Weights.isWithinTolerance(

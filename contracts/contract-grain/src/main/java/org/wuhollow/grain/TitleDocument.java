@@ -9,6 +9,7 @@ import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Shipment;
 import org.wuhollow.grain.model.Title;
+import org.wuhollow.grain.model.WeightUnit;
 import org.wuhollow.grain.model.Weights;
 
 /**
@@ -49,15 +50,18 @@ record TitleDocument(Goods goods, long quantity, Holding holding, Consumer<Holdi
       discrepancies.add(
           "commodity is " + goods.commodity().getName() + ", not " + terms.commodity().getName());
     }
-    long weight = Weights.convertUnit(quantity, goods.unit(), terms.unit());
-    if (!Weights.isWithinTolerance(weight, terms.quantity(), terms.toleranceBasisPoints())) {
+    // Converting rounded kilograms to the finer pounds would round twice, and can overflow.
+    WeightUnit unit = goods.unit() == terms.unit() ? terms.unit() : WeightUnit.KG;
+    long weight = Weights.convertUnit(quantity, goods.unit(), unit);
+    long expectedWeight = Weights.convertUnit(terms.quantity(), terms.unit(), unit);
+    if (!Weights.isWithinTolerance(weight, expectedWeight, terms.toleranceBasisPoints())) {
       discrepancies.add(
           "quantity is %s %s, not within %s%% of %s"
               .formatted(
                   Weights.formatWeight(weight),
-                  GrainState.formatConstant(terms.unit()),
+                  GrainState.formatConstant(unit),
                   Weights.formatPercentage(terms.toleranceBasisPoints()),
-                  Weights.formatWeight(terms.quantity())));
+                  Weights.formatWeight(expectedWeight)));
     }
     return discrepancies;
   }

@@ -153,7 +153,7 @@ final class WarehouseOperations {
     Lots.createLot(request, warehouseId, ticket, lot);
     Receipt receipt =
         Receipt.ofLot(lot.goods(), lot.net(), lot.ownerId(), ticket)
-            .withMemos(new Receipt.Memos(false, request.arguments().getMemo(), ""));
+            .withMemos(new Receipt.Memos(false, false, request.arguments().getMemo(), ""));
     state.createReceipt(new Title.OfReceipt(warehouseId, lot.serial()), receipt, "");
     state.addStock(warehouseId, lot.goods(), lot.net());
   }

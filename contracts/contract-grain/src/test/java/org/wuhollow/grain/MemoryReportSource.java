@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Indexer;
@@ -76,8 +76,8 @@ final class MemoryReportSource implements ReportSource {
   }
 
   @Override
-  public void forEachEntry(
-      String termPrefix, Predicate<String> termFilter, Consumer<StateEntry> visitor) {
+  public <T> T reduceEntries(
+      String termPrefix, Predicate<String> termFilter, T initial, BiConsumer<T, StateEntry> adder) {
     for (StateEntry entry :
         scanEntries(
             "",
@@ -88,17 +88,18 @@ final class MemoryReportSource implements ReportSource {
           entry.value(),
           term -> {
             if (term.startsWith(termPrefix) && termFilter.test(term)) {
-              visitor.accept(entry);
+              adder.accept(initial, entry);
             }
           });
     }
+    return initial;
   }
 
   @Override
   public List<StateEntry> findEntries(
       String termPrefix, Predicate<String> termFilter, Predicate<StateEntry> entryFilter) {
-    List<StateEntry> entries = new ArrayList<>();
-    forEachEntry(termPrefix, termFilter, entries::add);
+    List<StateEntry> entries =
+        reduceEntries(termPrefix, termFilter, new ArrayList<StateEntry>(), List::add);
     return entries.stream().filter(entryFilter).toList();
   }
 

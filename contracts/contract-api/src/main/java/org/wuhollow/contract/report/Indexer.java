@@ -56,6 +56,9 @@ public interface Indexer {
     return Integer.MAX_VALUE;
   }
 
+  /** Adds by how much a transaction, of any version of the bundled contract, changed the sums. */
+  default void addInvariantChanges(KeyEffect effect, ObjLongConsumer<String> changes) {}
+
   /**
    * Returns the integer that a write replaced. Without it, a key that both writes and deltas change
    * cannot be read below its last write.

@@ -4,7 +4,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.wuhollow.contract.StateEntry;
 
@@ -27,8 +27,13 @@ public interface ReportSource {
 
   Optional<StateEntry> findEntry(String key);
 
-  /** Visits each entry once for each of its terms that has the prefix and passes the filter. */
-  void forEachEntry(String termPrefix, Predicate<String> termFilter, Consumer<StateEntry> visitor);
+  /**
+   * Adds each entry to a mutable accumulator, once for each of its terms that has the prefix and
+   * passes the filter, and returns it. Work that exceeds one request continues in the next, with
+   * the earlier accumulator instead of {@code initial}.
+   */
+  <T> T reduceEntries(
+      String termPrefix, Predicate<String> termFilter, T initial, BiConsumer<T, StateEntry> adder);
 
   /**
    * Returns a page of the entries that have a term with {@code termPrefix} and pass both filters,

@@ -174,6 +174,13 @@ public final class Simulation implements ContractContext {
       }
 
       @Override
+      public boolean areWrittenTogether(String firstKey, String secondKey) {
+        StateReader.Row first = state.get(encodeKey(firstKey, 1));
+        StateReader.Row second = state.get(encodeKey(secondKey, 1));
+        return first != null && second != null && first.version() == second.version();
+      }
+
+      @Override
       public Optional<String> findFirstKey(String startKey, String endKey) {
         return state.scan(encodeKey(startKey, 0), encodeKey(endKey, 0), 1).stream()
             .findFirst()

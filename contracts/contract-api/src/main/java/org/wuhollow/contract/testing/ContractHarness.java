@@ -35,6 +35,7 @@ import org.wuhollow.contract.spi.SimulationResult;
 public final class ContractHarness {
   private static final int MAX_RANGE_ROWS = 10_000;
   private static final int TRANSACTION_ID_BYTES = 32;
+  private static final long INITIAL_VERSION = 1;
   private static final Pattern ORGANIZATION_ID = Pattern.compile("[1-9][0-9]{0,8}");
 
   /**
@@ -95,7 +96,7 @@ public final class ContractHarness {
     requireAttestable(caller, functionName, arguments, result, required);
     for (SimulationResult.KeyAccess access : result.keys()) {
       if (access.change() != null) {
-        state.apply(access.key(), access.change());
+        state.apply(access.key(), access.change(), INITIAL_VERSION + invocationCount);
       }
     }
     return outcome;
@@ -145,12 +146,15 @@ public final class ContractHarness {
   }
 
   public void deleteEntry(String key) {
-    state.apply(key.getBytes(UTF_8), new Change.Delete());
+    state.apply(key.getBytes(UTF_8), new Change.Delete(), INITIAL_VERSION);
   }
 
   /** Sets a key directly, as an initial state file does. */
   public void putEntry(StateEntry entry) {
-    state.apply(entry.key().getBytes(UTF_8), new Change.Write(entry.value(), entry.guards()));
+    state.apply(
+        entry.key().getBytes(UTF_8),
+        new Change.Write(entry.value(), entry.guards()),
+        INITIAL_VERSION);
   }
 
   /** Returns the whole state in key order. */

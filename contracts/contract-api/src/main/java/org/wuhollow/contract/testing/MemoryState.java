@@ -14,7 +14,6 @@ import org.wuhollow.contract.spi.StateReader;
 /** One contract's state in a sorted map. */
 final class MemoryState implements StateReader {
   private final NavigableMap<byte[], Row> rows = new TreeMap<>(Arrays::compareUnsigned);
-  private long version;
 
   @Override
   public @Nullable Row get(byte[] key) {
@@ -29,7 +28,7 @@ final class MemoryState implements StateReader {
   }
 
   /** Applies a change that was simulated against the current state, so it cannot conflict. */
-  void apply(byte[] key, Change change) {
+  void apply(byte[] key, Change change, long version) {
     Row old = rows.getOrDefault(key, new Row(key, 0, List.of(), new byte[0]));
     switch (change) {
       case Change.Write write ->
@@ -37,7 +36,7 @@ final class MemoryState implements StateReader {
               key,
               new Row(
                   key,
-                  ++version,
+                  version,
                   Objects.requireNonNullElse(write.guards(), old.guards()),
                   write.value()));
       case Change.Delete unused -> rows.remove(key);
@@ -45,7 +44,7 @@ final class MemoryState implements StateReader {
         long sum =
             IntegerValues.decode(old.value())
                 + add.deltas().stream().mapToLong(Change.Delta::amount).sum();
-        rows.put(key, new Row(key, ++version, old.guards(), IntegerValues.encode(sum)));
+        rows.put(key, new Row(key, version, old.guards(), IntegerValues.encode(sum)));
       }
     }
   }

@@ -22,18 +22,21 @@ public record Receipt(
   private static final int PARTLY_REDEEMED = 1;
   private static final int HAS_MEMO_KEY = 2;
   private static final int TEXT_IS_NOTE = 4;
+  private static final int MOVED_ORIGINAL = 8;
 
   /**
    * The free text of a receipt. At most one of the two strings is not empty.
    *
    * @param hasMemoKey whether the warehouse's memo is under its own key, where no change rewrites
    *     it
+   * @param isMovedOriginal whether that memo was moved from a receipt of version 1 that had not
+   *     changed since its issue
    * @param inlineMemo a new memo, or one that version 1 stored in the receipt; the next write moves
    *     it to that key
    * @param note the memo argument of the latest change
    */
-  public record Memos(boolean hasMemoKey, String inlineMemo, String note) {
-    public static final Memos NONE = new Memos(false, "", "");
+  public record Memos(boolean hasMemoKey, boolean isMovedOriginal, String inlineMemo, String note) {
+    public static final Memos NONE = new Memos(false, false, "", "");
   }
 
   public Receipt {
@@ -87,7 +90,8 @@ public record Receipt(
     writer.writeNumber(
         (isPartlyRedeemed ? PARTLY_REDEEMED : 0)
             | (memos.hasMemoKey() ? HAS_MEMO_KEY : 0)
-            | (hasNote ? TEXT_IS_NOTE : 0));
+            | (hasNote ? TEXT_IS_NOTE : 0)
+            | (memos.isMovedOriginal() ? MOVED_ORIGINAL : 0));
     writer.writeText(ticket);
     writer.writeList(parentSerials, writer::writeNumber);
     writer.writeText(hasNote ? memos.note() : memos.inlineMemo());
@@ -100,12 +104,17 @@ public record Receipt(
     long quantity = reader.readNumber();
     Holding holding = Holding.read(reader);
     Offer offer = reader.readOptional(() -> Offer.read(reader));
-    int flags = reader.readAtMost(PARTLY_REDEEMED | HAS_MEMO_KEY | TEXT_IS_NOTE);
+    int flags = reader.readAtMost(PARTLY_REDEEMED | HAS_MEMO_KEY | TEXT_IS_NOTE | MOVED_ORIGINAL);
     String ticket = reader.readText();
     List<Long> parentSerials = reader.readList(reader::readNumber);
     String text = reader.readText();
     boolean isNote = (flags & TEXT_IS_NOTE) != 0;
-    Memos memos = new Memos((flags & HAS_MEMO_KEY) != 0, isNote ? "" : text, isNote ? text : "");
+    Memos memos =
+        new Memos(
+            (flags & HAS_MEMO_KEY) != 0,
+            (flags & MOVED_ORIGINAL) != 0,
+            isNote ? "" : text,
+            isNote ? text : "");
     return new Receipt(
         goods,
         quantity,

@@ -137,6 +137,21 @@ final class HistoricalState implements StateReader {
     return totals.getSums();
   }
 
+  /** Returns by how much the blocks above the height changed the invariant {@code name}. */
+  BigInteger sumInvariantChanges(String name) {
+    if (!contract.getCodeHash().isEmpty()) {
+      throw new ContractRejection(
+          "the report needs sums that an installed version of the contract need not keep; give a height from its last upgrade on, not "
+              + height);
+    }
+    InvariantRollback rollback =
+        cache.getInvariantChanges(
+            new HistoryCache.Target(toStateKey(new byte[0]), height),
+            () -> new InvariantRollback(contract, indexer, snapshot.getHeight(), height));
+    rollback.readRemainingBlocks(blocks, this::isRollbackBudgetSpent);
+    return rollback.getChange(name);
+  }
+
   private boolean isRollbackBudgetSpent() {
     return System.nanoTime() - startNanos > MAX_ROLLBACK_NANOS;
   }

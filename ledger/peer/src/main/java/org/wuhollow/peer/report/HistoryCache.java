@@ -42,6 +42,11 @@ final class HistoryCache {
 
   private final Cache<RangeTarget, IntegerRollback> rollbacks = createRollbackCache();
   private final Cache<TotalsTarget, TotalsRollback> totals = createRollbackCache();
+  private final Cache<Target, InvariantRollback> invariantChanges = createRollbackCache();
+
+  InvariantRollback getInvariantChanges(Target target, Supplier<InvariantRollback> factory) {
+    return invariantChanges.asMap().computeIfAbsent(target, _ -> factory.get());
+  }
 
   IntegerRollback getRollback(RangeTarget target, Supplier<IntegerRollback> factory) {
     return rollbacks.asMap().computeIfAbsent(target, _ -> factory.get());

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -33,6 +33,9 @@ final class PageSource implements ReportSource {
   private static final int SCAN_ROW_COUNT = 256;
   private static final int MAX_UNINDEXED_KEY_COUNT = 20_000;
 
+  /** The progress of {@link #reduceEntries}: it has added all candidates before {@code next}. */
+  record Reduction(Object accumulator, ContractIndexes.Candidate next) {}
+
   private final HistoricalState state;
   private final @Nullable ContractIndexes indexes;
 
@@ -43,7 +46,8 @@ final class PageSource implements ReportSource {
   /** For each row of the page, the cursor of a page that would start with it. */
   private final List<PageCursor> rowCursors = new ArrayList<>();
 
-  private boolean hasCheckedInvariants;
+  private @Nullable Boolean hasInvariants;
+  private @Nullable Reduction reduction;
   private long valueBytes;
 
   private @Nullable PageCursor nextCursor;
@@ -57,6 +61,15 @@ final class PageSource implements ReportSource {
 
     this.cursor = cursor;
     this.rowLimit = rowLimit;
+  }
+
+  @Nullable Reduction getReduction() {
+    return reduction;
+  }
+
+  /** Continues the work of a request for the same call and height. */
+  void resumeReduction(@Nullable Reduction interrupted) {
+    reduction = interrupted;
   }
 
   @Nullable PageCursor getNextCursor() {
@@ -95,9 +108,15 @@ final class PageSource implements ReportSource {
   }
 
   @Override
-  public void forEachEntry(
-      String termPrefix, Predicate<String> termFilter, Consumer<StateEntry> visitor) {
-    var start = new ContractIndexes.Candidate(termPrefix, ByteString.EMPTY);
+  @SuppressWarnings("unchecked") // A reduction is resumed only by the handler that began it.
+  public <T> T reduceEntries(
+      String termPrefix, Predicate<String> termFilter, T initial, BiConsumer<T, StateEntry> adder) {
+    if (reduction == null) {
+      reduction =
+          new Reduction(initial, new ContractIndexes.Candidate(termPrefix, ByteString.EMPTY));
+    }
+    T accumulator = (T) reduction.accumulator();
+    ContractIndexes.Candidate start = reduction.next();
     var candidateVisitor =
         new ContractIndexes.Visitor() {
           @Override
@@ -107,13 +126,19 @@ final class PageSource implements ReportSource {
 
           @Override
           public boolean visitCandidate(ContractIndexes.Candidate candidate) {
-            findEntryWithTerm(candidate).ifPresent(visitor);
+            findEntryWithTerm(candidate).ifPresent(entry -> adder.accept(accumulator, entry));
+            reduction =
+                new Reduction(
+                    accumulator,
+                    new ContractIndexes.Candidate(
+                        candidate.term(), StateKeys.createSuccessor(candidate.key())));
             return true;
           }
         };
     if (!searchTerms(termPrefix, termFilter, start, candidateVisitor)) {
       searchUnindexedTerms(termPrefix, termFilter, start, candidateVisitor);
     }
+    return accumulator;
   }
 
   /** Replaces the index below its start, for a state whose history fits in the cache. */
@@ -197,14 +222,11 @@ final class PageSource implements ReportSource {
 
   @Override
   public BigInteger getInvariant(String name) {
-    if (!hasCheckedInvariants && !requireIndexes().hasInvariantsAt(state.getHeight())) {
-      throw new ContractRejection(
-          "the report needs sums that the contract's version at height "
-              + state.getHeight()
-              + " did not keep; give a height from its upgrade on");
+    if (hasInvariants == null) {
+      hasInvariants = requireIndexes().hasInvariantsAt(state.getHeight());
     }
-    hasCheckedInvariants = true;
-    return requireIndexes().getInvariant(name);
+    BigInteger current = requireIndexes().getInvariant(name);
+    return hasInvariants ? current : current.subtract(state.sumInvariantChanges(name));
   }
 
   @Override

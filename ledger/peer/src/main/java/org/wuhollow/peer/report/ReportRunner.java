@@ -33,6 +33,7 @@ import org.wuhollow.peer.endorse.Authenticator;
 import org.wuhollow.peer.endorse.RequestFailure;
 import org.wuhollow.peer.index.ContractIndexes;
 import org.wuhollow.peer.index.IndexEnvironment;
+import org.wuhollow.peer.index.IndexNotReadyException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.NamedArgument;
@@ -48,12 +49,17 @@ final class ReportRunner {
   private static final int MAX_SCAN_ROWS = Integer.MAX_VALUE;
 
   private static final int MAX_CACHED_DIRECTORY_COUNT = 16;
+  private static final int MAX_INTERRUPTED_REDUCTION_COUNT = 256;
+
+  private record ReportTarget(ReportCall call, long height) {}
 
   private final IndexEnvironment environment;
   private final InitialValues initialValues;
   private final InstantSource clock;
   private final Cache<Long, OrganizationDirectory> directoriesByConfigurationNumber =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_DIRECTORY_COUNT).build();
+  private final Cache<ReportTarget, PageSource.Reduction> interruptedReductions =
+      CacheBuilder.newBuilder().maximumSize(MAX_INTERRUPTED_REDUCTION_COUNT).build();
   private final HistoryCache historyCache = new HistoryCache();
 
   private final Map<String, Contract> contractsByName = new HashMap<>();
@@ -110,15 +116,24 @@ final class ReportRunner {
             initialValues,
             historyCache);
     var source = new PageSource(state, indexes, cursor, request.getRowLimit());
-    ByteString value =
-        invokeHandler(
-            organizations,
-            resolveReport(contract, call),
-            call,
-            new Caller(caller, "", Set.of()),
-            cursor.timeMs(),
-            state,
-            source);
+    var target = new ReportTarget(call, cursor.height());
+    source.resumeReduction(interruptedReductions.asMap().remove(target));
+    ByteString value;
+    try {
+      value =
+          invokeHandler(
+              organizations,
+              resolveReport(contract, call),
+              call,
+              new Caller(caller, "", Set.of()),
+              cursor.timeMs(),
+              state,
+              source);
+    } catch (IndexNotReadyException e) {
+      Optional.ofNullable(source.getReduction())
+          .ifPresent(reduction -> interruptedReductions.put(target, reduction));
+      throw e;
+    }
     PageCursor nextCursor = source.getNextCursor();
     return ReportResponse.newBuilder()
         .setHeight(cursor.height())

@@ -2,7 +2,6 @@ package org.wuhollow.peer.report;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -15,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.core.transaction.Versions;
@@ -50,6 +49,11 @@ class PageSourceTest {
         @Override
         public void addTerms(String key, byte[] value, Consumer<String> terms) {
           terms.accept("term/" + ByteBuffer.wrap(value).getLong());
+        }
+
+        @Override
+        public void addInvariantChanges(Indexer.KeyEffect effect, ObjLongConsumer<String> changes) {
+          changes.accept("sum", effect.deltaSum());
         }
 
         @Override
@@ -123,16 +127,45 @@ class PageSourceTest {
   }
 
   @Test
-  void invariantsApplyFromTheFirstVersionThatKeepsThem() throws Exception {
+  void invariantsAreRolledBackBelowTheFirstVersionThatKeepsThem() throws Exception {
     PageCursor underVersion1 = createFirstCursor();
+    ledger.commit(new TestTransaction(1, chain.getHeight() + 1).addDelta("open/0", 5));
     upgradeContract(2);
     PageCursor underVersion2 = createFirstCursor();
     upgradeContract(3);
 
-    assertThatThrownBy(() -> readPage(underVersion1, source -> source.getInvariant("sum")))
-        .isInstanceOf(ContractRejection.class);
+    readPage(underVersion1, source -> assertThat(source.getInvariant("sum")).isEqualTo(-5));
     readPage(underVersion2, source -> assertThat(source.getInvariant("sum")).isZero());
     assertThat(listKeys(underVersion2, KEY_COUNT)).hasSize(KEY_COUNT);
+  }
+
+  /** Each request has an empty cache of the history, as it has after an eviction. */
+  @Test
+  void reductionContinuesAcrossRequests() throws Exception {
+    PageCursor cursor = createFirstCursor();
+    List<String> expected = listKeys(cursor, KEY_COUNT);
+    for (int first = 0; first < 5_000; first += 100) {
+      var transaction = new TestTransaction(first, chain.getHeight() + 1);
+      IntStream.range(first, first + 100)
+          .forEach(
+              index ->
+                  transaction
+                      .addRead("open/new" + index, Versions.ABSENT)
+                      .addWrite("open/new" + index, index % 500));
+      assertThat(ledger.commit(transaction)).containsExactly(ValidityFlag.VALID);
+    }
+    listKeys(createFirstCursor(), KEY_COUNT);
+
+    readPage(
+        cursor,
+        source ->
+            assertThat(
+                    source.<List<String>>reduceEntries(
+                        "term/",
+                        _ -> true,
+                        new ArrayList<>(),
+                        (keys, entry) -> keys.add(entry.key())))
+                .isEqualTo(expected));
   }
 
   private void upgradeContract(int version) throws Exception {
@@ -182,7 +215,9 @@ class PageSourceTest {
 
   /** Repeats {@code handler} while the index is built, and returns the next page's cursor. */
   private @Nullable PageCursor readPage(PageCursor cursor, Consumer<PageSource> handler) {
+    PageSource source = null;
     for (int attempt = 0; ; attempt++) {
+      PageSource.Reduction interrupted = source == null ? null : source.getReduction();
       try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot();
           var initialValues =
               new InitialValues(
@@ -196,7 +231,8 @@ class PageSourceTest {
                 createBlockSource(),
                 initialValues,
                 new HistoryCache());
-        var source = new PageSource(state, indexes, cursor, KEY_COUNT);
+        source = new PageSource(state, indexes, cursor, KEY_COUNT);
+        source.resumeReduction(interrupted);
         handler.accept(source);
         return source.getNextCursor();
       } catch (IndexNotReadyException e) {

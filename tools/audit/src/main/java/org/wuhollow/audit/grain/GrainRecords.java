@@ -101,6 +101,10 @@ final class GrainRecords {
       return (flags & 2) != 0;
     }
 
+    boolean hasMovedOriginalMemo() {
+      return (flags & 8) != 0;
+    }
+
     boolean isTextANote() {
       return (flags & 4) != 0;
     }

@@ -40,7 +40,7 @@ public final class QueryAnswers {
   public record Answer(int recordCount, Supplier<@Nullable ObjectNode> formatter) {}
 
   private record StoredReceipt(
-      long serial, GrainRecords.Receipt receipt, @Nullable StateValue memo) {}
+      long serial, GrainRecords.Receipt receipt, @Nullable StateValue memo, String memoField) {}
 
   private final StateView state;
   private final int contractId;
@@ -90,12 +90,16 @@ public final class QueryAnswers {
 
   private StoredReceipt readReceipt(int warehouseId, long serial, StateValue value) {
     GrainRecords.Receipt receipt = GrainRecords.decodeReceipt(value);
-    return new StoredReceipt(
-        serial,
-        receipt,
+    StateValue memo =
         receipt.hasMemoKey()
             ? state.get(contractId, ("memo/" + warehouseId + "/" + serial).getBytes(UTF_8))
-            : null);
+            : null;
+    StateValue lot =
+        state.get(contractId, ("lot/" + warehouseId + "/" + receipt.ticket()).getBytes(UTF_8));
+    boolean isOriginal =
+        receipt.hasMovedOriginalMemo()
+            || (lot != null && lot.version() == (memo == null ? value : memo).version());
+    return new StoredReceipt(serial, receipt, memo, isOriginal ? "memo" : "legacy_memo");
   }
 
   private Answer listReceipts(int warehouseId, long fromSerial, int limit) {
@@ -169,9 +173,9 @@ public final class QueryAnswers {
       receipt.parentSerials().stream().map(String::valueOf).forEach(json.putArray("parents")::add);
     }
     putNonEmpty(json, "ticket", receipt.ticket());
-    putNonEmpty(json, receipt.isTextANote() ? "note" : "memo", receipt.text());
+    putNonEmpty(json, receipt.isTextANote() ? "note" : stored.memoField(), receipt.text());
     if (stored.memo() != null) {
-      putNonEmpty(json, "memo", new String(stored.memo().value(), UTF_8));
+      putNonEmpty(json, stored.memoField(), new String(stored.memo().value(), UTF_8));
     }
     return json;
   }
