@@ -56,12 +56,14 @@ public final class ReportWriter {
           Map.entry(
               "reversals", "bank reversal owner account amount currency status reason deposit"),
           Map.entry("correspondents", "bank correspondent account bank_account limit currency"),
-          Map.entry("receipt", RECEIPT_COLUMNS + " bank loan credit parents note"),
-          Map.entry("search", RECEIPT_COLUMNS),
-          Map.entry("successors", RECEIPT_COLUMNS + " shipper shipment"),
+          Map.entry("receipt", RECEIPT_COLUMNS + " bank loan credit parents note legacy_memo"),
+          Map.entry("search", RECEIPT_COLUMNS + " legacy_memo"),
+          Map.entry("successors", RECEIPT_COLUMNS + " shipper shipment legacy_memo"),
           Map.entry(
               "provenance",
-              "id kind sources " + RECEIPT_COLUMNS + " shipper shipment gross tare net"));
+              "id kind sources "
+                  + RECEIPT_COLUMNS
+                  + " shipper shipment gross tare net legacy_memo"));
 
   private static final Set<String> NUMBER_FIELDS =
       Set.of(

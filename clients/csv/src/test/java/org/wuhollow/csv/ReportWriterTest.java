@@ -64,7 +64,7 @@ final class ReportWriterTest {
                 "provenance",
                 DecimalSeparator.POINT,
                 Map.of("gross", "8.000", "tare", "3.000", "quantity", "5.000")))
-        .endsWith(",8.000,3.000,5.000\r\n");
+        .endsWith(",8.000,3.000,5.000,\r\n");
   }
 
   @Test
