@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.CheckQueue;
@@ -27,7 +26,6 @@ import org.wuhollow.audit.validate.Transaction;
 import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.protocol.ClientRecord;
 import org.wuhollow.protocol.Configuration;
-import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.ValidityFlag;
 
 /**
@@ -51,8 +49,8 @@ final class ClientSignatureChecker implements AuditObserver {
   private final CheckQueue checks;
   private final Findings findings;
 
-  /** Includes replaced keys, since a transaction can be ordered after its admin key's rotation. */
-  private final Map<Integer, List<ByteString>> adminKeysByOrganization = new HashMap<>();
+  private final AdminKeyHistory adminKeys = new AdminKeyHistory();
+  private long lastHeight;
 
   private final Map<Long, Authorization.InlineDelegation> delegationByPosition = new HashMap<>();
 
@@ -70,13 +68,7 @@ final class ClientSignatureChecker implements AuditObserver {
 
   @Override
   public void onConfiguration(Configuration configuration) {
-    for (Organization organization : configuration.getOrganizationsList()) {
-      adminKeysByOrganization.merge(
-          organization.getId(),
-          organization.getAdminKeysList(),
-          (earlier, current) ->
-              Stream.concat(current.stream(), earlier.stream()).distinct().toList());
-    }
+    adminKeys.applyConfiguration(configuration, lastHeight);
   }
 
   @Override
@@ -112,6 +104,7 @@ final class ClientSignatureChecker implements AuditObserver {
 
   @Override
   public void onBlockEnd(long height) {
+    lastHeight = height;
     if (height % PRUNE_INTERVAL_BLOCKS == 0) {
       delegationByPosition
           .values()
@@ -126,15 +119,7 @@ final class ClientSignatureChecker implements AuditObserver {
 
   /** Writes the keys and delegations that later blocks depend on. */
   void saveCredentials(DataOutputStream output) throws IOException {
-    RecordStream.writeEntries(
-        output,
-        adminKeysByOrganization,
-        (organizationId, keys) -> {
-          FieldWriter entry =
-              new FieldWriter().writeUvarint(organizationId).writeUvarint(keys.size());
-          keys.forEach(entry::writeBytes);
-          return entry;
-        });
+    adminKeys.saveTo(output);
     RecordStream.writeEntries(
         output,
         delegationByPosition,
@@ -146,11 +131,7 @@ final class ClientSignatureChecker implements AuditObserver {
   }
 
   void loadCredentials(DataInputStream input) throws IOException {
-    RecordStream.readEntries(
-        input,
-        entry ->
-            adminKeysByOrganization.put(
-                entry.readInt(), entry.readList(key -> ByteString.copyFrom(key.readBytes()))));
+    adminKeys.loadFrom(input, lastHeight);
     RecordStream.readEntries(
         input,
         entry ->
@@ -162,7 +143,7 @@ final class ClientSignatureChecker implements AuditObserver {
 
   private List<ByteString> findKeys(Proposal proposal, @Nullable StateValue identity) {
     if (proposal.identity().equals("admin")) {
-      return adminKeysByOrganization.getOrDefault(proposal.organizationId(), List.of());
+      return adminKeys.listKeys(proposal.organizationId(), lastHeight + 1);
     }
     try {
       ClientRecord client = identity == null ? null : ClientRecord.parseFrom(identity.value());

@@ -59,9 +59,10 @@ final class Generation {
   private long sealedPostingCount;
   private long bufferedTransactionCount;
 
-  /** Applies only to invariants, as does {@link #expiryMs}. */
+  /** Applies only to invariants, as do {@link #scanStartMs} and {@link #expiryMs}. */
   private int contractVersion;
 
+  private long scanStartMs;
   private long expiryMs = Long.MAX_VALUE;
 
   private Generation(IndexEnvironment environment, IndexDefinition definition, Path directory) {
@@ -108,7 +109,9 @@ final class Generation {
     generation.sealedPostingCount = manifest.readUvarint();
     generation.contractVersion = manifest.readInt();
     generation.expiryMs = manifest.readUvarint();
-    for (int runCount = manifest.readInt(); generation.runs.size() < runCount; ) {
+    int runCount = manifest.readInt();
+    generation.scanStartMs = manifest.getRemaining() > 0 ? manifest.readUvarint() : 0;
+    while (generation.runs.size() < runCount) {
       generation.runs.add(Run.open(generation.getNextRunPath()));
     }
     return generation;
@@ -145,7 +148,8 @@ final class Generation {
   /** For terms, a new scan is due once dropping the stale postings costs less than keeping them. */
   boolean needsRescan() {
     if (definition.kind() != IndexDefinition.Kind.TERMS) {
-      return environment.clock().millis() >= expiryMs;
+      long nowMs = environment.clock().millis();
+      return nowMs >= expiryMs || nowMs < scanStartMs;
     }
     return sealedPostingCount - scannedPostingCount
         > Math.max(
@@ -226,7 +230,7 @@ final class Generation {
 
   /** Unlike terms, sums need all their rows from one snapshot. */
   private void sumInvariants(Consumer<String> progress) throws IOException {
-    long startMs = environment.clock().millis();
+    scanStartMs = environment.clock().millis();
     long startNanos = System.nanoTime();
     var sums = new TotalBuffer(definition.contractId(), definition.indexer());
     long keyCount = 0;
@@ -254,7 +258,7 @@ final class Generation {
     sealBuffer(sums);
     long scanMs = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
     expiryMs =
-        startMs
+        scanStartMs
             + Math.max(
                 MIN_INVARIANT_LIFETIME.toMillis(), INVARIANT_LIFETIME_PER_SCAN_TIME * scanMs);
   }
@@ -296,7 +300,8 @@ final class Generation {
             sealedPostingCount,
             contractVersion,
             expiryMs,
-            runs.size())
+            runs.size(),
+            scanStartMs)
         .forEach(writer::writeUvarint);
     ChecksummedFile.writeFile(directory.resolve(MANIFEST_NAME), writer);
   }

@@ -34,10 +34,12 @@ import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.testsupport.ByteMutator;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Compares the indexes with a model, across runs, rescans, restarts and damaged files. */
 class ContractIndexesTest {
   private static final int TERM_COUNT = 4;
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
 
   private static final Indexer INDEXER =
       new Indexer() {
@@ -193,6 +195,67 @@ class ContractIndexesTest {
     ledger.catchUp();
     assertThatThrownBy(readSum::get).isInstanceOf(IndexNotReadyException.class);
     assertThat(runUntilReady(readSum)).isEqualTo(62);
+  }
+
+  @Test
+  void invariantsAreSummedAgainAfterTheClockIsSetBack() throws Exception {
+    now = Instant.EPOCH.plus(Duration.ofDays(365));
+    Supplier<Long> readSum = () -> indexes.getInvariant("group1").longValueExact();
+    assertThat(runUntilReady(readSum)).isZero();
+    ledger.commit(createTransaction().addWrite("open/item1", 3));
+    reopenIndexes();
+
+    now = Instant.EPOCH;
+    runUntilReady(readSum);
+
+    assertThat(runUntilReady(readSum)).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedFailure("a shortfall that a record's guards forge is missing until the next scan")
+  void invariantShowsAForgedChangeAtOnce() throws Exception {
+    Supplier<Long> readSum = () -> indexes.getInvariant("group1").longValueExact();
+    runUntilReady(readSum);
+
+    ledger.commit(createTransaction().addWrite("open/item1", 3));
+
+    assertThat(runUntilReady(readSum)).isEqualTo(3);
+  }
+
+  @Test
+  void totalsFollowBlockTimeThatStepsBack() throws Exception {
+    commitAcrossStepBack();
+
+    assertThat(sumDay(0)).isEqualTo(7);
+    assertThat(sumDay(1)).isEqualTo(5);
+  }
+
+  @Test
+  @ExpectedFailure("a peer that lacks blocks whose time ran ahead omits them from that day")
+  void totalsOfADayAreCompleteOrRefusedAfterAStepBack() throws Exception {
+    commitAcrossStepBack();
+    firstHeight = chain.getHeight();
+
+    try {
+      assertThat(sumDay(1)).isEqualTo(5);
+    } catch (HistoryUnavailableException e) {
+      assertThat(e).hasMessageContaining("blocks");
+    }
+  }
+
+  private void commitAcrossStepBack() throws Exception {
+    chain.setClockOffsetMs(DAY_MS);
+    ledger.commit(createTransaction().setTimestampMs(DAY_MS).addDelta("open/sum0", 5));
+    chain.setClockOffsetMs(0);
+    ledger.commit(createTransaction().addDelta("open/sum0", 7));
+  }
+
+  private long sumDay(int day) {
+    return runUntilReady(
+            () ->
+                indexes.sumTotals(chain.getHeight(), "open/sum0", day * DAY_MS, (day + 1) * DAY_MS))
+        .getOrDefault("open/sum0", BigInteger.ZERO)
+        .longValueExact();
   }
 
   @Test
