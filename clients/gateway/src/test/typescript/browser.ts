@@ -5,7 +5,7 @@ import { chromium, type Page } from "playwright-core";
 import { gateways, synchronizeGateways, type UserName } from "./gateways.js";
 
 export const VIEWPORT = { width: 1360, height: 820 };
-const TIMEOUT_MS = Number(process.env.WUHOLLOW_BROWSER_TIMEOUT_MS ?? 90_000);
+export const TIMEOUT_MS = Number(process.env.WUHOLLOW_BROWSER_TIMEOUT_MS ?? 90_000);
 const browser = await chromium.launch({
   executablePath: process.env.WUHOLLOW_CHROMIUM,
   args: ["--disable-gpu", "--disable-quic"],
@@ -14,8 +14,11 @@ const browserErrors: string[] = [];
 after(() => browser.close());
 afterEach(() => assert.deepEqual(browserErrors.splice(0), []));
 
-export async function signIn(name: UserName, token = gateways[name].token) {
-  const page = await browser.newPage({ viewport: VIEWPORT, timezoneId: "UTC" });
+/** Opens a tab in a new browser profile, or in that of `otherTab`. */
+export async function signIn(name: UserName, token = gateways[name].token, otherTab?: Page) {
+  const context =
+    otherTab?.context() ?? (await browser.newContext({ viewport: VIEWPORT, timezoneId: "UTC" }));
+  const page = await context.newPage();
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => browserErrors.push(error.message));
   page.on("console", (message) => {
@@ -29,6 +32,14 @@ export async function signIn(name: UserName, token = gateways[name].token) {
   await page.getByLabel("Token").fill(token);
   await clickButton(page, "Sign in");
   return page;
+}
+
+export function closeAllPages() {
+  return Promise.all(browser.contexts().map((context) => context.close()));
+}
+
+export function findMemberRow(page: Page, member: string) {
+  return page.locator(`main tr:has(td:first-child:text-is("${member}"))`);
 }
 
 export function findRow(page: Page, text: string) {

@@ -6,6 +6,7 @@ import {
   clickButton,
   confirmForm,
   downloadFile,
+  findMemberRow,
   findRow,
   openPage,
   reviewForm,
@@ -527,10 +528,6 @@ async function applyChange(page: Page, button: string, member: string, approvers
   await clickButton(page, "Submit");
   await page.locator(".badge", { hasText: "applied" }).waitFor();
   return consequence;
-}
-
-function findMemberRow(page: Page, member: string) {
-  return page.locator(`main tr:has(td:first-child:text-is("${member}"))`);
 }
 
 test("a member names its successor, and the others suspend, reinstate and expel it", async () => {

@@ -7,6 +7,8 @@ type TextValues = Record<string, string | undefined>;
 interface PageContext {
   session: Schemas["Session"];
   parameters: Record<string, string>;
+  /** The time to which expiry and maturity refer. */
+  timeMs: number;
   /** Aborted when the user leaves the page. */
   signal: AbortSignal;
   operations: import("../../main/resources/console/operations.js").Operations;
@@ -23,6 +25,7 @@ interface OpenApiOperation {
   summary: string;
   "x-role"?: string;
   parameters: { name?: string; required?: boolean; schema?: FieldSchema }[];
+  responses: Record<string, { content: Record<string, { schema: ObjectSchema }> }>;
   requestBody: {
     content: {
       "application/json": {
@@ -31,6 +34,14 @@ interface OpenApiOperation {
     };
   };
 }
+interface ObjectSchema {
+  $ref?: string;
+  allOf?: ObjectSchema[];
+  anyOf?: ObjectSchema[];
+  items?: ObjectSchema;
+  properties?: Record<string, ObjectSchema>;
+}
 interface OpenApiDocument {
+  components: { schemas: Record<string, ObjectSchema> };
   paths: Record<string, { get?: OpenApiOperation; post?: OpenApiOperation }>;
 }

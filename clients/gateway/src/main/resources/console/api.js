@@ -2,7 +2,9 @@ import { encodeQuery } from "./dom.js";
 
 // Session storage ends with the tab, and is never sent without being asked for, as a cookie is.
 const TOKEN_KEY = "wuhollow-token";
-const POST_TIMEOUT_MS = 30_000;
+// Both exceed the gateway's timeout, so that its own answer arrives first.
+const GET_TIMEOUT_MS = 20_000;
+const POST_TIMEOUT_MS = 35_000;
 const MAX_EXACT_DIGIT_COUNT = 15;
 
 export class ApiError extends Error {
@@ -40,7 +42,12 @@ export function deleteToken() {
  * @returns {Promise<Result>}
  */
 export function fetchJson(path, query = {}, signal) {
-  return sendRequest(`${path}?${encodeQuery(query)}`, { signal }, { "Timeout-Seconds": "15" });
+  const signals = [AbortSignal.timeout(GET_TIMEOUT_MS), ...(signal ? [signal] : [])];
+  return sendRequest(
+    `${path}?${encodeQuery(query)}`,
+    { signal: AbortSignal.any(signals) },
+    { "Timeout-Seconds": "15" },
+  );
 }
 
 /**

@@ -48,11 +48,27 @@ const TRANSACTION_COLUMNS = [
         }),
       ),
   ],
-  ["Operation", ({ content }) => content && formatLabel(content.function)],
+  ["Operation", ({ content, flag }) => content && formatOperation(content, flag)],
   ["By", ({ content }) => content && `${content.identity} of ${content.organization}`],
   ["Flag", (row) => createBadge(row.flag, "bad")],
   ["Reason", (row) => row.flag !== "VALID" && row.explanation, "wrap"],
 ];
+
+/**
+ * The flags of transactions that retries leave beside the one with the operation's outcome.
+ * @type {Record<string, string>}
+ */
+const RETRY_NOTES_BY_FLAG = {
+  CANCELLED: "attempt withdrawn for an automatic retry",
+  DUPLICATE: "copy from an automatic retry",
+  REFERENCE_USED: "retry of a settled reference",
+};
+
+/** @param {Schemas["TransactionContent"]} content @param {string} flag */
+function formatOperation(content, flag) {
+  const note = RETRY_NOTES_BY_FLAG[flag];
+  return formatLabel(content.function) + (note ? ` (${note})` : "");
+}
 
 /** @param {string} height */
 function createBlockLink(height) {
@@ -147,7 +163,7 @@ export async function renderTransaction(context) {
   const { warehouse = content.organization, serial } = content.arguments;
   return [
     createHeader(
-      formatLabel(content.function),
+      formatOperation(content, flag),
       `A transaction of the contract ${content.contract}.`,
     ),
     createCard(
@@ -170,7 +186,7 @@ export async function renderTransaction(context) {
       createCard("Arguments", createDetails(Object.entries(content.arguments))),
       createCard(
         flag === "VALID" ? "Changes" : "Changes that were not applied",
-        describeChanges(content.changes),
+        describeChanges(content, false),
       ),
     ),
   ];

@@ -1,25 +1,53 @@
-import { formatLabel, formatMoney, formatNumber, formatOffer, formatWeight } from "./format.js";
+import {
+  DECIMAL_FIELD_NAMES,
+  formatLabel,
+  formatMoney,
+  formatNumber,
+  formatOffer,
+  formatTime,
+  formatWeight,
+  TIME_FIELD_NAMES,
+} from "./format.js";
 import { isInForce } from "./titles.js";
+import { subtractWeights } from "./weights.js";
 import { createTable } from "./widgets.js";
 
+const SITE_UNIT = "in the site's unit";
+
 /** @typedef {Record<string, string>} Fields */
+/** @typedef {{serials?: string[], difference?: string}} GrainResult */
 
 /**
  * Describes the changes of a transaction, in the units that its user entered.
- * @param {Schemas["Change"][]} changes
+ * @param {{changes: Schemas["Change"][], result?: unknown}} effects @param {boolean} isPreview
  */
-export function describeChanges(changes) {
+export function describeChanges({ changes, result }, isPreview) {
+  const { serials, difference } = /** @type {GrainResult} */ (result ?? {});
+  // The contract derives serials from the transaction ID, which the submission does not share.
+  const provisionalSerials = (isPreview && serials) || [];
   return createTable(
     [
       ["Record", ([label]) => label, "wrap"],
       ["Change", ([, description]) => description, "wrap"],
     ],
-    changes.map((change) => describeChange(change, changes)),
+    changes.flatMap((change) => [
+      describeChange(change, changes, provisionalSerials, difference),
+      ...describeAcceptedOutturn(change),
+    ]),
   );
 }
 
-/** @param {Schemas["Change"]} change @param {Schemas["Change"][]} changes @returns {[string, string]} */
-function describeChange({ key, kind, value, amount }, changes) {
+/**
+ * @param {Schemas["Change"]} change @param {Schemas["Change"][]} changes
+ * @param {string[]} provisionalSerials @param {string | undefined} stockDifference
+ * @returns {[string, string]}
+ */
+function describeChange(
+  { key, kind, value, amount },
+  changes,
+  provisionalSerials,
+  stockDifference,
+) {
   const type = key.split("/")[0] ?? "";
   if (!value) {
     return [
@@ -35,11 +63,27 @@ function describeChange({ key, kind, value, amount }, changes) {
         other.value?.warehouse === fields.warehouse &&
         other.value?.unit,
     );
-    return describeDelta(fields, String(sibling?.value?.unit ?? "in the site's unit"));
+    return describeDelta(fields, String(sibling?.value?.unit ?? SITE_UNIT));
+  }
+  if (type === "balance") {
+    const total = formatWeight(fields.quantity ?? "", SITE_UNIT);
+    return [
+      `Stock of ${formatStockName(fields)}`,
+      `${stockDifference ? describeStockDelta(stockDifference) : "Set"} to ${total}`,
+    ];
+  }
+  if (type === "adjustment") {
+    return [
+      `Sum of all adjustments of ${formatStockName(fields)}`,
+      `${formatWeight(fields.quantity ?? "", SITE_UNIT)}, earlier ones included`,
+    ];
   }
   if (type === "receipt") {
     const receipt = /** @type {Schemas["Receipt"]} */ (value);
-    return [`Receipt ${receipt.warehouse}/${receipt.serial}`, describeTitle(receipt)];
+    const label = provisionalSerials.includes(receipt.serial)
+      ? `New receipt of ${receipt.warehouse}`
+      : `Receipt ${receipt.warehouse}/${receipt.serial}`;
+    return [label, describeTitle(receipt)];
   }
   if (type === "shipment") {
     const bill = /** @type {Schemas["Shipment"]} */ (value);
@@ -52,23 +96,32 @@ function describeChange({ key, kind, value, amount }, changes) {
 }
 
 /** @param {Fields} fields @param {string} unit @returns {[string, string]} */
-function describeDelta(
-  { delta = "", bank, owner, account, currency, warehouse, site, commodity },
-  unit,
-) {
-  const isDecrease = delta.startsWith("-");
-  const magnitude = delta.replace(/^[-+]/, "");
+function describeDelta(fields, unit) {
+  const { delta = "", bank, owner, account, currency } = fields;
   if (currency === undefined) {
-    return [
-      `Stock of ${commodity} at ${warehouse}/${site}`,
-      `${isDecrease ? "Decreases" : "Increases"} by ${formatWeight(magnitude, unit)}`,
-    ];
+    return [`Stock of ${formatStockName(fields)}`, describeStockDelta(delta, unit)];
   }
-  const money = formatMoney(magnitude, currency);
+  const isDecrease = delta.startsWith("-");
+  const money = formatMoney(removeSign(delta), currency);
   return [
     "Cash",
     `${owner} ${isDecrease ? `pays ${money} from` : `receives ${money} in`} account ${account} at ${bank}`,
   ];
+}
+
+/** @param {Fields} fields */
+function formatStockName({ commodity, warehouse, site }) {
+  return `${commodity} at ${warehouse}/${site}`;
+}
+
+/** @param {string} delta @param {string} [unit] */
+function describeStockDelta(delta, unit) {
+  return `${delta.startsWith("-") ? "Decreases" : "Increases"} by ${formatWeight(removeSign(delta), unit)}`;
+}
+
+/** @param {string} decimal */
+function removeSign(decimal) {
+  return decimal.replace(/^[-+]/, "");
 }
 
 /** @param {Schemas["Title"]} title */
@@ -76,14 +129,36 @@ function describeTitle(title) {
   const { quantity, unit, bushels, commodity, grade, status, holder, bank } = title;
   return [
     `${formatWeight(quantity, unit)} (${formatNumber(bushels)} bu) of ${commodity}, grade ${grade}`,
+    "shipment" in title ? `from ${title.warehouse}/${title.site}` : `at ${title.site}`,
     isInForce(title) && `held by ${holder}`,
     status !== "live" && (bank ? `${status} to ${bank}` : status),
     "offer" in title && title.offer && `offered for ${formatOffer(title.offer)}`,
     "destination" in title && `bound for ${title.destination}/${title.destination_site}`,
-    "loss" in title && title.loss && `loss ${formatWeight(title.loss, unit)}`,
+    "tolerance" in title && `tolerance ${title.tolerance}%`,
+    "outturn" in title && title.outturn && `outturn ${formatWeight(title.outturn, unit)}`,
+    "loss" in title && title.loss && describeLoss(title.loss, unit),
+    title.loan && `loan ${title.loan}`,
+    title.credit && `credit ${title.credit}`,
   ]
     .filter(Boolean)
     .join("; ");
+}
+
+/** @param {Schemas["Change"]} change @returns {[string, string][]} */
+function describeAcceptedOutturn({ value }) {
+  const bill = /** @type {Schemas["Shipment"] | undefined} */ (value);
+  if (!bill?.accepted_outturn || !isInForce(bill)) {
+    return [];
+  }
+  const { quantity, unit, grade } = bill.accepted_outturn;
+  const gradeText = grade === bill.grade ? grade : `${grade} instead of ${bill.grade}`;
+  const loss = describeLoss(subtractWeights(bill, bill.accepted_outturn), bill.unit);
+  return [["Accepted outturn", `${formatWeight(quantity, unit)}, grade ${gradeText}; ${loss}`]];
+}
+
+/** @param {string} loss @param {string} unit */
+function describeLoss(loss, unit) {
+  return `${loss.startsWith("-") ? "gain" : "loss"} ${formatWeight(removeSign(loss), unit)}`;
 }
 
 /** @param {Schemas["Lot"]} lot */
@@ -92,16 +167,19 @@ function describeLot({ gross, tare, moisture, quantity, unit }) {
   return `Gross ${formatWeight(gross, unit)}, tare ${formatWeight(tare, unit)}, ${moistureText}: net ${formatWeight(quantity, unit)}`;
 }
 
-/** @param {unknown} value @returns {string} */
-function describeFields(value) {
+/** @param {unknown} value @param {string} fieldName @returns {string} */
+function describeFields(value, fieldName = "") {
   if (Array.isArray(value)) {
     return value.map((item) => `(${describeFields(item)})`).join(", ") || "none";
   }
   if (typeof value === "object" && value !== null) {
     return Object.entries(value)
       .filter(([name]) => name !== "kind")
-      .map(([name, field]) => `${formatLabel(name)}: ${describeFields(field)}`)
+      .map(([name, field]) => `${formatLabel(name)}: ${describeFields(field, name)}`)
       .join(" · ");
   }
-  return /^-?\d+\.\d+$/.test(String(value)) ? formatNumber(String(value)) : String(value);
+  if (TIME_FIELD_NAMES.has(fieldName)) {
+    return formatTime(String(value)) ?? "";
+  }
+  return DECIMAL_FIELD_NAMES.has(fieldName) ? formatNumber(String(value)) : String(value);
 }

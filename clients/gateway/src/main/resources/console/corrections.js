@@ -65,6 +65,7 @@ export async function renderCorrections(context) {
       { path: "reports/corrections", filters },
       correctionColumns,
       "No correction of a receipt matches.",
+      ["reports/reversals"],
     ),
     createCard(
       "Reversals of deposits",

@@ -1,11 +1,19 @@
 import { downloadFile } from "./dom.js";
+import { DECIMAL_FIELD_NAMES, TIME_FIELD_NAMES } from "./format.js";
+
+/** Text that a spreadsheet keeps: a short integer, or a word that is no date or boolean. */
+const INERT_TEXT =
+  /^($|0$|[1-9]\d{0,10}$|(?!(true|false)$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(r?uary|ch|il|e|y|ust|t|(tem|em|o)?ber)?[ ./-]?\d)[\p{L}[{])/iu;
 
 /**
  * @param {string} report @param {string} height @param {Record<string, unknown>[]} rows
- * @param {string[]} names the columns; by default, every field of any row
+ * @param {string[]} names the columns
  */
-export function downloadCsv(report, height, rows, names = [...new Set(rows.flatMap(Object.keys))]) {
-  const lines = [names, ...rows.map((row) => names.map((name) => formatCell(row[name] ?? "")))];
+export function downloadCsv(report, height, rows, names) {
+  const lines = [
+    names,
+    ...rows.map((row) => names.map((name) => formatCell(name, row[name] ?? ""))),
+  ];
   downloadFile(
     `${report}-at-block-${height}.csv`,
     new Blob(
@@ -15,11 +23,20 @@ export function downloadCsv(report, height, rows, names = [...new Set(rows.flatM
   );
 }
 
-/** Another member chooses some of the text, which a spreadsheet must not run as a formula. @param {unknown} value */
-function formatCell(value) {
+/**
+ * Members choose some of the text, which a spreadsheet must neither convert nor run as a formula.
+ * An apostrophe marks such text, as in `wuhollow export`.
+ * @param {string} name @param {unknown} value
+ */
+function formatCell(name, value) {
   const text = typeof value === "object" ? JSON.stringify(value) : String(value);
-  const literal = /^-\d+(\.\d+)?$/.test(text)
-    ? text
-    : text.replace(/^(?=[=+\-@\t\r])|(?<=[,;\t\r\n])(?="*[=+\-@])/g, "'");
+  const isTyped =
+    typeof value === "boolean" ||
+    name === "serial" ||
+    DECIMAL_FIELD_NAMES.has(name) ||
+    // A year after 9999 starts with a plus sign.
+    (TIME_FIELD_NAMES.has(name) && !text.startsWith("+"));
+  const escaped = text.replace(/(?<=[,;\t\r\n])(?="*[=+\-@])/g, "'");
+  const literal = isTyped || INERT_TEXT.test(text) ? escaped : `'${escaped}`;
   return /[",\r\n]/.test(literal) ? `"${literal.replaceAll('"', '""')}"` : literal;
 }

@@ -1,6 +1,6 @@
 import { createElement } from "./dom.js";
 import { formatMoney, formatTime, formatWeight, hasPassed } from "./format.js";
-import { createFilteredList, createLoader } from "./lists.js";
+import { createFilteredList, createLoader, getFilters } from "./lists.js";
 import {
   createActions,
   createBadge,
@@ -51,7 +51,7 @@ export async function renderAccounts(context) {
     ],
   ];
   const loadCorrespondents = createLoader(
-    { path: "reports/correspondents", filters: { height: context.parameters.height } },
+    { path: "reports/correspondents", filters: getFilters(context, {}) },
     context.signal,
   );
   return [
@@ -112,7 +112,11 @@ export async function renderLoans(context) {
     [
       "Status",
       (loan) =>
-        createBadge(loan.status === "open" && hasPassed(loan.maturity) ? "overdue" : loan.status),
+        createBadge(
+          loan.status === "open" && hasPassed(loan.maturity, context.timeMs)
+            ? "overdue"
+            : loan.status,
+        ),
     ],
     ["", (loan) => createLoanActions(context, loan)],
   ];
@@ -193,7 +197,7 @@ export async function renderCredits(context) {
       "Status",
       (credit) =>
         createBadge(
-          ["requested", "open"].includes(credit.status) && hasPassed(credit.expires)
+          ["requested", "open"].includes(credit.status) && hasPassed(credit.expires, context.timeMs)
             ? "expired"
             : credit.status,
         ),

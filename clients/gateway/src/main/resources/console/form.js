@@ -1,12 +1,19 @@
 import { postJson } from "./api.js";
 import { describeChanges } from "./changes.js";
+import { createConfirmationButton } from "./confirmation.js";
 import { createButton, createElement } from "./dom.js";
 import { createField, readFields } from "./fields.js";
-import { adaptGrainForm, normalizeGrainValues } from "./grain-forms.js";
+import { adaptGrainForm } from "./grain-forms.js";
+import { isGrainPath, normalizeGrainValues } from "./grain-values.js";
+import { listShortfallNotices } from "./shortfalls.js";
 import { describeOutcome, describeRequest } from "./submission-list.js";
 import { createActions, createAlert, createNotice } from "./widgets.js";
 
 /** @typedef {import("./submissions.js").Submission} Submission */
+
+/** The functions whose caller pays or lends for receipts. */
+const ACQUISITION_PATH =
+  /\/grain\/transactions\/(settle_trade|open_loan|approve_collateral_change|decide_credit)$/;
 
 /**
  * The dialog of one transaction. Its states are editing, reviewed and submitted. Any input, and a
@@ -20,6 +27,7 @@ export class TransactionForm {
   #dialog = createElement("dialog");
   /** Aborted when the state changes, so that a late answer does not apply to other values. */
   #stateController = new AbortController();
+  #openedMs = Date.now();
   #operations;
   #path;
   #summary;
@@ -33,7 +41,7 @@ export class TransactionForm {
     this.#operations = operations;
     this.#path = path;
     this.#summary = operation.summary;
-    this.#isGrain = path.startsWith("/v1/contracts/grain/");
+    this.#isGrain = isGrainPath(path);
     const { properties, required } = operation.requestBody.content["application/json"].schema;
     this.#fields.append(
       ...Object.entries(properties)
@@ -89,74 +97,106 @@ export class TransactionForm {
     this.#showState(messages, [createElement("button", { class: "primary" }, "Review")]);
   }
 
-  async #reviewValues() {
-    const values = this.#isGrain
-      ? normalizeGrainValues(readFields(this.#form))
-      : readFields(this.#form);
-    const duplicate = this.#operations.submissions.findDuplicate(this.#path, values);
-    if (!duplicate) {
-      return this.#showPreview(values);
+  #reviewValues() {
+    let values = readFields(this.#form);
+    try {
+      values = this.#isGrain ? normalizeGrainValues(values) : values;
+    } catch (error) {
+      return this.#showRefusal(/** @type {Error} */ (error));
     }
+    const duplicate = this.#listDuplicates(values).at(-1);
+    return duplicate ? this.#showDuplicate(duplicate, values) : this.#showPreview(values, []);
+  }
+
+  /** @param {Error} error */
+  #showRefusal(error) {
+    this.#showEditing(createAlert(`Not submitted: ${error.message}`));
+  }
+
+  /** @param {Record<string, string>} values */
+  #listDuplicates(values) {
+    return this.#operations.submissions.listDuplicates(this.#path, values, this.#openedMs);
+  }
+
+  /** @param {Submission} duplicate @param {Record<string, string>} values */
+  #showDuplicate(duplicate, values) {
+    const duplicates = this.#listDuplicates(values);
+    const shownKeys = duplicates.map(({ key }) => key);
     const notice = createNotice(
       "You have submitted this before. Submit settles that submission, and does not apply it a second time.",
-      describeRequest(duplicate),
+      ...duplicates.flatMap((other) => [
+        describeRequest(other),
+        ...(other.outcome ? describeOutcome(other) : []),
+      ]),
     );
     this.#showState(
       [notice],
       [
-        createButton("Make another one", () => this.#showPreview(values, true)),
-        createButton("Submit", () => this.#repeatSubmission(duplicate), "primary"),
+        createButton("Make another one", () => this.#showPreview(values, shownKeys)),
+        createConfirmationButton("Submit", () => this.#repeatSubmission(duplicate)),
       ],
     );
   }
 
-  /** @param {Record<string, string>} values */
-  async #showPreview(values, isSeparate = false) {
-    const { submissions } = this.#operations;
+  /**
+   * @param {Record<string, string>} values
+   * @param {string[]} separateKeys the duplicates in addition to which the user wants this applied
+   */
+  async #showPreview(values, separateKeys) {
     const signal = this.#showState(
       [createElement("p", { class: "empty" }, "Computing the effects…")],
       [],
     );
-    /** @type {Schemas["Preview"] | Error} */
-    const preview = await postJson(this.#path.replace("/transactions/", "/previews/"), values, {
-      "Timeout-Seconds": "10",
-    }).catch((error) => error);
+    const effects = await this.#fetchEffects(values).catch((/** @type {Error} */ error) => error);
     if (signal.aborted) {
       return;
     }
-    if (preview instanceof Error) {
-      return this.#showEditing(createAlert(`Not submitted: ${preview.message}`));
+    if (effects instanceof Error) {
+      return this.#showRefusal(effects);
     }
-    const submitValues = () => {
-      // Another tab can have submitted the same values since the review.
-      const duplicate = isSeparate ? undefined : submissions.findDuplicate(this.#path, values);
-      return duplicate
-        ? this.#repeatSubmission(duplicate)
-        : this.#followSubmission(
-            submissions.addSubmission(this.#path, this.#summary, values).key,
-            false,
-          );
-    };
-    const similar = submissions
-      .listAll()
-      .filter(
-        ({ path, outcome }) =>
-          path === this.#path && (outcome?.state ?? "committed") === "committed",
-      );
-    const button = createButton("Submit", submitValues, "primary");
+    const similar = this.#operations.submissions.listSimilar(this.#path, this.#openedMs);
     this.#showState(
       [
-        createElement(
-          "div",
-          { class: "preview" },
-          createElement("h3", {}, "If you submit this now"),
-          describeChanges(preview.changes),
-        ),
+        ...effects,
         similar.length > 0 &&
           createNotice("This is applied in addition to:", ...similar.map(describeRequest)),
       ],
-      [button],
+      [createConfirmationButton("Submit", () => this.#submitValues(values, separateKeys))],
     );
+  }
+
+  /** @param {Record<string, string>} values */
+  async #fetchEffects(values) {
+    /** @type {Schemas["Preview"]} */
+    const preview = await postJson(this.#path.replace("/transactions/", "/previews/"), values, {
+      "Timeout-Seconds": "10",
+    });
+    const receipts = preview.changes.flatMap(({ value }) =>
+      value?.kind === "receipt" ? [/** @type {Schemas["Receipt"]} */ (value)] : [],
+    );
+    return [
+      createElement(
+        "div",
+        { class: "preview" },
+        createElement("h3", {}, "If you submit this now"),
+        describeChanges(preview, true),
+      ),
+      ...(ACQUISITION_PATH.test(this.#path) ? await listShortfallNotices(receipts) : []),
+    ];
+  }
+
+  /** @param {Record<string, string>} values @param {string[]} separateKeys */
+  #submitValues(values, separateKeys) {
+    // Another tab can have submitted the same values since the review.
+    const duplicate = this.#listDuplicates(values).findLast(
+      ({ key }) => !separateKeys.includes(key),
+    );
+    if (duplicate) {
+      this.#repeatSubmission(duplicate);
+    } else {
+      const { key } = this.#operations.submissions.addSubmission(this.#path, this.#summary, values);
+      this.#followSubmission(key, false);
+    }
   }
 
   /** @param {Submission} submission */
@@ -186,11 +226,13 @@ export class TransactionForm {
               )
             : createElement("p", { class: "empty" }, "Waiting for the commit…"),
         );
-      } else if (this.#dialog.open) {
+      } else if (this.#dialog.open && !document.hidden) {
+        // This acknowledges the outcome, so the user must be able to see it.
         this.#showOutcome(submission, isRepeat);
       }
     };
     submissions.addEventListener("change", showProgress, { signal });
+    document.addEventListener("visibilitychange", showProgress, { signal });
     showProgress();
   }
 

@@ -1,3 +1,11 @@
+/** The fields of grain records and reports that hold a weight, money or a percentage. */
+export const DECIMAL_FIELD_NAMES = new Set(
+  `quantity bushels gross tare moisture tolerance outturn loss opening issued delivered redeemed
+  shipped adjusted corrected closing receipted shortfall site_shortfall price balance amount limit
+  principal repayment repaid outstanding`.split(/\s+/),
+);
+export const TIME_FIELD_NAMES = new Set(["expires", "maturity"]);
+
 /**
  * Groups the digits of a decimal string. Number would round 64-bit values.
  * @param {string | number} value
@@ -29,9 +37,12 @@ export function formatTime(time) {
   );
 }
 
-/** The time of an idle ledger's last block is old, so this uses the browser's clock. @param {string} time */
-export function hasPassed(time) {
-  return Date.parse(time) <= Date.now();
+/**
+ * The time of an idle ledger's last block is old, so the present is that of the browser's clock.
+ * @param {string} time @param {number} referenceTimeMs
+ */
+export function hasPassed(time, referenceTimeMs = Date.now()) {
+  return Date.parse(time) <= referenceTimeMs;
 }
 
 /** @param {Schemas["Offer"]} offer */

@@ -1,5 +1,7 @@
-import { fetchJson, postJson } from "./api.js";
+import { ApiError, fetchJson, postJson } from "./api.js";
+import { createConfirmationButton } from "./confirmation.js";
 import { createButton, createElement, downloadFile } from "./dom.js";
+import { startPolling } from "./polling.js";
 import {
   createActions,
   createAlert,
@@ -14,6 +16,9 @@ import {
 } from "./widgets.js";
 
 const APPROVAL_SUFFIX = ".approval";
+const MEMBERS_INTERVAL_MS = 3_000;
+/** After any other failure, a submitted proposal can still take effect. */
+const REFUSAL_CODES = ["invalid_request", "too_large"];
 
 /** What a line of the difference means. @type {[RegExp, string][]} */
 const CONSEQUENCES = [
@@ -31,6 +36,7 @@ const CONSEQUENCES = [
 /** @param {PageContext} context */
 export async function renderGovernance({ session, signal }) {
   const members = createCard("");
+  let shownNumber = -1;
   async function showMembers() {
     /** @type {Schemas["Governance"]} */
     const {
@@ -38,6 +44,10 @@ export async function renderGovernance({ session, signal }) {
       governance_policy,
       members: rows,
     } = await fetchJson("/v1/governance", {}, signal);
+    if (Number(configuration_number) <= shownNumber && members.querySelector("table")) {
+      return;
+    }
+    shownNumber = Number(configuration_number);
     members.replaceChildren(
       createStack(
         createElement("h2", {}, "Members"),
@@ -46,8 +56,13 @@ export async function renderGovernance({ session, signal }) {
       createMemberTable(rows, session, view),
     );
   }
-  const view = new ProposalView(session, showMembers);
-  await showMembers();
+  const view = new ProposalView(session, () =>
+    showMembers().catch((error) => members.replaceChildren(createAlert(error))),
+  );
+  await startPolling(signal, MEMBERS_INTERVAL_MS, members, async () => {
+    await showMembers();
+    await view.refreshState(shownNumber);
+  });
   const input = createElement("input", { type: "file", multiple: true });
   input.addEventListener("change", () => {
     view.openFiles([...(input.files ?? [])]);
@@ -115,6 +130,9 @@ class ProposalView {
   #fileName = "";
   /** @type {Schemas["ProposalFiles"] | undefined} */
   #files;
+  #state = "";
+  /** @type {number | undefined} The configuration under which `refreshState` last read the state. */
+  #checkedNumber;
 
   /** @param {Schemas["Session"]} session @param {() => Promise<void>} handleSubmission */
   constructor(session, handleSubmission) {
@@ -150,12 +168,7 @@ class ProposalView {
     try {
       const proposal = await step();
       this.#fileName = fileName;
-      this.#files = { proposal: proposal.proposal, approvals: proposal.approvals };
-      this.content.replaceChildren(
-        ...describeProposal(proposal),
-        this.#createActions(proposal, this.#files),
-      );
-      this.status.replaceChildren();
+      this.#showProposal(proposal);
     } catch (error) {
       this.status.replaceChildren(createAlert(error));
     }
@@ -163,17 +176,56 @@ class ProposalView {
     scrollTo(0, 0);
   }
 
+  /** A new configuration applies the proposal, or makes it stale. @param {number} configurationNumber */
+  async refreshState(configurationNumber) {
+    const files = this.#files;
+    if (!files || this.#state === "applied" || configurationNumber === this.#checkedNumber) {
+      return;
+    }
+    const proposal = await postStep("review", files);
+    if (files === this.#files && !this.content.inert) {
+      if (proposal.state !== this.#state) {
+        this.#showProposal(proposal);
+      }
+      this.#checkedNumber = configurationNumber;
+    }
+  }
+
+  /** @param {Schemas["Proposal"]} proposal */
+  #showProposal(proposal) {
+    this.#files = { proposal: proposal.proposal, approvals: proposal.approvals };
+    this.#state = proposal.state;
+    this.#checkedNumber = undefined;
+    this.content.replaceChildren(
+      ...describeProposal(proposal),
+      this.#createActions(proposal, this.#files),
+    );
+    this.status.replaceChildren();
+  }
+
+  /**
+   * @param {Schemas["Proposal"]} proposal @param {Schemas["ProposalFiles"]} files
+   * @returns {Promise<Schemas["Proposal"]>}
+   */
+  async #submitProposal(proposal, files) {
+    await postJson("/v1/governance/submit", files, {}).catch((error) => {
+      throw error instanceof ApiError && REFUSAL_CODES.includes(error.code)
+        ? error
+        : new Error(
+            `The outcome is not known yet: the proposal can still take effect, and it is safe to submit it again. (${error.message})`,
+          );
+    });
+    await this.#handleSubmission();
+    return { ...proposal, state: "applied" };
+  }
+
   /** @param {Schemas["Proposal"]} proposal @param {Schemas["ProposalFiles"]} files */
-  #createActions({ state, signed, approvals }, files) {
+  #createActions(proposal, files) {
+    const { state, signed, approvals } = proposal;
     const { organization, may_approve, read_only } = this.#session;
     const name = this.#fileName;
     const ownApproval = approvals[signed.indexOf(organization)];
     const needsOwnApproval = !ownApproval && ["pending", "approved"].includes(state);
-    const submitProposal = async () => {
-      await postJson("/v1/governance/submit", files, {});
-      await this.#handleSubmission();
-      return postStep("review", files);
-    };
     return createActions(
       needsOwnApproval &&
         !may_approve &&
@@ -191,14 +243,14 @@ class ProposalView {
         ),
       needsOwnApproval &&
         may_approve &&
-        createButton(
-          `Approve as ${organization}`,
-          () => this.#runStep(name, () => postStep("approve", files)),
-          "primary",
+        createConfirmationButton(`Approve as ${organization}`, () =>
+          this.#runStep(name, () => postStep("approve", files)),
         ),
       state === "approved" &&
         !read_only &&
-        createButton("Submit", () => this.#runStep(name, submitProposal), "primary"),
+        createConfirmationButton("Submit", () =>
+          this.#runStep(name, () => this.#submitProposal(proposal, files)),
+        ),
     );
   }
 }
@@ -225,18 +277,35 @@ function describeProposal(proposal) {
   ];
 }
 
+/**
+ * Returns the member's name in each entry that `lines` remove without giving it a new value.
+ * @param {string[]} lines @param {RegExp} pattern matches a removed line up to its colon
+ */
+function listRemovedNames(lines, pattern) {
+  return lines.flatMap((line) => {
+    const [entry = "", name] = pattern.exec(line) ?? [];
+    return name && !lines.some((other) => other.startsWith(`+${entry.slice(1)}`)) ? [name] : [];
+  });
+}
+
 /** @param {string[]} lines */
 function listConsequences(lines) {
-  const removals = lines
-    .flatMap((line) => /^- organization (\S+):/.exec(line)?.[1] ?? [])
-    .filter((name) => !lines.some((line) => line.startsWith(`+ organization ${name}:`)))
-    .map((name) => `${name} is removed. The records that it guards can never change again.`);
+  const removedNames = listRemovedNames(lines, /^- organization (\S+):/);
+  const removals = removedNames.map(
+    (name) => `${name} is removed. The records that it guards can never change again.`,
+  );
+  const reinstatements = listRemovedNames(lines, /^- suspended (\S+):/)
+    .filter((name) => !removedNames.includes(name))
+    .map((name) => `${name} is reinstated: it may transact, and counts in policies again.`);
+  const revocations = listRemovedNames(lines, /^- organization (\S+) successor:/)
+    .filter((name) => !removedNames.includes(name))
+    .map((name) => `${name} no longer has a successor.`);
   const others = lines.flatMap((line) =>
     CONSEQUENCES.flatMap(([pattern, text]) =>
       pattern.test(line) ? line.replace(pattern, text) : [],
     ),
   );
-  return [...new Set([...removals, ...others])];
+  return [...new Set([...removals, ...reinstatements, ...revocations, ...others])];
 }
 
 /** @param {string} step @param {object} body @returns {Promise<Schemas["Proposal"]>} */

@@ -6,55 +6,6 @@ import { createNotice } from "./widgets.js";
 
 const MAX_SUGGESTION_COUNT = 5;
 
-// The contract checks every value. This file only undoes the console's own number format.
-const DECIMAL_NAMES = [
-  "gross",
-  "tare",
-  "quantity",
-  "measured",
-  "amount",
-  "principal",
-  "interest",
-  "price",
-  "price_per_bushel",
-  "limit",
-];
-const PERCENT_NAMES = ["moisture", "base_moisture", "shrink", "tolerance"];
-const DECIMAL = /^([1-9]\d{0,2}(?:,\d{3})+|\d+)(\.\d+)?\s*(bu)?$/;
-
-/** @param {Record<string, string>} values */
-export function normalizeGrainValues(values) {
-  return Object.fromEntries(
-    Object.entries(values).map(([name, value]) => [name, normalizeValue(name, value)]),
-  );
-}
-
-/** @param {string} name @param {string} value */
-function normalizeValue(name, value) {
-  if (name === "quantities") {
-    return value
-      .split(/\s*(?:;|,\s)\s*/)
-      .map(normalizeDecimal)
-      .join(", ");
-  }
-  if (PERCENT_NAMES.includes(name)) {
-    return value.replace(/\s*%$/, "");
-  }
-  return DECIMAL_NAMES.includes(name) ? normalizeDecimal(value) : value;
-}
-
-/**
- * Any other use of a comma, such as "18,5", stays for the contract to refuse. A fraction of one or
- * two zeros is dropped, so that "1,000.00" is a duplicate of "1000".
- * @param {string} text
- */
-function normalizeDecimal(text) {
-  const [, whole, fraction = "", unit = ""] = DECIMAL.exec(text) ?? [];
-  return whole === undefined
-    ? text
-    : whole.replaceAll(",", "") + fraction.replace(/^\.00?$/, "") + unit;
-}
-
 /** @param {HTMLFormElement} form @param {string} functionName @param {Schemas["Session"]} session */
 export function adaptGrainForm(form, functionName, { organization }) {
   findInput(form, "quantities")

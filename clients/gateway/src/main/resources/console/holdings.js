@@ -2,8 +2,10 @@ import { fetchJson } from "./api.js";
 import { downloadCsv } from "./csv.js";
 import { createButton, createElement } from "./dom.js";
 import { formatNumber } from "./format.js";
-import { createFilterForm, createLoader, getFilters, MAX_LOADED_ROW_COUNT } from "./lists.js";
-import { createActionColumn, GOODS_COLUMNS, getTitleStatus, STATUS_COLUMN } from "./titles.js";
+import { createFilterForm, createLoader, getFilters } from "./lists.js";
+import { MAX_LOADED_ROW_COUNT } from "./report-export.js";
+import { createActionColumn, createStatusColumn, GOODS_COLUMNS, getTitleStatus } from "./titles.js";
+import { KILOGRAMS_PER_POUND } from "./weights.js";
 import {
   createActions,
   createAlert,
@@ -15,7 +17,6 @@ import {
 } from "./widgets.js";
 
 const FIRST_ROW_COUNT = 100;
-const KILOGRAMS_PER_POUND = 0.45359237;
 const EXPORTED_NAMES = [
   "warehouse",
   "serial",
@@ -41,7 +42,7 @@ const COLLATOR = new Intl.Collator("en", { numeric: true });
 /**
  * Decimals have a fixed number of places, so the numeric collation orders them. Quantities are
  * compared in one unit.
- * @type {Record<string, (title: Title) => string>}
+ * @type {Record<string, (title: Title, timeMs: number) => string>}
  */
 const SORT_KEYS = {
   Title: (title) =>
@@ -136,11 +137,19 @@ function createHoldingsTable(context, rows, isComplete, height) {
   }
   const selection = createSelection(context);
   const table = createElement("div");
-  const columns = [selection.column, ...GOODS_COLUMNS, STATUS_COLUMN, createActionColumn(context)];
+  const columns = [
+    selection.column,
+    ...GOODS_COLUMNS,
+    createStatusColumn(context),
+    createActionColumn(context),
+  ];
   /** @param {number} shownCount @param {string} sortLabel @param {number} direction */
   function showRows(shownCount, sortLabel, direction) {
     const getKey = SORT_KEYS[sortLabel] ?? getTitleStatus;
-    rows.sort((first, second) => direction * COLLATOR.compare(getKey(first), getKey(second)));
+    rows.sort(
+      (first, second) =>
+        direction * COLLATOR.compare(getKey(first, context.timeMs), getKey(second, context.timeMs)),
+    );
     table.replaceChildren(createTable(columns, rows.slice(0, shownCount)));
     for (const heading of table.querySelectorAll("th")) {
       const label = heading.textContent;

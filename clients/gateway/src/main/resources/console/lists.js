@@ -1,10 +1,9 @@
-import { fetchJson } from "./api.js";
-import { downloadCsv } from "./csv.js";
+import { ApiError, fetchJson } from "./api.js";
 import { buildPageUrl, createButton, createElement } from "./dom.js";
 import { createField, listMembers, readFields } from "./fields.js";
+import { exportReports } from "./report-export.js";
 import { createAlert, createCard, createPagedTable } from "./widgets.js";
 
-export const MAX_LOADED_ROW_COUNT = 20_000;
 const GRAIN_PATH = "/v1/contracts/grain";
 
 /**
@@ -15,7 +14,7 @@ const GRAIN_PATH = "/v1/contracts/grain";
 /**
  * @template Row
  * @param {Source} source
- * @param {AbortSignal} signal
+ * @param {AbortSignal} [signal]
  * @returns {import("./widgets.js").PageLoader<Row>}
  */
 export function createLoader({ path, filters, rowsName = "rows", cursorNames }, signal) {
@@ -42,36 +41,28 @@ export function createLoader({ path, filters, rowsName = "rows", cursorNames }, 
  * @param {Source} source
  * @param {import("./widgets.js").Column<Row>[]} columns
  * @param {string} emptyText
+ * @param {string[]} otherExportPaths the page's other reports that take the same filters
  */
-export async function createFilteredList(context, source, columns, emptyText) {
+export async function createFilteredList(
+  context,
+  source,
+  columns,
+  emptyText,
+  otherExportPaths = [],
+) {
   const filtered = { ...source, filters: getFilters(context, source.filters) };
   const form = createFilterForm(context, source);
   const table = await createPagedTable(columns, createLoader(filtered, context.signal), emptyText);
-  form.append(
-    createButton("Export CSV", () =>
-      exportReport(filtered).catch((error) => table.prepend(createAlert(error))),
-    ),
-  );
+  const paths = [source.path, ...otherExportPaths].map((path) => `${GRAIN_PATH}/${path}`);
+  const exportButton = createButton("Export CSV", async () => {
+    exportButton.disabled = true;
+    await exportReports(context.operations.openApi, paths, filtered.filters).catch((error) =>
+      table.prepend(createAlert(error)),
+    );
+    exportButton.disabled = false;
+  });
+  form.append(exportButton);
   return createCard("", form, table);
-}
-
-/** Downloads all pages of a report, which have the height of the first. @param {Source} source */
-async function exportReport({ path, filters }) {
-  /** @type {{height: string, rows: Record<string, unknown>[], next_cursor?: string}} */
-  let page = await fetchJson(`${GRAIN_PATH}/${path}`, { ...filters, limit: "1000" });
-  const rows = [...page.rows];
-  while (page.next_cursor) {
-    if (rows.length >= MAX_LOADED_ROW_COUNT) {
-      throw new Error("The list is too long. Narrow the filters, or use 'wuhollow export'.");
-    }
-    page = await fetchJson(`${GRAIN_PATH}/${path}`, {
-      ...filters,
-      limit: "1000",
-      cursor: page.next_cursor,
-    });
-    rows.push(...page.rows);
-  }
-  downloadCsv(path.replace("reports/", ""), page.height, rows);
 }
 
 /** @param {PageContext} context @param {Source} source */
@@ -119,7 +110,41 @@ export function getFilters({ parameters }, defaults) {
   const filters = parameters.filtered
     ? Object.fromEntries(Object.keys(defaults).map((name) => [name, parameters[name]]))
     : defaults;
-  return { ...filters, height: parameters.height?.replace(/,(?=\d{3}(,|$))/g, "") };
+  return { ...filters, height: getHeight(parameters) };
+}
+
+/** @param {TextValues} parameters */
+function getHeight({ height }) {
+  return height?.replace(/,(?=\d{3}(,|$))/g, "");
+}
+
+/**
+ * Returns the time of the block that the filter `height` selects, and otherwise the present.
+ * @param {TextValues} parameters @param {AbortSignal} signal
+ */
+export async function fetchListTimeMs(parameters, signal) {
+  const height = getHeight(parameters);
+  if (!height) {
+    return Date.now();
+  }
+  if (Number(height) === 0) {
+    return 0;
+  }
+  try {
+    /** @type {Schemas["Block"]} */
+    const block = await fetchJson(
+      `/v1/blocks/${encodeURIComponent(height)}`,
+      { limit: "1" },
+      signal,
+    );
+    return Date.parse(block.time);
+  } catch (error) {
+    if (error instanceof ApiError && ["invalid_request", "not_found"].includes(error.code)) {
+      // The list reports a malformed or future height, below the form in which to correct it.
+      return Date.now();
+    }
+    throw error;
+  }
 }
 
 /**

@@ -1,10 +1,12 @@
 import { deleteToken, fetchJson, hasToken, isAccessDenied, saveToken } from "./api.js";
 import { renderBlock, renderBlocks, renderTransaction } from "./blocks.js";
+import { suppressRepeatedClicks } from "./confirmation.js";
 import { renderCorrections } from "./corrections.js";
 import { buildPageUrl, createButton, createElement, createLink } from "./dom.js";
 import { renderAccounts, renderCredits, renderLoans } from "./finance.js";
 import { renderGovernance } from "./governance.js";
 import { renderHoldings } from "./holdings.js";
+import { fetchListTimeMs } from "./lists.js";
 import { renderNetwork } from "./network.js";
 import { Operations, renderOperations } from "./operations.js";
 import { PageView } from "./page-view.js";
@@ -164,9 +166,13 @@ function showConsole(session, openApi) {
     }
     view.showPage(
       async (signal) =>
-        page?.render({ session, operations, signal, parameters }) ?? [
-          createAlert("There is no such page."),
-        ],
+        page?.render({
+          session,
+          operations,
+          signal,
+          parameters,
+          timeMs: page.label ? await fetchListTimeMs(parameters, signal) : Date.now(),
+        }) ?? [createAlert("There is no such page.")],
       !page?.isStatic,
     );
   }
@@ -205,6 +211,7 @@ async function pollSession(session, view) {
     if (current.roles_known && !session.roles_known) {
       location.reload();
     }
+    session.members = current.members;
     view.updateState(
       current.height,
       current.connected ? undefined : `No peer of ${session.organization} is ready.`,
@@ -246,6 +253,7 @@ function signOut() {
   location.reload();
 }
 
+suppressRepeatedClicks();
 if (hasToken()) {
   startSession();
 } else {

@@ -2,8 +2,8 @@ import { fetchJson } from "./api.js";
 import { drawChart } from "./chart.js";
 import { createElement } from "./dom.js";
 import { formatNumber, truncateText } from "./format.js";
+import { startPolling } from "./polling.js";
 import {
-  createAlert,
   createBadge,
   createCard,
   createCode,
@@ -25,7 +25,10 @@ export async function renderNetwork({ session, signal }) {
   await Promise.all([
     startPolling(signal, NETWORK_INTERVAL_MS, health, async () => {
       /** @type {Schemas["Network"]} */
-      const network = await fetchJson("/v1/network", {}, signal);
+      const network = await fetchJson("/v1/network", {}, signal).catch((error) => {
+        nodes.replaceChildren();
+        throw error;
+      });
       health.replaceChildren(describeHealth(network, session.organization));
       nodes.replaceChildren(describeNodes(network));
     }),
@@ -38,20 +41,8 @@ export async function renderNetwork({ session, signal }) {
   return [createHeader("Network", "Live, as this gateway sees it."), health, load, nodes];
 }
 
-/**
- * Resolves after the first update. A failure replaces the content of `container`.
- * @param {AbortSignal} signal @param {number} intervalMs @param {Element} container
- * @param {() => Promise<void>} updateView
- */
-async function startPolling(signal, intervalMs, container, updateView) {
-  if (!signal.aborted) {
-    await updateView().catch((error) => container.replaceChildren(createAlert(error)));
-    setTimeout(() => startPolling(signal, intervalMs, container, updateView), intervalMs);
-  }
-}
-
 /** @param {Schemas["Network"]} network @param {string} organization */
-function describeHealth({ nodes, ordering, orderer_quorum }, organization) {
+function describeHealth({ nodes, ordering, orderer_quorum, halted_contracts }, organization) {
   const peers = nodes.filter((node) => node.role === "peer");
   const orderers = nodes.filter((node) => node.role === "orderer");
   const readyPeers = peers.filter((node) => node.state === "ready");
@@ -67,23 +58,26 @@ function describeHealth({ nodes, ordering, orderer_quorum }, organization) {
   const heights = (
     readyPeers.length > 0 ? readyPeers : orderers.filter((node) => node.state === "ready")
   ).map((node) => Number(node.height));
+  const offlineNote = [
+    offlineNames.length > 0 && `No peer of ${offlineNames.join(", ")} is ready.`,
+    halted_contracts.length > 0 &&
+      `Too few members can endorse transactions of ${halted_contracts.join(", ")}.`,
+  ]
+    .filter(Boolean)
+    .join(" ");
   /** @type {[boolean, string, string, string][]} */
   const findings = [
     [hasDivergence, "Diverged", "Peers report different commit hashes. Run an audit.", "bad"],
     [readyOrdererCount < orderer_quorum, "Halted", "The orderers have no quorum.", "bad"],
     [readyPeers.length === 0, "Halted", "No peer is ready.", "bad"],
+    [halted_contracts.includes("grain"), "Halted", offlineNote, "bad"],
     [
       offlineNames.includes(organization),
       "Unavailable",
       `No peer of ${organization} is ready, so you can neither read nor submit.`,
       "bad",
     ],
-    [
-      offlineNames.length > 0,
-      "Degraded",
-      `No peer of ${offlineNames.join(", ")} is ready.`,
-      "notice",
-    ],
+    [offlineNames.length > 0, "Degraded", offlineNote, "notice"],
     [
       nodes.some((node) => node.state !== "ready"),
       "Degraded",

@@ -3,7 +3,8 @@ import { createElement } from "./dom.js";
 import { formatLabel, formatNumber, formatOffer, formatTime, formatWeight } from "./format.js";
 import { createLoader } from "./lists.js";
 import { drawProvenance } from "./provenance.js";
-import { GOODS_COLUMNS, isInForce, listReceiptActions, STATUS_COLUMN } from "./titles.js";
+import { listShortfallNotices } from "./shortfalls.js";
+import { createStatusColumn, GOODS_COLUMNS, isInForce, listReceiptActions } from "./titles.js";
 import {
   createAlert,
   createBadge,
@@ -36,10 +37,11 @@ export async function renderReceipt(context) {
     filters,
     context.signal,
   );
-  const [successors, provenance, history] = await Promise.all([
+  const [shortfalls, successors, provenance, history] = await Promise.all([
+    listShortfallNotices([receipt].filter(isInForce), context.signal),
     !isInForce(receipt) &&
       createPagedTable(
-        [...GOODS_COLUMNS, STATUS_COLUMN],
+        [...GOODS_COLUMNS, createStatusColumn(context)],
         createLoader({ path: "reports/successors", filters }, context.signal),
         "Nothing replaced this receipt.",
       ),
@@ -56,6 +58,7 @@ export async function renderReceipt(context) {
       `As of block ${formatNumber(height)}.`,
       ...listReceiptActions(context, receipt),
     ),
+    ...shortfalls,
     createCard("", describeReceipt(receipt)),
     ...(successors ? [createCard("Replaced by", successors)] : []),
     createCard("Provenance", provenance),

@@ -1,14 +1,19 @@
 import { ApiError, fetchJson } from "./api.js";
 import { buildPageUrl, createElement, createLink } from "./dom.js";
 import { formatNumber } from "./format.js";
-import { GOODS_COLUMNS, STATUS_COLUMN } from "./titles.js";
+import { createStatusColumn, GOODS_COLUMNS } from "./titles.js";
 import { createCard, createHeader, createTable } from "./widgets.js";
 
 /**
  * A number can be a serial, a ticket, a height and a reference at once, so all matches are listed.
  * @param {PageContext} context
  */
-export async function renderSearch({ parameters: { text = "" }, session, signal }) {
+export async function renderSearch(context) {
+  const {
+    parameters: { text = "" },
+    session,
+    signal,
+  } = context;
   const [, warehouse, serial] = /^([^/]+)\/(\d+)$/.exec(text) ?? [];
   if (session.members.some((member) => member.name === warehouse)) {
     return redirectTo("receipt", { warehouse, serial });
@@ -44,7 +49,11 @@ export async function renderSearch({ parameters: { text = "" }, session, signal 
       "Receipts",
       rows.length > 0
         ? createTable(
-            [...GOODS_COLUMNS, ["Ticket", (receipt) => receipt.ticket], STATUS_COLUMN],
+            [
+              ...GOODS_COLUMNS,
+              ["Ticket", (receipt) => receipt.ticket],
+              createStatusColumn(context),
+            ],
             rows,
           )
         : createElement("p", { class: "empty" }, "No receipt has this serial or ticket."),

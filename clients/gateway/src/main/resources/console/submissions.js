@@ -1,12 +1,16 @@
 import { ApiError, fetchJson, postJson } from "./api.js";
 import { encodeQuery } from "./dom.js";
+import { canonicalizeValues } from "./grain-values.js";
 
 const SETTLE_INTERVAL_MS = 2_000;
 const ATTEMPT_HEADERS = { "Timeout-Seconds": "10" };
 /** An older submission is only looked up, since the user may have done its work in another way. */
 const MAX_REPEAT_AGE_MS = 10 * 60_000;
-/** Some forms prefill these, and others leave them empty. */
-const DEFAULT_VALUES = { currency: "USD" };
+/** A submission that is acknowledged later than this is delayed: other tabs keep listing it. */
+const MAX_PROMPT_ACKNOWLEDGEMENT_MS = 2_000;
+/** Applies to the delayed submissions and to the others separately. */
+const MAX_ACKNOWLEDGED_COUNT = 50;
+const TAB_START_KEY = "wuhollow-tab-start-ms";
 
 /**
  * @typedef {{state: "committed", commit: {height: string, transaction_id?: string, result?: unknown}}
@@ -24,11 +28,15 @@ const DEFAULT_VALUES = { currency: "USD" };
  * @property {string} [cause] why the last attempt settled nothing
  * @property {boolean} [isCancelling]
  * @property {Outcome} [outcome]
+ * @property {number} [acknowledgedMs] when the first tab acknowledged the outcome
  */
 
 /**
  * The submissions whose outcome the user has not acknowledged. Each is stored before it is sent, so
  * it survives its form, a reload and the browser. Dispatches "change".
+ *
+ * All tabs share the records, in local storage. An acknowledged record stays there for the tabs that
+ * were open before; each marks its own acknowledgement in session storage.
  */
 export class Submissions extends EventTarget {
   /** @type {Set<string>} */
@@ -42,11 +50,29 @@ export class Submissions extends EventTarget {
     this.#session = session;
     // One entry each, so that two tabs do not overwrite each other's list.
     this.#prefix = `wuhollow-submission/${session.genesis_hash}/${session.organization}/`;
+    sessionStorage.setItem(
+      TAB_START_KEY,
+      sessionStorage.getItem(TAB_START_KEY) ?? String(Date.now()),
+    );
     addEventListener("storage", () => this.dispatchEvent(new Event("change")));
     this.#settleAll();
   }
 
-  listAll() {
+  /**
+   * Returns the submissions that this tab has yet to acknowledge.
+   * @param {number} sinceMs also includes all that another tab has acknowledged since this time
+   */
+  listAll(sinceMs = Infinity) {
+    const tabStartMs = Number(sessionStorage.getItem(TAB_START_KEY));
+    return this.#listStored().filter(
+      (submission) =>
+        submission.acknowledgedMs === undefined ||
+        (submission.acknowledgedMs >= (isDelayed(submission) ? tabStartMs : sinceMs) &&
+          sessionStorage.getItem(this.#prefix + submission.key) === null),
+    );
+  }
+
+  #listStored() {
     return Object.keys(localStorage)
       .filter((name) => name.startsWith(this.#prefix))
       .flatMap((name) => this.findByKey(name.slice(this.#prefix.length)) ?? [])
@@ -59,15 +85,22 @@ export class Submissions extends EventTarget {
   }
 
   /**
-   * Returns a submission of the same request that has committed, or still can.
-   * @param {string} path @param {Record<string, string>} values
+   * Returns the submissions to `path` that have committed, or still can.
+   * @param {string} path @param {number} sinceMs as in `listAll`
    */
-  findDuplicate(path, values) {
-    return this.listAll().find(
-      (other) =>
-        other.path === path &&
-        (other.outcome?.state ?? "committed") === "committed" &&
-        isSameRequest({ ...DEFAULT_VALUES, ...values }, { ...DEFAULT_VALUES, ...other.values }),
+  listSimilar(path, sinceMs) {
+    return this.listAll(sinceMs).filter(
+      (other) => other.path === path && (other.outcome?.state ?? "committed") === "committed",
+    );
+  }
+
+  /**
+   * Returns those of `listSimilar` that have the same values, in any notation.
+   * @param {string} path @param {Record<string, string>} values @param {number} sinceMs
+   */
+  listDuplicates(path, values, sinceMs) {
+    return this.listSimilar(path, sinceMs).filter((other) =>
+      isSameRequest(canonicalizeValues(path, values), canonicalizeValues(path, other.values)),
     );
   }
 
@@ -108,11 +141,26 @@ export class Submissions extends EventTarget {
     );
   }
 
-  /** Forgets a settled submission. @param {string} key */
+  /** Removes a settled submission from the list of this tab, and of later ones. @param {string} key */
   acknowledgeOutcome(key) {
-    if (this.findByKey(key)?.outcome) {
+    const submission = this.findByKey(key);
+    if (submission?.outcome) {
+      sessionStorage.setItem(this.#prefix + key, "acknowledged");
+      this.#saveSubmission({ acknowledgedMs: Date.now(), ...submission });
+      this.#pruneAcknowledged();
+    }
+  }
+
+  #pruneAcknowledged() {
+    const acknowledged = this.#listStored()
+      .filter(({ acknowledgedMs }) => acknowledgedMs !== undefined)
+      .sort((first, second) => Number(second.acknowledgedMs) - Number(first.acknowledgedMs));
+    for (const { key } of [
+      ...acknowledged.filter(isDelayed).slice(MAX_ACKNOWLEDGED_COUNT),
+      ...acknowledged.filter((submission) => !isDelayed(submission)).slice(MAX_ACKNOWLEDGED_COUNT),
+    ]) {
       localStorage.removeItem(this.#prefix + key);
-      this.dispatchEvent(new Event("change"));
+      sessionStorage.removeItem(this.#prefix + key);
     }
   }
 
@@ -183,4 +231,9 @@ export class Submissions extends EventTarget {
 /** @param {TextValues} first @param {TextValues} second */
 function isSameRequest(first, second) {
   return Object.keys({ ...first, ...second }).every((name) => first[name] === second[name]);
+}
+
+/** @param {Submission} submission */
+function isDelayed({ timeMs, acknowledgedMs = Infinity }) {
+  return acknowledgedMs - timeMs > MAX_PROMPT_ACKNOWLEDGEMENT_MS;
 }

@@ -31,43 +31,52 @@ export function isInForce({ status = "" }) {
   return ["live", "pledged", "presented"].includes(status);
 }
 
-/** @param {Schemas["Title"]} title */
-function findOpenOffer(title) {
-  return "offer" in title && title.offer && !hasPassed(title.offer.expires)
+/** @param {Schemas["Title"]} title @param {number} [timeMs] */
+function findOpenOffer(title, timeMs) {
+  return "offer" in title && title.offer && !hasPassed(title.offer.expires, timeMs)
     ? title.offer
     : undefined;
 }
 
-/** @param {Schemas["Title"]} title */
-export function getTitleStatus(title) {
-  return findOpenOffer(title) ? "offered" : title.status;
+/** @param {Schemas["Title"]} title @param {number} timeMs */
+export function getTitleStatus(title, timeMs) {
+  return findOpenOffer(title, timeMs) ? "offered" : title.status;
 }
 
-/** @type {TitleColumn} */
-export const STATUS_COLUMN = [
-  "Status",
-  (title) =>
+/** @param {PageContext} context @returns {TitleColumn} */
+export function createStatusColumn({ timeMs }) {
+  return ["Status", (title) => describeStatus(title, timeMs)];
+}
+
+/** @param {Schemas["Title"]} title @param {number} timeMs */
+function describeStatus(title, timeMs) {
+  const offer = findOpenOffer(title, timeMs);
+  return createElement(
+    "div",
+    { class: "stack" },
     createElement(
-      "div",
-      { class: "stack" },
-      createElement(
-        "span",
-        {},
-        createBadge(getTitleStatus(title)),
-        ` ${[findOpenOffer(title)?.buyer ?? title.bank, title.loan, title.credit].filter(Boolean).join(" · ")}`,
-      ),
-      "offer" in title &&
-        !findOpenOffer(title) &&
-        createElement("small", {}, "The offer has expired"),
-      "site_shortfall" in title &&
-        title.site_shortfall &&
-        createElement(
-          "small",
-          { class: "bad-text" },
-          `Site is short by ${formatWeight(title.site_shortfall, title.unit)}`,
-        ),
+      "span",
+      {},
+      createBadge(getTitleStatus(title, timeMs)),
+      ` ${[offer?.buyer ?? title.bank, title.loan, title.credit].filter(Boolean).join(" · ")}`,
     ),
-];
+    "offer" in title && !offer && createElement("small", {}, "The offer has expired"),
+    describeShortfall(title),
+  );
+}
+
+/** @param {Schemas["Title"]} title */
+function describeShortfall(title) {
+  return (
+    "site_shortfall" in title &&
+    title.site_shortfall &&
+    createElement(
+      "small",
+      { class: "bad-text" },
+      `Site is short by ${formatWeight(title.site_shortfall, title.unit)}`,
+    )
+  );
+}
 
 /**
  * Returns the buttons for what the user can do with a receipt in its present state.
@@ -164,8 +173,12 @@ export async function renderOffers(context) {
     [
       "Expires",
       ({ offer }) =>
-        offer && (hasPassed(offer.expires) ? createBadge("expired") : formatTime(offer.expires)),
+        offer &&
+        (hasPassed(offer.expires, context.timeMs)
+          ? createBadge("expired")
+          : formatTime(offer.expires)),
     ],
+    ["Shortfall", describeShortfall],
     createActionColumn(context),
   ];
   return [
@@ -194,7 +207,7 @@ export async function renderCollateral(context) {
     await createFilteredList(
       context,
       source,
-      [...GOODS_COLUMNS, STATUS_COLUMN, createActionColumn(context)],
+      [...GOODS_COLUMNS, createStatusColumn(context), createActionColumn(context)],
       "No titles match.",
     ),
   ];
@@ -217,16 +230,17 @@ export async function renderShipments(context) {
     ["Commodity", (bill) => bill.commodity],
     [
       "Quantity",
-      ({ quantity, unit, loss, accepted_outturn: accepted }) =>
+      ({ quantity, unit, loss, tolerance, accepted_outturn: accepted }) =>
         createStack(
           formatWeight(quantity, unit),
           accepted && `Accepted outturn ${formatWeight(accepted.quantity, accepted.unit)}`,
+          tolerance && `Tolerance ${tolerance}%`,
           loss && `Loss ${formatWeight(loss, unit)}`,
         ),
       "number",
     ],
     ["Holder", (bill) => bill.holder],
-    STATUS_COLUMN,
+    createStatusColumn(context),
     createActionColumn(context),
   ];
   const filters = { party: context.session.organization, shipper: undefined, status: undefined };

@@ -157,6 +157,20 @@ export function createTable(columns, rows) {
  */
 
 /**
+ * A report with a narrow filter can return empty pages before its matches.
+ * @template Row
+ * @param {PageLoader<Row>} loadPage
+ * @param {string | undefined} cursor
+ */
+export async function loadNonEmptyPage(loadPage, cursor) {
+  let page = await loadPage(cursor);
+  while (page.rows.length === 0 && page.next) {
+    page = await loadPage(page.next);
+  }
+  return page;
+}
+
+/**
  * Shows the first page, and each further one on request.
  * @template Row
  * @param {Column<Row>[]} columns
@@ -168,11 +182,7 @@ export async function createPagedTable(columns, loadPage, emptyText) {
   /** @param {Row[]} loadedRows @param {string | undefined} cursor */
   async function showPage(loadedRows, cursor) {
     try {
-      let page = await loadPage(cursor);
-      // A report with a narrow filter can return empty pages before its matches.
-      while (page.rows.length === 0 && page.next) {
-        page = await loadPage(page.next);
-      }
+      const page = await loadNonEmptyPage(loadPage, cursor);
       const rows = [...loadedRows, ...page.rows];
       const isEmpty = rows.length === 0 && !page.next;
       container.replaceChildren(

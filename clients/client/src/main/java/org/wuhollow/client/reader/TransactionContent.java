@@ -69,7 +69,7 @@ public record TransactionContent(
         configuration.getOrganizationName(proposal.organizationId()),
         proposal.identity(),
         contract == null ? "#" + proposal.contractId() : contract.getName(),
-        function.getName(),
+        proposal.isReferenceCall() ? "cancel_reference" : function.getName(),
         proposal.getNamedArguments(function),
         proposal.reference().toStringUtf8(),
         result == null ? List.of() : listChanges(result),

@@ -5,10 +5,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.NodeHead;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.access.EnrollmentChecker;
 import org.wuhollow.gateway.http.ConcurrencyLimit;
@@ -82,7 +85,9 @@ final class NetworkRoutes {
             .put("ordering", configuration.getMessage().getOrderingPlugin())
             .put("orderer_quorum", configuration.getOrdererQuorum());
     ArrayNode nodes = json.putArray("nodes");
-    for (NodeHead head : probeLimit.callWithPermit(reader::fetchHeads)) {
+    List<NodeHead> heads = probeLimit.callWithPermit(reader::fetchHeads);
+    listHaltedContracts(configuration, heads).forEach(json.putArray("halted_contracts")::add);
+    for (NodeHead head : heads) {
       ObjectNode node =
           nodes
               .addObject()
@@ -98,6 +103,27 @@ final class NetworkRoutes {
       }
     }
     return json;
+  }
+
+  /** Returns the contracts whose policy the members with a ready peer do not satisfy. */
+  private static List<String> listHaltedContracts(
+      NetworkConfiguration configuration, List<NodeHead> heads) {
+    Set<String> readyNames =
+        heads.stream()
+            .filter(head -> head.state() == NodeHead.State.READY)
+            .map(NodeHead::name)
+            .collect(Collectors.toSet());
+    OrganizationSet endorsers =
+        OrganizationSet.copyOf(
+            configuration.getPeers().stream()
+                .filter(peer -> readyNames.contains(peer.getName()))
+                .map(peer -> peer.getOrganizationId())
+                .distinct()
+                .toList());
+    return configuration.getContracts().stream()
+        .filter(contract -> !configuration.isSatisfied(contract.getPolicy(), endorsers))
+        .map(contract -> contract.getName())
+        .toList();
   }
 
   ObjectNode getMetrics(Request request, Caller caller) {

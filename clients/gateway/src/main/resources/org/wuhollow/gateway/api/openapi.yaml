@@ -445,12 +445,16 @@ components:
         height: {$ref: "#/components/schemas/Height"}
     Network:
       type: object
-      required: [genesis_hash, configuration_number, ordering, orderer_quorum, nodes]
+      required: [genesis_hash, configuration_number, ordering, orderer_quorum, nodes, halted_contracts]
       properties:
         genesis_hash: {$ref: "#/components/schemas/Hash"}
         configuration_number: {type: string}
         ordering: {type: string}
         orderer_quorum: {type: integer}
+        halted_contracts:
+          type: array
+          items: {type: string}
+          description: The contracts whose policy the members with a ready peer do not satisfy.
         nodes:
           type: array
           items:

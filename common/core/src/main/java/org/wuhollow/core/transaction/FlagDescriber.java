@@ -30,7 +30,8 @@ public final class FlagDescriber {
                 : StateKeys.getContractKey(entry.stateKey()).toStringUtf8());
     return switch (flag) {
       case VALID -> "the transaction is valid";
-      case CANCELLED -> "its creator cancelled the transaction";
+      case CANCELLED ->
+          "the client withdrew this overdue attempt automatically; another attempt can apply the operation";
       case IDENTITY_CHANGED ->
           "the creator's identity was revoked or changed before the transaction was ordered";
       case REFERENCE_USED -> "an earlier transaction holds the reference";

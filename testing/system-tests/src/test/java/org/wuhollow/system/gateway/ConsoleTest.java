@@ -24,26 +24,42 @@ import org.wuhollow.node.generator.OrganizationSpecification;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.system.TestCluster;
 
-/** The console in Chromium, on a network whose organizations have one role and two peers each. */
+/** The console in Chromium, on a network whose organizations have one role each. */
 class ConsoleTest {
   private static final List<String> ORGANIZATIONS =
       List.of("trader1", "trader2", "warehouse1", "shipper1", "bank1", "bank2", "shipper2");
 
   @Test
   void consoleWorksInChromium(@TempDir Path directory) throws IOException, InterruptedException {
+    runBrowserTests("test:console", directory, ORGANIZATIONS, 2);
+  }
+
+  @Test
+  void consoleGivesNoWrongAnswers(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    runBrowserTests(
+        "test:console-answers",
+        directory,
+        List.of("trader1", "warehouse1", "shipper1", "bank1"),
+        1);
+  }
+
+  private static void runBrowserTests(
+      String script, Path directory, List<String> organizations, int peersPerOrganization)
+      throws IOException, InterruptedException {
     Optional<String> chromium = findChromium();
     assumeTrue(chromium.isPresent(), "chromium is not installed");
     NodeTests.assumeInstalled();
     NetworkSpecification specification =
         new NetworkSpecification()
             .setOrganizations(
-                ORGANIZATIONS.stream()
+                organizations.stream()
                     .map(
                         name ->
                             new OrganizationSpecification(
                                 name, List.of(name.replaceAll("\\d", "")), "site1"))
                     .toList())
-            .setPeersPerOrganization(2)
+            .setPeersPerOrganization(peersPerOrganization)
             .setOrderingPlugin(NetworkConfiguration.RAFT)
             .setOrdererCount(1)
             .setContracts(BundledDefinitions.createDefinitions())
@@ -52,22 +68,27 @@ class ConsoleTest {
     Map<String, TestGateway> gateways = new HashMap<>();
     try (TestCluster cluster = new TestCluster(directory)) {
       cluster.startCluster().assertSuccess();
-      for (String name : ORGANIZATIONS) {
+      for (String name : organizations) {
         gateways.put(name, new TestGateway(cluster, name, new AtomicLong()));
       }
-      gateways.put("unused", new TestGateway(cluster, "trader2", new AtomicLong()));
+      if (organizations.contains("trader2")) {
+        gateways.put("unused", new TestGateway(cluster, "trader2", new AtomicLong()));
+      }
       ObjectNode pids = Json.createObject();
       for (String name : specification.getNodeNames()) {
         pids.put(name, cluster.getProcesses().findPid(name).orElseThrow());
       }
       NodeTests.runScript(
-          "test:console",
+          script,
           cluster,
           gateways,
           Map.of(
               "WUHOLLOW_CHROMIUM", chromium.orElseThrow(), "WUHOLLOW_NODE_PIDS", pids.toString()));
-      // The tests expel shipper2, and the last one kills every peer.
-      for (String name : List.of("shipper2-peer1", "shipper2-peer2")) {
+      // The tests expel any shipper2, and the last one kills peers.
+      for (String name :
+          specification.getNodeNames().stream()
+              .filter(node -> node.startsWith("shipper2-peer"))
+              .toList()) {
         LocalFileSystem.INSTANCE.deleteRecursively(directory.resolve("nodes").resolve(name));
       }
       cluster.startCluster().assertSuccess();

@@ -1,0 +1,52 @@
+import { fetchJson } from "./api.js";
+import { downloadCsv } from "./csv.js";
+
+export const MAX_LOADED_ROW_COUNT = 20_000;
+
+/**
+ * Downloads all pages of the reports at `paths` as one file, at one height. With several reports,
+ * the column `report` names that of each row.
+ * @param {OpenApiDocument} openApi @param {string[]} paths @param {TextValues} filters
+ */
+export async function exportReports(openApi, paths, filters) {
+  /** @type {Record<string, unknown>[]} */
+  const rows = [];
+  let { height } = filters;
+  for (const path of paths) {
+    const query = { ...filters, height, limit: "1000" };
+    const origin = paths.length > 1 ? { report: getLastSegment(path) } : {};
+    /** @type {string | undefined} */
+    let cursor;
+    do {
+      if (rows.length >= MAX_LOADED_ROW_COUNT) {
+        throw new Error("The list is too long. Narrow the filters, or use 'wuhollow export'.");
+      }
+      /** @type {Schemas["ReportPage"] & {rows: Record<string, unknown>[]}} */
+      const page = await fetchJson(path, { ...query, cursor });
+      rows.push(...page.rows.map((row) => ({ ...origin, ...row })));
+      [height, cursor] = [page.height, page.next_cursor];
+    } while (cursor);
+  }
+  const names = new Set([
+    ...rows.flatMap(Object.keys),
+    ...paths.flatMap((path) => listRowFields(openApi, path)),
+  ]);
+  downloadCsv(getLastSegment(paths[0] ?? ""), height ?? "", rows, [...names]);
+}
+
+/** @param {OpenApiDocument} openApi @param {string} path */
+function listRowFields(openApi, path) {
+  const page = openApi.paths[path]?.get?.responses["200"]?.content["application/json"]?.schema;
+  return Object.keys(resolveProperties(openApi, resolveProperties(openApi, page).rows?.items));
+}
+
+/** @param {OpenApiDocument} openApi @param {ObjectSchema} schema @returns {Record<string, ObjectSchema>} */
+function resolveProperties(openApi, { $ref, allOf = [], anyOf = [], properties } = {}) {
+  const parts = $ref ? [openApi.components.schemas[getLastSegment($ref)]] : [...allOf, ...anyOf];
+  return Object.assign({}, ...parts.map((part) => resolveProperties(openApi, part)), properties);
+}
+
+/** @param {string} path */
+function getLastSegment(path) {
+  return path.slice(path.lastIndexOf("/") + 1);
+}

@@ -1,0 +1,26 @@
+export const KILOGRAMS_PER_POUND = 0.45359237;
+
+/** @typedef {{quantity: string, unit: string}} Weight `quantity` has three decimals. */
+
+/**
+ * Returns `first` less `second` in the unit of `first`. A conversion is rounded half up.
+ * @param {Weight} first @param {Weight} second
+ */
+export function subtractWeights(first, second) {
+  const divisor = getScaledKilograms(first.unit);
+  const converted =
+    (2n * parseThousandths(second) * getScaledKilograms(second.unit) + divisor) / (2n * divisor);
+  const difference = parseThousandths(first) - converted;
+  const digits = String(difference).replace("-", "").padStart(4, "0");
+  return `${difference < 0n ? "-" : ""}${digits.slice(0, -3)}.${digits.slice(-3)}`;
+}
+
+/** @param {Weight} weight */
+function parseThousandths({ quantity }) {
+  return BigInt(quantity.replace(".", ""));
+}
+
+/** @param {string} unit */
+function getScaledKilograms(unit) {
+  return BigInt(Math.round((unit === "lb" ? KILOGRAMS_PER_POUND : 1) * 1e8));
+}

@@ -1,0 +1,539 @@
+import assert from "node:assert/strict";
+import { afterEach, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Page } from "playwright-core";
+import {
+  applyFilters,
+  clickButton,
+  closeAllPages,
+  confirmForm,
+  downloadFile,
+  fillFields,
+  findMemberRow,
+  findRow,
+  openPage,
+  reviewForm,
+  saveScreenshot,
+  searchFor,
+  signalNodes,
+  signIn,
+  submitForm,
+  TIMEOUT_MS,
+  waitForText,
+} from "./browser.js";
+import {
+  createGatewayClient,
+  expectSuccess,
+  gateways,
+  submitBatch,
+  synchronizeGateways,
+  type UserName,
+} from "./gateways.js";
+
+// Each test has its own records and browser profiles. The last one kills peers.
+
+const GOODS = { site: "ames", owner: "trader1", commodity: "corn", grade: "2", gross: "56000" };
+const DEPOSIT_URL = "**/transactions/deposit_cash";
+
+async function commitCalls(
+  name: UserName,
+  transaction: string,
+  ...calls: Record<string, string>[]
+) {
+  const results = await submitBatch(name, transaction, calls);
+  assert.deepEqual(
+    results.filter(({ status }) => status !== 200),
+    [],
+  );
+  return synchronizeGateways();
+}
+
+function registerSite(site: string, unit = "lb") {
+  return commitCalls("warehouse1", "register_site", { site, unit, location: "Iowa", license: "L" });
+}
+
+function issueReceipts(serials: number[], values: Record<string, string> = {}) {
+  const calls = serials.map((serial) => ({
+    ...GOODS,
+    serial: `${serial}`,
+    ticket: `T${serial}`,
+    ...values,
+  }));
+  return commitCalls("warehouse1", "issue_receipt", ...calls);
+}
+
+async function openConsole(name: UserName, label: string, otherTab?: Page) {
+  const page = await signIn(name, undefined, otherTab);
+  await openPage(page, label);
+  return page;
+}
+
+async function openTellerConsole(account: string) {
+  await commitCalls("bank1", "open_account", { owner: "trader1", account });
+  return openConsole("bank1", "Operations");
+}
+
+async function reviewDeposit(page: Page, account: string, amount: string) {
+  await clickButton(page, "Deposit cash");
+  return reviewForm(page, { owner: "trader1", account, amount });
+}
+
+async function fetchBalance(account: string) {
+  await synchronizeGateways();
+  const params = { query: { bank: "bank1", owner: "trader1", account } };
+  const path = "/v1/contracts/grain/queries/get_account";
+  return (await expectSuccess(createGatewayClient("bank1").GET(path, { params }))).result.balance;
+}
+
+function findSubmissions(page: Page) {
+  return page.getByRole("region", { name: "Earlier submissions" });
+}
+
+async function runWhilePaused<Result>(namePattern: RegExp, action: () => Promise<Result>) {
+  signalNodes(namePattern, "SIGSTOP");
+  try {
+    return await action();
+  } finally {
+    signalNodes(namePattern, "SIGCONT");
+  }
+}
+
+async function exportCsv(page: Page) {
+  return (await downloadFile(page, "Export CSV")).buffer.toString();
+}
+
+/** Returns a proposal with the approvals of all other members. */
+async function approveChange(change: "suspend" | "reinstate") {
+  let files: Schemas["Proposal"] = await expectSuccess(
+    createGatewayClient("bank1").POST("/v1/governance/draft", {
+      body: {
+        change,
+        organization: "shipper1",
+        ...(change === "suspend" && { allow_transactions: "true" }),
+      },
+    }),
+  );
+  for (const name of ["bank1", "trader1", "warehouse1"] as const) {
+    files = await expectSuccess(
+      createGatewayClient(name).POST("/v1/governance/approve", {
+        body: { proposal: files.proposal, approvals: files.approvals },
+        headers: { Authorization: `Bearer ${gateways[name].governanceToken}` },
+      }),
+    );
+  }
+  return { proposal: files.proposal, approvals: files.approvals };
+}
+
+function openProposal(page: Page, { proposal, approvals }: Required<Schemas["ProposalFiles"]>) {
+  return page.getByLabel("Open a proposal").setInputFiles(
+    [proposal, ...approvals].map((base64, index) => ({
+      name: index === 0 ? "change.proposal" : `${index}.approval`,
+      mimeType: "application/octet-stream",
+      buffer: Buffer.from(base64, "base64"),
+    })),
+  );
+}
+
+await registerSite("ames");
+await registerSite("gulf", "kg");
+await commitCalls(
+  "bank1",
+  "open_account",
+  { owner: "bank1", account: "main" },
+  { owner: "trader1", account: "main" },
+);
+await commitCalls("bank1", "deposit_cash", { owner: "bank1", account: "main", amount: "90000" });
+afterEach(closeAllPages);
+
+test("a tab that listed an unsettled deposit shows its outcome, and does not apply it again", async () => {
+  const first = await openTellerConsole("tabs");
+  await reviewDeposit(first, "tabs", "5,000");
+  const second = await runWhilePaused(/orderer/, async () => {
+    await clickButton(first, "Submit");
+    const tab = await signIn("bank1", undefined, first);
+    await findSubmissions(tab).getByText("unsettled").waitFor();
+    await sleep(2_100);
+    return tab;
+  });
+  await first.locator(".confirmation").waitFor();
+  await second.reload();
+  await openPage(second, "Operations");
+  assert.equal(await findSubmissions(second).getByText("Committed in block").count(), 1);
+  assert.match(await reviewDeposit(second, "tabs", "5000"), /submitted this before.*Committed/s);
+  await saveScreenshot(second, "second-tab");
+  await confirmForm(second);
+  assert.equal(await fetchBalance("tabs"), "5000.00");
+
+  assert.doesNotMatch(await reviewDeposit(first, "tabs", "5000"), /submitted this before/);
+  await confirmForm(first);
+  assert.equal(await fetchBalance("tabs"), "10000.00");
+});
+
+test("a tab that reviewed a deposit before another committed it is told the outcome", async () => {
+  const first = await openTellerConsole("reviewed");
+  const second = await openConsole("bank1", "Operations", first);
+  await reviewDeposit(second, "reviewed", "70");
+  await reviewDeposit(first, "reviewed", "70");
+  await confirmForm(first);
+  // A tab in another process receives changes of local storage asynchronously.
+  await findSubmissions(first).waitFor({ state: "hidden" });
+  const entryCount = await first.evaluate(() => localStorage.length);
+  while ((await second.evaluate(() => localStorage.length)) !== entryCount) {
+    await sleep(50);
+  }
+  await confirmForm(second);
+  assert.equal(await fetchBalance("reviewed"), "70.00");
+  assert.match(await second.locator(".confirmation").innerText(), /earlier submission was applied/);
+});
+
+test("an unsettled deposit is recognized in another notation", async () => {
+  const page = await openTellerConsole("notation");
+  await reviewDeposit(page, "notation", "100.50");
+  await runWhilePaused(/orderer/, async () => {
+    await clickButton(page, "Submit");
+    await page.reload();
+  });
+  for (const amount of ["100.5", "0100.50"]) {
+    assert.match(await reviewDeposit(page, "notation", amount), /submitted this before/);
+    await clickButton(page, "Cancel");
+  }
+  assert.doesNotMatch(await reviewDeposit(page, "notation", "100.05"), /submitted this before/);
+  await submitForm(page, { amount: "100.5" });
+  assert.equal(await fetchBalance("notation"), "100.50");
+});
+
+async function requestShipment(serial: number) {
+  await issueReceipts([serial]);
+  await commitCalls("trader1", "ship_lot", {
+    warehouse: "warehouse1",
+    serial: `${serial}`,
+    shipper: "shipper1",
+    shipment: `B${serial}`,
+    destination: "warehouse1",
+    destination_site: "gulf",
+    tolerance: "4.5",
+  });
+}
+
+test("the review and the transaction of an outturn show its weight, unit, grade and loss", async () => {
+  await requestShipment(1);
+  await commitCalls("shipper1", "accept_shipment", { shipment: "B1" });
+  const page = await openConsole("trader1", "Shipments");
+  await clickButton(page, "Accept outturn", "B1");
+  assert.match(
+    await reviewForm(page, { quantity: "56,000" }),
+    /56,000 kg, grade 2; gain 67,458\.867 lb/,
+  );
+  const expected = /5,400 kg, grade 5 instead of 2; loss 44,095\.038 lb/;
+  assert.match(await reviewForm(page, { quantity: "5,400", grade: "5" }), expected);
+  await saveScreenshot(page, "outturn");
+  await confirmForm(page);
+  await page.locator(".confirmation a").click();
+  await waitForText(page, "Arguments");
+  assert.match(await page.getByRole("main").innerText(), expected);
+});
+
+test("a shipper reviews the tolerance", async () => {
+  await requestShipment(2);
+  const page = await openConsole("shipper1", "Shipments");
+  await clickButton(page, "Accept", "B2");
+  assert.match(await reviewForm(page), /tolerance 4\.50%/);
+});
+
+test("the second click of a double click neither submits nor closes a review", async () => {
+  const page = await openConsole("warehouse1", "Operations");
+  await page.setViewportSize({ width: 1280, height: 585 });
+  await clickButton(page, "Issue a receipt");
+  await reviewForm(page, { ...GOODS, serial: "3", ticket: "T3" });
+  const submit = page.getByRole("button", { name: "Submit" });
+  for (const button of [submit, page.getByRole("button", { name: "Cancel", exact: true })]) {
+    await button.click({ trial: true });
+    await page.mouse.down({ clickCount: 2 });
+    await page.mouse.up({ clickCount: 2 });
+    assert.ok(await page.locator(".preview").isVisible());
+  }
+  await fillFields(page, "dialog", { grade: "3" });
+  await page.getByRole("button", { name: "Review" }).dblclick({ delay: 50 });
+  await submit.click({ trial: true });
+  await saveScreenshot(page, "double-click");
+  assert.equal(await page.evaluate(() => localStorage.length), 0);
+});
+
+test("a shrink below one percent keeps its percent sign", async () => {
+  const page = await openConsole("warehouse1", "Operations");
+  await clickButton(page, "Issue a receipt");
+  const values = { ...GOODS, serial: "4", ticket: "T4", moisture: "16", shrink: "0.7 %" };
+  assert.match(await reviewForm(page, values), /net 55,608 lb/);
+});
+
+test("the review of a second adjustment shows its own difference", async () => {
+  await commitCalls("warehouse1", "adjust_stock", {
+    site: "ames",
+    commodity: "rye",
+    measured: "700000",
+    reason: "Count",
+  });
+  const page = await openConsole("warehouse1", "Stock");
+  await clickButton(page, "Adjust", "rye");
+  assert.match(
+    await reviewForm(page, { measured: "710,000", reason: "Recount" }),
+    /Increases by 10,000 to 710,000.*Sum of all adjustments|Sum of all adjustments.*Increases by 10,000 to 710,000/s,
+  );
+  await saveScreenshot(page, "adjustment");
+});
+
+async function openSplitForm(serial: number) {
+  await issueReceipts([serial]);
+  const page = await openConsole("trader1", "Operations");
+  await searchFor(page, `warehouse1/${serial}`);
+  await clickButton(page, "Split");
+  return page;
+}
+
+test("the review of a split shows only serials that will exist", async () => {
+  const page = await openSplitForm(5);
+  const preview = await reviewForm(page, { quantities: "6,000" });
+  assert.match(preview, /50,000 lb/);
+  assert.doesNotMatch(preview, /\d{12}/);
+  assert.match(
+    await reviewForm(page, { new_serials: "100000000001, 100000000002" }),
+    /warehouse1\/100000000002/,
+  );
+});
+
+test("a split by a weight with a decimal comma is refused", async () => {
+  const page = await openSplitForm(6);
+  assert.match(await reviewForm(page, { quantities: "12500,5" }), /Not submitted.*'12500,5'/);
+  assert.match(await reviewForm(page, { quantities: "12,500.5; 7" }), /12,500\.500 lb/);
+});
+
+test("a review shows text that looks like a number as typed", async () => {
+  const page = await openConsole("warehouse1", "Stock");
+  await clickButton(page, "Register a site");
+  assert.match(
+    await reviewForm(page, { site: "boone", location: "Iowa", license: "1042.50" }),
+    /License: 1042\.50/,
+  );
+});
+
+test("a buyer sees a shortfall in the offers, on the receipt and in the review", async () => {
+  await issueReceipts([7], { commodity: "oats" });
+  await commitCalls("warehouse1", "adjust_stock", {
+    site: "ames",
+    commodity: "oats",
+    measured: "16000",
+    reason: "Fire",
+  });
+  await commitCalls("trader1", "offer_trade", {
+    warehouse: "warehouse1",
+    serial: "7",
+    buyer: "bank1",
+    bank: "bank1",
+    account: "main",
+    price: "100",
+  });
+  const expected = /Site is short by 40,000 lb/;
+  const page = await openConsole("bank1", "Offers");
+  assert.match(await findRow(page, "oats").innerText(), expected);
+  await saveScreenshot(page, "offer-shortfall");
+  await page.getByRole("link", { name: "warehouse1/7" }).click();
+  await waitForText(page, "Provenance");
+  assert.match(await page.getByRole("main").innerText(), expected);
+  await clickButton(page, "Buy");
+  assert.match(await reviewForm(page, { account: "main" }), expected);
+  await saveScreenshot(page, "purchase-shortfall");
+});
+
+test("holdings follow a change beyond the visible rows", async () => {
+  await issueReceipts(
+    Array.from({ length: 101 }, (_, index) => 1000 + index),
+    { owner: "shipper1" },
+  );
+  const page = await openConsole("shipper1", "Holdings");
+  const height = await commitCalls("shipper1", "pledge_receipt", {
+    warehouse: "warehouse1",
+    serial: "1100",
+    bank: "bank1",
+  });
+  const deadlineMs = Date.now() + TIMEOUT_MS;
+  while (!(await downloadFile(page, "Export CSV")).name.endsWith(`-${height}.csv`)) {
+    assert.ok(Date.now() < deadlineMs, `the export did not reach height ${height}`);
+    await sleep(1_000);
+  }
+  assert.match(await exportCsv(page), /warehouse1,1100,.*pledged/);
+  await page.getByRole("button", { name: "Show more" }).click();
+  assert.match(await findRow(page, "warehouse1/1100").innerText(), /pledged/);
+});
+
+async function openLoan(loan: string, serial: number, maturity: string) {
+  await issueReceipts([serial]);
+  await commitCalls("trader1", "request_loan", {
+    bank: "bank1",
+    loan,
+    receipts: `warehouse1/${serial}`,
+    principal: "10",
+    maturity,
+    account: "main",
+  });
+  await commitCalls("bank1", "open_loan", { borrower: "trader1", loan, bank_account: "main" });
+}
+
+test("an action follows a change that its row does not show", async () => {
+  await openLoan("L8", 8, "2099-01-01T00:00:00Z");
+  await issueReceipts([9]);
+  const amendment = { bank: "bank1", loan: "L8", receipts: "warehouse1/9" };
+  await commitCalls("trader1", "request_collateral_change", amendment);
+  const page = await openConsole("bank1", "Loans");
+  await commitCalls("trader1", "request_collateral_change", amendment);
+  // The first refresh can have started before the commit.
+  for (let refreshCount = 0; refreshCount < 2; refreshCount++) {
+    const row = await findRow(page, "L8").elementHandle();
+    await commitCalls("bank1", "deposit_cash", { owner: "bank1", account: "main", amount: "1" });
+    await row?.waitForElementState("hidden");
+  }
+  await clickButton(page, "Approve change", "L8");
+  assert.equal(await page.locator("dialog [name=amendment]").inputValue(), "2");
+});
+
+test("a list at a height judges maturity and expiry by the time of that block", async () => {
+  const expires = "2099-01-01T00:00:00Z";
+  await openLoan("L10", 10, expires);
+  await issueReceipts([11]);
+  await commitCalls("trader1", "offer_trade", {
+    warehouse: "warehouse1",
+    serial: "11",
+    buyer: "bank1",
+    bank: "bank1",
+    account: "main",
+    price: "1",
+    expires,
+  });
+  const height = await commitCalls("trader1", "request_credit", {
+    bank: "bank1",
+    credit: "C10",
+    beneficiary: "shipper1",
+    amount: "1",
+    commodity: "corn",
+    quantity: "1",
+    account: "main",
+    expires,
+  });
+  const page = await signIn("bank1");
+  await page.clock.setSystemTime("2099-06-01T00:00Z");
+  for (const [label, rowText, status] of [
+    ["Loans", "L10", "overdue"],
+    ["Letters of credit", "C10", "expired"],
+    ["Offers", "warehouse1/11", "expired"],
+  ] as const) {
+    await openPage(page, label);
+    await waitForText(page, status, rowText);
+    await applyFilters(page, { height });
+    await page.getByText(`as it was after block ${height}`).waitFor();
+    assert.doesNotMatch(await findRow(page, rowText).innerText(), /overdue|expired/);
+  }
+});
+
+test("an export has reversals, and marks text that a spreadsheet would convert", async () => {
+  await commitCalls("bank1", "request_reversal", {
+    reversal: "007",
+    owner: "trader1",
+    account: "main",
+    amount: "1.50",
+    reason: "1-2",
+  });
+  const page = await openConsole("trader1", "Corrections");
+  assert.match(await exportCsv(page), /reversals,bank1,trader1,'007,main,1\.50,USD,requested,'1-2/);
+});
+
+test("the export of an empty list has a header", async () => {
+  const page = await openConsole("warehouse1", "Loans");
+  assert.match(await exportCsv(page), /^bank,loan,borrower,status,[a-z_,]+\r\n$/);
+});
+
+test("blocks tell a cancellation from an automatic retry", async () => {
+  const page = await openTellerConsole("cancelled");
+  await reviewDeposit(page, "cancelled", "1");
+  await page.route(DEPOSIT_URL, (route) => route.abort());
+  await clickButton(page, "Submit");
+  await clickButton(page, "Close");
+  await clickButton(page, "Cancel submission");
+  await findSubmissions(page).getByText("Not applied").waitFor();
+  await page.goto(`${gateways.bank1.url}/#block?height=${await synchronizeGateways()}`);
+  assert.match(await findRow(page, "admin of bank1").first().innerText(), /Cancel reference/);
+
+  // The SDK withdraws an attempt only after minutes without a quorum, so the flag is substituted.
+  const height = await commitCalls("bank1", "deposit_cash", {
+    owner: "trader1",
+    account: "cancelled",
+    amount: "1",
+  });
+  const block = await expectSuccess(
+    createGatewayClient("bank1").GET("/v1/blocks/{height}", { params: { path: { height } } }),
+  );
+  const transactions = block.transactions.map((transaction) => ({
+    ...transaction,
+    flag: "CANCELLED",
+  }));
+  await page.route(`**/v1/blocks/${height}*`, (route) =>
+    route.fulfill({ json: { ...block, transactions } }),
+  );
+  await page.goto(`${gateways.bank1.url}/#block?height=${height}`);
+  assert.match(await findRow(page, "Deposit cash").first().innerText(), /automatic retry/);
+});
+
+test("a page recovers from a load that failed slowly", async () => {
+  const page = await openConsole("bank1", "Operations");
+  await page.route(
+    "**/reports/accounts*",
+    async (route) => {
+      await page.clock.setSystemTime(Date.now() + 60_000);
+      await route.abort();
+    },
+    { times: 1 },
+  );
+  await openPage(page, "Accounts");
+  await waitForText(page, "USD");
+});
+
+test("the nodes are not shown as ready without a gateway", async () => {
+  const page = await openConsole("bank1", "Network");
+  await waitForText(page, "bank1-peer1");
+  await page.route("**/v1/network*", (route) => route.abort());
+  await waitForText(page, "The gateway did not answer.");
+  assert.equal(await findRow(page, "ready").count(), 0);
+});
+
+test("governance follows a suspension that another member submits", async () => {
+  const page = await openConsole("trader1", "Governance");
+  const body = await approveChange("suspend");
+  await openProposal(page, body);
+  await page.locator(".badge", { hasText: "approved" }).waitFor();
+  await expectSuccess(createGatewayClient("bank1").POST("/v1/governance/submit", { body }));
+  await findMemberRow(page, "shipper1").getByText("suspended").waitFor();
+  await page.locator(".badge", { hasText: "applied" }).waitFor();
+});
+
+test("the reinstatement after that is explained, and its unanswered submission is not called a failure", async () => {
+  const page = await openConsole("trader1", "Governance");
+  const body = await approveChange("reinstate");
+  await openProposal(page, body);
+  await page.route("**/governance/submit", (route) => route.abort());
+  await clickButton(page, "Submit");
+  await page.getByRole("alert").first().waitFor();
+  const text = await page.getByRole("main").innerText();
+  await saveScreenshot(page, "proposal-unsettled");
+  await expectSuccess(createGatewayClient("bank1").POST("/v1/governance/submit", { body }));
+  assert.match(text, /shipper1 is reinstated.*not known yet/s);
+  await page.locator(".badge", { hasText: "applied" }).waitFor();
+  assert.equal(await page.getByText("not known yet").count(), 0);
+});
+
+test("the network is halted once too few members can endorse", async () => {
+  const page = await openConsole("bank1", "Network");
+  const state = page.locator(".tile", { hasText: "State" });
+  signalNodes(/^shipper1-peer/, "SIGKILL");
+  await state.filter({ hasText: /Degraded.*No peer of shipper1 is ready/ }).waitFor();
+  signalNodes(/^trader1-peer/, "SIGKILL");
+  assert.match(await state.filter({ hasText: "trader1" }).innerText(), /Halted.*Too few members/s);
+  await saveScreenshot(page, "halted");
+});
