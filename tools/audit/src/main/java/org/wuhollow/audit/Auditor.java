@@ -145,6 +145,7 @@ public final class Auditor {
     validateChain(replay, comparison, ordererComparison, executor);
     ChainPosition end = replay.getPosition();
     ordererComparison.finishComparison(end.height());
+    SummaryComparison.compareSummaries(remotePeers, startHeight, end.height(), findings);
     SortedMap<String, Long> peerHeights = comparison.finishComparison(end.height());
     if (checkpoint != null && findings.getFailures().isEmpty() && end.height() > startHeight) {
       options.progress().accept("writing the checkpoint");

@@ -155,6 +155,28 @@ class AuditorTest extends AuditTestBase {
   }
 
   @Test
+  void comparesSummariesWithEachOtherAboveTheLocalLedger(@TempDir Path otherHost)
+      throws IOException {
+    network.storePeer(cluster, "local", 1, network.blocks.subList(0, 2));
+    network.storePeer(otherHost, "equal", 1, network.blocks);
+    network.storePeer(
+        otherHost,
+        "diverged",
+        1,
+        replaceBlock(
+            4,
+            network.blocks.get(3).toBuilder()
+                .setCommitHash(network.blocks.getFirst().getCommitHash())
+                .build()));
+    Path summary = otherHost.resolve("summary.json");
+    Auditor.writeSummary(otherHost, summary);
+
+    assertOnlyFailure(
+        Auditor.audit(AuditOptions.of(cluster).withSummaryFiles(List.of(summary))),
+        "block 4: the ledger forks");
+  }
+
+  @Test
   void findsAValidTransactionThatItsClientDidNotSign() throws IOException {
     TestNetwork.Draft draft = network.simulate(SELLER, "redeem_receipt" + RECEIPT);
     draft.clientKeyId = BUYER;
