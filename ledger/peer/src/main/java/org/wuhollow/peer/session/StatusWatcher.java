@@ -1,5 +1,6 @@
 package org.wuhollow.peer.session;
 
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -157,9 +158,21 @@ final class StatusWatcher {
             return false;
           }
           addNotification(
-              notifications, watch, ledger.getTransactionStatus(id, watch.expiryHeight(), height));
+              notifications, watch, readExpiredStatus(id, watch.expiryHeight(), height));
           return true;
         });
+  }
+
+  /** Runs on the commit thread, where an exception would stop the peer. */
+  private TransactionStatus readExpiredStatus(Hash id, long expiryHeight, long height) {
+    try {
+      return ledger.getTransactionStatus(id, expiryHeight, height);
+    } catch (UncheckedIOException e) {
+      return TransactionStatus.newBuilder()
+          .setTransactionId(id.toByteString())
+          .setState(TransactionStatus.State.UNKNOWN)
+          .build();
+    }
   }
 
   private void removeWatches(BiPredicate<Hash, Watch> filter) {

@@ -1,6 +1,8 @@
 package org.wuhollow.peer.session;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -24,6 +26,7 @@ final class FakeLedger implements LedgerView, LedgerSnapshot {
   final NavigableMap<ByteString, StateEntry> state =
       new ConcurrentSkipListMap<>(StateKeys::compare);
   volatile boolean isReady = true;
+  volatile boolean isStatusUnreadable;
   private final NetworkConfiguration configuration;
   private volatile long height;
   private CommitListener listener;
@@ -82,6 +85,9 @@ final class FakeLedger implements LedgerView, LedgerSnapshot {
 
   @Override
   public TransactionStatus getTransactionStatus(Hash id, long expiryHeight, long statusHeight) {
+    if (isStatusUnreadable) {
+      throw new UncheckedIOException(new IOException("Input/output error"));
+    }
     return TransactionStatus.newBuilder()
         .setTransactionId(id.toByteString())
         .setState(

@@ -502,6 +502,22 @@ class SessionServiceTest {
   }
 
   @Test
+  void unreadableStatusOfAWatchDoesNotStopTheCommit() throws Exception {
+    StatusRequest.Builder watch = StatusRequest.newBuilder().setWatch(true);
+    watch
+        .addTransactionsBuilder()
+        .setTransactionId(new Hash(1, 0, 0, 0).toByteString())
+        .setExpiryHeight(1);
+    sendRequest(SessionRequest.newBuilder().setStatus(watch));
+    ledger.isStatusUnreadable = true;
+
+    ledger.commitBlock();
+
+    assertThat(responses.take().getStatus().getStatuses(0).getState())
+        .isEqualTo(TransactionStatus.State.UNKNOWN);
+  }
+
+  @Test
   void notifiesVerdictAndExpiry() throws Exception {
     Hash decided = new Hash(1, 0, 0, 0);
     Hash expired = new Hash(2, 0, 0, 0);
