@@ -53,7 +53,7 @@ public final class NodeContext implements AutoCloseable {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final ResourceStack resources = new ResourceStack();
   private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
-  private volatile NetworkConfiguration configuration;
+  private final AtomicReference<NetworkConfiguration> configuration;
   private volatile boolean isWarmingUp;
   private volatile Supplier<NodeStatus> statusSupplier = () -> NodeStatus.STARTING;
 
@@ -70,8 +70,10 @@ public final class NodeContext implements AutoCloseable {
     this.settings = directory.loadSettings();
     this.genesisConfiguration = directory.loadGenesisConfiguration();
     this.signingKey = directory.loadSigningKey();
-    this.configuration = directory.loadApprovedConfiguration(genesisConfiguration);
-    this.transport = new Transport(directory.getCredentialFile(), this::getConfiguration, clock);
+    this.configuration =
+        new AtomicReference<>(directory.loadApprovedConfiguration(genesisConfiguration));
+    // Native TLS callbacks retain the supplier for good, so it must not refer to this context.
+    this.transport = new Transport(directory.getCredentialFile(), configuration::get, clock);
   }
 
   /** Opens a context with the system clock, in which a fatal error halts the process. */
@@ -215,13 +217,13 @@ public final class NodeContext implements AutoCloseable {
 
   /** Returns the latest known configuration. While the node catches up, its ledger is behind it. */
   public NetworkConfiguration getConfiguration() {
-    return configuration;
+    return Objects.requireNonNull(configuration.get());
   }
 
   /** Changes whom the transport trusts and where it finds nodes, unless a later one is known. */
   public synchronized void setConfiguration(NetworkConfiguration ordered) {
-    if (ordered.getNumber() >= configuration.getNumber()) {
-      configuration = ordered;
+    if (ordered.getNumber() >= getConfiguration().getNumber()) {
+      configuration.set(ordered);
       UpdatesFile.recordUpdates(directory.path(), ordered);
     }
   }
