@@ -23,6 +23,7 @@ import org.wuhollow.peer.ledger.CommitListener;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.peer.state.StateDamagedException;
+import org.wuhollow.peer.state.StateStore;
 import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.peer.validate.InvalidBlockException;
 import org.wuhollow.peer.validate.ValidationPipeline;
@@ -55,9 +56,14 @@ public final class Ledger implements LedgerView, AutoCloseable {
   private final ValidationPipeline pipeline;
   private volatile boolean isRecovered;
   private volatile boolean isCurrent;
+  private volatile @Nullable Halt halt;
 
   private Ledger(LedgerEnvironment environment, boolean shouldCreateState) throws IOException {
     this.environment = environment;
+    halt = Halt.readFile(environment).orElse(null);
+    if (halt != null) {
+      LOG.error(halt.formatMessage(environment));
+    }
     LedgerSettings settings = environment.settings();
     MeterRegistry meters = environment.meters();
     budget = new PipelineBudget(settings.maxPipelineBytes());
@@ -107,7 +113,10 @@ public final class Ledger implements LedgerView, AutoCloseable {
     }
   }
 
-  /** Opens a ledger at the end of its block log, unless its state is missing or damaged. */
+  /**
+   * Opens a ledger at the end of its block log, unless its state is missing, damaged or ahead of
+   * the log. Only a damaged state is discarded.
+   */
   public static Optional<Ledger> openExisting(LedgerEnvironment environment) throws IOException {
     try {
       return Optional.of(recover(environment, false));
@@ -117,6 +126,13 @@ public final class Ledger implements LedgerView, AutoCloseable {
       LOG.warn("The state must be rebuilt: {}", e.getMessage());
       environment.stateStoreFactory().discard();
       return Optional.empty();
+    }
+  }
+
+  /** Returns the height of a closed ledger's state, or 0 if it has no intact one. */
+  public static long readStateHeight(LedgerEnvironment environment) throws IOException {
+    try (StateStore store = environment.stateStoreFactory().open().orElse(null)) {
+      return store == null ? 0 : Savepoint.decode(store.getSavepoint()).height();
     }
   }
 
@@ -254,10 +270,30 @@ public final class Ledger implements LedgerView, AutoCloseable {
     return storage.configurations().readOrderedUpdates(configurationNumber);
   }
 
+  /** Ends all answers and commit notifications until the operator acts. The first reason stays. */
+  public synchronized void haltPeer(Halt newHalt) {
+    if (halt == null) {
+      halt = newHalt;
+      try {
+        newHalt.writeFile(environment);
+      } catch (UncheckedIOException e) {
+        stopWithError(e);
+      }
+    }
+  }
+
+  public Optional<Halt> findHalt() {
+    return Optional.ofNullable(halt);
+  }
+
+  public NetworkConfiguration getGenesisConfiguration() {
+    return environment.genesisConfiguration();
+  }
+
   /** Records whether the ledger has caught up with the network. */
   public void setReady(boolean isReady) {
-    if (isCurrent != isReady) {
-      LOG.info("The peer is {} at height {}", isReady ? "ready" : "too far behind", getHeight());
+    if (isCurrent != isReady && halt == null) {
+      LOG.info("The peer is {} at height {}", isReady ? "ready" : "behind or cut off", getHeight());
     }
     isCurrent = isReady;
   }
@@ -269,7 +305,7 @@ public final class Ledger implements LedgerView, AutoCloseable {
 
   @Override
   public boolean isReady() {
-    return isCurrent && failure.get() == null && !isClosed.get();
+    return isCurrent && halt == null && failure.get() == null && !isClosed.get();
   }
 
   @Override
@@ -316,7 +352,12 @@ public final class Ledger implements LedgerView, AutoCloseable {
 
   @Override
   public void addCommitListener(CommitListener listener) {
-    committer.addListener(listener);
+    committer.addListener(
+        block -> {
+          if (halt == null) {
+            listener.onBlockCommitted(block);
+          }
+        });
   }
 
   /** Abandons the blocks that are not durable yet, and flushes the state. */

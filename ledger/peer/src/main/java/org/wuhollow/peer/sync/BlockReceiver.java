@@ -4,13 +4,14 @@ import static org.wuhollow.peer.sync.SourceSelector.MAX_LIVE_GAP_BLOCKS;
 
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.concurrent.ThreadPriorities;
@@ -61,9 +62,9 @@ final class BlockReceiver implements LocalPeer {
   private final LongSupplier clockMs;
   private final Consumer<VerifiedBlock> onVerified;
   private final long maxBacklogBytes;
-  private final AtomicLong knownHeight = new AtomicLong();
+  private final KnownHead knownHead = new KnownHead();
   private final WaitClock waitClock;
-  private final ForkDetector forkDetector = new ForkDetector();
+  private final ForkDetector forkDetector;
 
   /** Has no stream, and only receives the first replacement. */
   private final Subscription initialSubscription =
@@ -79,16 +80,19 @@ final class BlockReceiver implements LocalPeer {
       Ledger ledger,
       DeliveryClient client,
       LongSupplier clockMs,
+      ForkDetector forkDetector,
       Consumer<VerifiedBlock> onVerified,
       long maxBacklogBytes) {
     this.ledger = ledger;
     this.client = client;
     this.clockMs = clockMs;
+    this.forkDetector = forkDetector;
     this.onVerified = onVerified;
     this.maxBacklogBytes = maxBacklogBytes;
     verifier = ledger.createChainVerifier();
     var head = ledger.getHead();
-    forkDetector.recordBlock(head.height(), head.blockHash(), head.configuration());
+    forkDetector.recordBlock(head.height(), head.blockHash());
+    ledger.findHalt().ifPresent(halt -> forkDetector.checkHeader(halt.conflictingHeader()));
     waitClock = new WaitClock(clockMs);
     lastBlockTimeMs = clockMs.getAsLong();
     nextHistoryTimeMs = clockMs.getAsLong();
@@ -115,7 +119,7 @@ final class BlockReceiver implements LocalPeer {
 
   @Override
   public long getKnownHeight() {
-    return Math.max(knownHeight.get(), verifier.getHeight());
+    return Math.max(knownHead.getHeight(getConfiguration()), verifier.getHeight());
   }
 
   @Override
@@ -141,9 +145,19 @@ final class BlockReceiver implements LocalPeer {
   @Override
   public ChainVerifier.HeadVerdict verifyHead(SignedHeader head) {
     forkDetector.checkHeader(head);
+    NetworkConfiguration configuration = getConfiguration();
     ChainVerifier.HeadVerdict verdict = verifier.verifyHead(head);
+    // The head of another configuration can be on another chain, whose blocks then show the fork.
+    if (!(verdict instanceof ChainVerifier.FinalHead)
+        && HeaderSigners.reachThreshold(configuration, head)) {
+      try {
+        verdict = new ChainVerifier.FinalHead(BlockHeader.decode(head.getHeader()).height());
+      } catch (MalformedDataException _) {
+        return verdict;
+      }
+    }
     if (verdict instanceof ChainVerifier.FinalHead(long height)) {
-      knownHeight.accumulateAndGet(height, Math::max);
+      knownHead.recordHeader(height, head, configuration);
     }
     return verdict;
   }
@@ -155,6 +169,9 @@ final class BlockReceiver implements LocalPeer {
 
   @Override
   public void streamFrom(int sourceId, BiConsumer<Reason, String> onFailure) {
+    if (ledger.findHalt().isPresent()) {
+      return;
+    }
     Subscription previous = subscription;
     subscription = new Subscription(sourceId, onFailure, new LinkedBlockingQueue<>());
     previous.events().add(new Replaced());
@@ -183,7 +200,7 @@ final class BlockReceiver implements LocalPeer {
   }
 
   private long getGapBlocks() {
-    return knownHeight.get() - verifier.getHeight();
+    return getKnownHeight() - verifier.getHeight();
   }
 
   private boolean shouldReplayHistory() {
@@ -195,7 +212,7 @@ final class BlockReceiver implements LocalPeer {
   private void replayHistory() throws InterruptedException {
     while (shouldReplayHistory()) {
       // Sources may not have committed the last blocks yet.
-      long lastHeight = knownHeight.get() - MAX_LIVE_GAP_BLOCKS;
+      long lastHeight = getKnownHeight() - MAX_LIVE_GAP_BLOCKS;
       history.replayBlocks(verifier, lastHeight, block -> acceptBlock(block, 0) == null);
       if (verifier.getHeight() < lastHeight) {
         nextHistoryTimeMs = clockMs.getAsLong() + HISTORY_RETRY_DELAY_MS;
@@ -224,13 +241,16 @@ final class BlockReceiver implements LocalPeer {
         return failure;
       }
       if (!wasReady && shouldReplayHistory()) {
-        return new Failed(Reason.PREFERRED, "this peer is far behind height " + knownHeight.get());
+        return new Failed(Reason.PREFERRED, "this peer is far behind height " + getKnownHeight());
       }
       stream.requestBlocks(1);
     }
   }
 
   private @Nullable Failed acceptBlock(Block block, long backlogBytes) throws InterruptedException {
+    if (ledger.findHalt().isPresent()) {
+      return new Failed(Reason.UNAVAILABLE, "this peer is halted");
+    }
     VerifiedBlock verified;
     try {
       verified = verifier.verifyNextBlock(block);
@@ -239,7 +259,7 @@ final class BlockReceiver implements LocalPeer {
       return new Failed(Reason.INVALID_BLOCK, String.valueOf(e.getMessage()));
     }
     lastBlockTimeMs = clockMs.getAsLong();
-    forkDetector.recordBlock(verified.height(), verified.blockHash(), verified.nextConfiguration());
+    forkDetector.recordBlock(verified.height(), verified.blockHash());
     onVerified.accept(verified);
     ledger.submitBlock(verified, backlogBytes);
     return null;

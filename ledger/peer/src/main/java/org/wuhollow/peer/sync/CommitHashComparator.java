@@ -4,14 +4,20 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.peer.commit.Halt;
+import org.wuhollow.protocol.NodeDefinition;
 
 /**
- * Compares this peer's commit hashes with those that other peers report. A mismatch only raises an
- * alarm: either side may be wrong, and one lying peer must not be able to stop another.
- * Thread-safe.
+ * Compares this peer's commit hashes with those that other peers report. Either side of a mismatch
+ * may be wrong. Thread-safe.
  */
 public final class CommitHashComparator {
   private static final Logger LOG = LoggerFactory.getLogger(CommitHashComparator.class);
@@ -26,6 +32,35 @@ public final class CommitHashComparator {
   private final Map<Integer, Report> pendingReportByPeerId = new HashMap<>();
   private final Map<Integer, Mismatch> mismatchByPeerId = new TreeMap<>();
 
+  private final BlockLookup storedBlocks;
+  private final Consumer<List<Mismatch>> onMismatch;
+
+  /** {@code onMismatch} gets all mismatches whenever one is added. */
+  CommitHashComparator(BlockLookup storedBlocks, Consumer<List<Mismatch>> onMismatch) {
+    this.storedBlocks = storedBlocks;
+    this.onMismatch = onMismatch;
+  }
+
+  /** Returns a halt if so many organizations contradict this peer that one of them is correct. */
+  static Optional<Halt> findHalt(NetworkConfiguration configuration, List<Mismatch> mismatches) {
+    OrganizationSet activeIds = configuration.getActiveOrganizationIds();
+    List<Integer> organizationIds =
+        mismatches.stream()
+            .flatMap(mismatch -> Stream.ofNullable(configuration.findPeer(mismatch.peerId())))
+            .map(NodeDefinition::getOrganizationId)
+            .filter(activeIds::contains)
+            .distinct()
+            .toList();
+    return organizationIds.size() > Math.max(1, activeIds.size() / 3)
+        ? Optional.of(
+            new Halt(
+                "peers of organizations "
+                    + organizationIds
+                    + " report other commit hashes: "
+                    + mismatches))
+        : Optional.empty();
+  }
+
   synchronized void recordLocalHash(long height, ByteString commitHash) {
     localHashByHeight.put(height, commitHash);
     if (localHashByHeight.size() > RETAINED_HASH_COUNT) {
@@ -35,6 +70,9 @@ public final class CommitHashComparator {
   }
 
   synchronized void recordReport(int peerId, long height, ByteString commitHash) {
+    if (commitHash.isEmpty()) {
+      return;
+    }
     Report report = new Report(height, commitHash);
     if (!compare(peerId, report)) {
       // The older report is kept, or a peer that is always a little behind would never compare.
@@ -53,8 +91,15 @@ public final class CommitHashComparator {
     }
     ByteString localHash = localHashByHeight.get(report.height());
     if (localHash == null) {
-      return true;
+      storedBlocks.readBlock(
+          report.height(), block -> compareHash(peerId, report, block.getCommitHash()));
+    } else {
+      compareHash(peerId, report, localHash);
     }
+    return true;
+  }
+
+  private synchronized void compareHash(int peerId, Report report, ByteString localHash) {
     Mismatch mismatch = mismatchByPeerId.get(peerId);
     if (localHash.equals(report.commitHash())) {
       if (mismatch != null && report.height() >= mismatch.height()) {
@@ -66,7 +111,7 @@ public final class CommitHashComparator {
           "Peer {} reports another commit hash at height {}. Audit the ledgers of both peers.",
           peerId,
           report.height());
+      onMismatch.accept(listMismatches());
     }
-    return true;
   }
 }

@@ -1,26 +1,30 @@
 package org.wuhollow.peer.sync;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.BlockHeader;
-import org.wuhollow.core.block.BlockVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.protocol.NodeSignature;
+import org.wuhollow.peer.commit.Halt;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SignedHeader;
 
 /**
- * Finds final headers that contradict this peer's recent blocks. A conflict only raises an alarm:
- * the peer cannot tell which chain the members will keep. Thread-safe.
+ * Finds final headers that contradict this peer's blocks. One that the current orderers have signed
+ * halts the peer. One that is final only under an earlier configuration raises an alarm, because
+ * its keys may be retired, or those of one member. Thread-safe.
  */
 public final class ForkDetector {
   private static final Logger LOG = LoggerFactory.getLogger(ForkDetector.class);
@@ -41,60 +45,123 @@ public final class ForkDetector {
     }
   }
 
-  private record LocalBlock(Hash blockHash, NetworkConfiguration nextConfiguration) {}
+  private final Supplier<NetworkConfiguration> latestConfiguration;
+  private final BlockLookup storedBlocks;
+  private final Consumer<Halt> onProof;
+  private final ConcurrentNavigableMap<Long, Hash> blockHashByHeight =
+      new ConcurrentSkipListMap<>();
 
-  private final ConcurrentMap<Long, LocalBlock> blocksByHeight = new ConcurrentHashMap<>();
-  private final AtomicReference<@Nullable Fork> firstFork = new AtomicReference<>();
+  /** The index is the configuration's number. It is extended when a conflict needs it. */
+  private final List<NetworkConfiguration> configurations = new ArrayList<>();
+
+  private volatile @Nullable Fork fork;
+  private boolean isProven;
+
+  ForkDetector(
+      NetworkConfiguration genesis,
+      Supplier<NetworkConfiguration> latestConfiguration,
+      BlockLookup storedBlocks,
+      Consumer<Halt> onProof) {
+    configurations.add(genesis);
+    this.latestConfiguration = latestConfiguration;
+    this.storedBlocks = storedBlocks;
+    this.onProof = onProof;
+  }
 
   /** Heights must be consecutive. */
-  void recordBlock(long height, Hash blockHash, NetworkConfiguration nextConfiguration) {
-    blocksByHeight.put(height, new LocalBlock(blockHash, nextConfiguration));
-    blocksByHeight.remove(height - RETAINED_BLOCK_COUNT);
+  void recordBlock(long height, Hash blockHash) {
+    blockHashByHeight.put(height, blockHash);
+    blockHashByHeight.remove(height - RETAINED_BLOCK_COUNT);
   }
 
   @Nullable Fork findFork() {
-    return firstFork.get();
+    return fork;
   }
 
   /** Takes an unverified header, and checks its signatures only if it conflicts. */
   void checkHeader(SignedHeader signed) {
+    BlockHeader header;
     try {
-      BlockHeader header = BlockHeader.decode(signed.getHeader());
-      LocalBlock parent = blocksByHeight.get(header.height() - 1);
-      LocalBlock sibling = blocksByHeight.get(header.height());
-      LocalBlock nearest = parent == null ? sibling : parent;
-      if (nearest != null) {
-        compareHash(
-            header.height() - 1, header.previousHash(), signed, nearest.nextConfiguration());
-        compareHash(
-            header.height(),
-            BlockHeader.computeHash(signed.getHeader()),
-            signed,
-            nearest.nextConfiguration());
-      }
-    } catch (MalformedDataException | UnsupportedVersionException _) {
-      // Any node can produce a header that is not final.
+      header = BlockHeader.decode(signed.getHeader());
+    } catch (MalformedDataException _) {
+      return;
+    }
+    Hash previousHash = blockHashByHeight.get(header.height() - 1);
+    Hash blockHash = blockHashByHeight.get(header.height());
+    if (previousHash != null || blockHash != null) {
+      compareHashes(signed, header, previousHash, blockHash);
+    } else if (blockHashByHeight.higherKey(header.height()) != null) {
+      storedBlocks.readBlock(
+          header.height(),
+          stored -> {
+            ByteString local = stored.getBlock().getSignedHeader().getHeader();
+            compareHashes(
+                signed,
+                header,
+                BlockHeader.decode(local).previousHash(),
+                BlockHeader.computeHash(local));
+          });
     }
   }
 
-  private void compareHash(
-      long height, Hash otherHash, SignedHeader signed, NetworkConfiguration configuration) {
-    LocalBlock local = blocksByHeight.get(height);
-    if (local == null || local.blockHash().equals(otherHash) || findFork() != null) {
+  private void compareHashes(
+      SignedHeader signed,
+      BlockHeader header,
+      @Nullable Hash previousHash,
+      @Nullable Hash blockHash) {
+    Hash otherHash = BlockHeader.computeHash(signed.getHeader());
+    if (previousHash != null && !previousHash.equals(header.previousHash())) {
+      recordConflict(signed, header.height() - 1, previousHash, header.previousHash());
+    } else if (blockHash != null && !blockHash.equals(otherHash)) {
+      recordConflict(signed, header.height(), blockHash, otherHash);
+    }
+  }
+
+  private synchronized void recordConflict(
+      SignedHeader signed, long height, Hash localHash, Hash otherHash) {
+    if (isProven) {
       return;
     }
-    BlockVerifier.verifyHeader(configuration, signed);
-    List<Integer> signerIds =
-        signed.getSignaturesList().stream().map(NodeSignature::getNodeId).toList();
-    if (firstFork.compareAndSet(null, new Fork(height, local.blockHash(), otherHash, signerIds))) {
-      LOG.error(
-          "The chain has forked: block {} is {} here, but orderers {} signed a chain in which it is {}."
-              + " Stop the orderers, and audit them with the peers. Their SignedHeader in Base64: {}",
-          height,
-          local.blockHash(),
-          signerIds,
-          otherHash,
-          Base64.getEncoder().encodeToString(signed.toByteArray()));
+    NetworkConfiguration configuration = latestConfiguration.get();
+    isProven = HeaderSigners.reachThreshold(configuration, signed);
+    if (!isProven) {
+      configuration =
+          getConfiguration(
+              configuration, BlockHeader.decode(signed.getHeader()).configurationNumber());
+      if (fork != null || !HeaderSigners.reachThreshold(configuration, signed)) {
+        return;
+      }
     }
+    List<Integer> signerIds = HeaderSigners.listSignerIds(configuration, signed);
+    String description =
+        String.format(
+            Locale.ROOT,
+            "block %d is %s here, but orderers %s signed a chain in which it is %s",
+            height,
+            localHash,
+            signerIds,
+            otherHash);
+    LOG.error(
+        "{}: {}. Audit the orderers with the peers. Their SignedHeader in Base64: {}",
+        isProven ? "The chain has forked" : "Keys of an earlier configuration have signed a fork",
+        description,
+        Base64.getEncoder().encodeToString(signed.toByteArray()));
+    if (isProven) {
+      onProof.accept(new Halt("the chain has forked: " + description, signed));
+    }
+    fork = new Fork(height, localHash, otherHash, signerIds);
+  }
+
+  /** Returns {@code latest} for a higher {@code number}. */
+  private NetworkConfiguration getConfiguration(NetworkConfiguration latest, long number) {
+    if (number < 0 || number >= latest.getNumber()) {
+      return latest;
+    }
+    List<SignedConfigurationUpdate> updates = latest.listUpdates();
+    while (configurations.size() <= number) {
+      configurations.add(
+          configurations.getLast().applyUpdate(updates.get(configurations.size() - 1)));
+    }
+    return configurations.get((int) number);
   }
 }

@@ -3,10 +3,12 @@ package org.wuhollow.peer.sync;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.wuhollow.core.config.DeliveryTree;
 import org.wuhollow.protocol.NodeDefinition;
 
@@ -29,12 +31,18 @@ final class HeadCheckPlan {
   private static final int MAX_PROBE_TARGET_COUNT = 3;
 
   private final List<Integer> ordererIds;
-  private final List<Integer> probeTargetIds = new ArrayList<>();
+  private final List<Integer> probeTargetIds;
+  private final List<Integer> ownPeerSampleIds;
+
+  /** All peers of other organizations. Consecutive ones belong to different organizations. */
+  private final List<Integer> foreignPeerIds;
+
   private final OptionalInt delegateId;
   private final long ordererIntervalMs;
   private final long readinessIntervalMs;
   private long ordererTurn;
   private long probeTargetTurn;
+  private long foreignPeerTurn;
 
   HeadCheckPlan(int peerId, List<NodeDefinition> orderers, List<NodeDefinition> peers) {
     NodeDefinition self = DeliveryTree.findPeer(peers, peerId);
@@ -60,7 +68,31 @@ final class HeadCheckPlan {
     ordererIntervalMs = Math.max(intervalMs, intervalMs * organizationCount / REPORTER_COUNT);
     // If all peers start at once, an orderer gets at most one such request per millisecond.
     readinessIntervalMs = Math.max(MIN_READINESS_INTERVAL_MS, peers.size());
-    selectProbeTargets(self, peers);
+    foreignPeerIds = listForeignPeerIds(self, peers);
+    long foreignOrganizationCount = organizationCount - (ownPeerIds.length > 0 ? 1 : 0);
+    probeTargetIds =
+        foreignPeerIds.stream()
+            .limit(Math.min(MAX_PROBE_TARGET_COUNT, foreignOrganizationCount))
+            .toList();
+    ownPeerSampleIds =
+        Arrays.stream(ownPeerIds)
+            .filter(id -> id != peerId)
+            .limit(MAX_PROBE_TARGET_COUNT)
+            .boxed()
+            .toList();
+  }
+
+  /** Returns the peers whose heads a starting peer must reach, if they answer. */
+  List<Integer> listStartTargetIds() {
+    return Stream.concat(ownPeerSampleIds.stream(), probeTargetIds.stream()).toList();
+  }
+
+  /** Continues through all peers of other organizations, for when the probe targets are too few. */
+  List<Integer> takeNextForeignPeerIds(int maxCount) {
+    return Stream.generate(
+            () -> foreignPeerIds.get(Math.floorMod(foreignPeerTurn++, foreignPeerIds.size())))
+        .limit(Math.min(maxCount, foreignPeerIds.size()))
+        .toList();
   }
 
   /** Returns the interval between two reports to orderers while blocks arrive. */
@@ -93,15 +125,16 @@ final class HeadCheckPlan {
             probeTargetIds.get(Math.floorMod(probeTargetTurn++, probeTargetIds.size())));
   }
 
-  private void selectProbeTargets(NodeDefinition self, List<NodeDefinition> peers) {
+  private static List<Integer> listForeignPeerIds(NodeDefinition self, List<NodeDefinition> peers) {
     List<NodeDefinition> candidates = new ArrayList<>(peers);
     Collections.rotate(candidates, -candidates.indexOf(self));
-    Set<Integer> organizationIds = new HashSet<>(Set.of(self.getOrganizationId()));
+    candidates.removeIf(peer -> peer.getOrganizationId() == self.getOrganizationId());
+    Map<Integer, Integer> countByOrganizationId = new HashMap<>();
+    Map<Integer, List<Integer>> peerIdsByRank = new TreeMap<>();
     for (NodeDefinition peer : candidates) {
-      if (probeTargetIds.size() < MAX_PROBE_TARGET_COUNT
-          && organizationIds.add(peer.getOrganizationId())) {
-        probeTargetIds.add(peer.getId());
-      }
+      int rank = countByOrganizationId.merge(peer.getOrganizationId(), 1, Integer::sum);
+      peerIdsByRank.computeIfAbsent(rank, _ -> new ArrayList<>()).add(peer.getId());
     }
+    return peerIdsByRank.values().stream().flatMap(List::stream).toList();
   }
 }

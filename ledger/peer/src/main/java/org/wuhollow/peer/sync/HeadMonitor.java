@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.wuhollow.peer.sync.SourceMonitor.SLOW_INTERVAL_MS;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
@@ -18,6 +19,9 @@ final class HeadMonitor {
   private static final long IDLE_PROBE_INTERVAL_MS = 10_000;
   private static final long NOT_READY_INTERVAL_MS = 50;
 
+  /** How many further peers are asked per interval, after a mismatch or without contact. */
+  private static final int SEARCH_PEER_COUNT = 8;
+
   private final int peerId;
   private final LocalPeer peer;
   private final SyncScheduler scheduler;
@@ -26,6 +30,8 @@ final class HeadMonitor {
   private final RecentWaste recentWaste;
   private final HeadPoller poller;
   private final ReadinessTracker readiness;
+  private final HeadPoller startPoller;
+  private final ContactTracker contact;
 
   private NetworkConfiguration configuration;
   private HeadCheckPlan plan;
@@ -57,15 +63,24 @@ final class HeadMonitor {
             () -> MILLISECONDS.toNanos(scheduler.getTimeMs()),
             configuration.getNumber(),
             configuration.getOrdererQuorum());
+    startPoller = new HeadPoller(peer, client, scheduler, source::suspectSource);
+    contact = new ContactTracker(peer, scheduler::getTimeMs, plan.listStartTargetIds().size());
     delegationEndMs = scheduler.getTimeMs();
     nextReadinessRequestMs = scheduler.getTimeMs();
   }
 
   void start() {
+    scheduler.schedule(0, this::requestStartHeads);
     scheduler.schedule(0, this::checkReadiness);
     scheduler.schedule(0, this::reportProgress);
     scheduler.schedule(0, this::checkDelegate);
     scheduler.schedule(SLOW_INTERVAL_MS, this::checkProbeTarget);
+    scheduler.schedule(SLOW_INTERVAL_MS, this::searchForeignPeers);
+  }
+
+  /** Thread-safe. */
+  boolean isCutOff() {
+    return contact.isCutOff();
   }
 
   /** Returns the orderers that could complete the quorum for readiness. Thread-safe. */
@@ -73,6 +88,52 @@ final class HeadMonitor {
     return peer.getConfiguration().getOrderers().stream()
         .filter(orderer -> readiness.isWaitingFor(orderer.getId()))
         .toList();
+  }
+
+  /** Orderers that returned from old disks can agree on a head below those of running peers. */
+  private void requestStartHeads() {
+    for (int targetId : plan.listStartTargetIds()) {
+      startPoller.requestHead(
+          targetId,
+          HeadRequest.newBuilder(),
+          head -> recordPeerHead(targetId, head),
+          contact::recordEndOfStartRequest);
+    }
+  }
+
+  private void searchForeignPeers() {
+    if (contact.shouldSearch()) {
+      configuration.getOrderers().forEach(orderer -> checkOrderer(orderer.getId()));
+      plan.takeNextForeignPeerIds(SEARCH_PEER_COUNT).forEach(this::checkPeer);
+    } else if (!comparator.listMismatches().isEmpty()) {
+      plan.takeNextForeignPeerIds(Math.min(SEARCH_PEER_COUNT, comparator.listMismatches().size()))
+          .forEach(this::checkPeer);
+    }
+    scheduler.schedule(SLOW_INTERVAL_MS, this::searchForeignPeers);
+  }
+
+  private void checkPeer(int targetId) {
+    poller.requestHead(targetId, HeadRequest.newBuilder(), head -> recordPeerHead(targetId, head));
+  }
+
+  private void recordPeerHead(int targetId, HeadPoller.Head head) {
+    source.recordHead(targetId, head);
+    comparator.recordReport(targetId, head.height(), head.response().getCommitHash());
+    if (isForeign(configuration.findPeer(targetId))) {
+      contact.recordContact();
+    }
+  }
+
+  private boolean isForeign(@Nullable NodeDefinition node) {
+    NodeDefinition self = configuration.findPeer(peerId);
+    return node != null && (self == null || node.getOrganizationId() != self.getOrganizationId());
+  }
+
+  /** The own organization's orderer can be cut off with this peer, while the others continue. */
+  private boolean provesContact(int ordererId) {
+    return isForeign(configuration.findOrderer(ordererId))
+        || configuration.getOrderers().stream().filter(this::isForeign).count()
+            < configuration.getOrdererQuorum();
   }
 
   private void checkReadiness() {
@@ -106,7 +167,10 @@ final class HeadMonitor {
                     delegateId,
                     HeadRequest.newBuilder(),
                     head -> {
-                      source.recordHead(delegateId, head.height());
+                      source.recordHead(delegateId, head);
+                      if (head.response().getIsCurrent()) {
+                        contact.recordContact();
+                      }
                       // A peer that lags as much as its delegate has nothing to add.
                       if (head.response().getIsCurrent() || !readiness.isReady()) {
                         delegationEndMs = scheduler.getTimeMs() + 2 * SLOW_INTERVAL_MS;
@@ -116,17 +180,7 @@ final class HeadMonitor {
   }
 
   private void checkProbeTarget() {
-    plan.takeNextProbeTargetId()
-        .ifPresent(
-            probeTargetId ->
-                poller.requestHead(
-                    probeTargetId,
-                    HeadRequest.newBuilder(),
-                    head -> {
-                      source.recordHead(probeTargetId, head.height());
-                      comparator.recordReport(
-                          probeTargetId, head.height(), head.response().getCommitHash());
-                    }));
+    plan.takeNextProbeTargetId().ifPresent(this::checkPeer);
     scheduler.schedule(
         source.isIdle() ? IDLE_PROBE_INTERVAL_MS : SLOW_INTERVAL_MS, this::checkProbeTarget);
   }
@@ -140,7 +194,8 @@ final class HeadMonitor {
       plan = new HeadCheckPlan(peerId, latest.getOrderers(), latest.getPeers());
       readiness.setConfiguration(latest.getNumber(), latest.getOrdererQuorum());
     }
-    peer.setReady(readiness.updateProgress(committedHeight, peer.getKnownHeight()));
+    boolean hasContact = contact.updateProgress(committedHeight);
+    peer.setReady(readiness.updateProgress(committedHeight, peer.getKnownHeight()) && hasContact);
   }
 
   private void checkOrderer(int ordererId) {
@@ -156,13 +211,16 @@ final class HeadMonitor {
             .addAllWaste(recentWaste.listPayloads())
             .setNeedsSequences(isAwaited),
         head -> {
-          source.recordHead(ordererId, head.height());
+          source.recordHead(ordererId, head);
+          if (provesContact(ordererId)) {
+            contact.recordContact();
+          }
           HeadResponse response = head.response();
           if (isAwaited
               && response.getIsCurrent()
               && readiness.isSettled(
                   round, ordererId, response.getAcceptedSequence(), response.getFinalSequence())) {
-            readiness.recordAnswer(round, ordererId, head.height());
+            readiness.recordAnswer(round, ordererId, peer.getKnownHeight());
           }
           updateReadiness();
         });

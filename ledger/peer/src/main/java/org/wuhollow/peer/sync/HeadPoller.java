@@ -37,6 +37,13 @@ final class HeadPoller {
 
   /** Does nothing while a request to {@code nodeId} is pending. Drops an invalid response. */
   void requestHead(int nodeId, HeadRequest.Builder builder, Consumer<Head> onHead) {
+    requestHead(nodeId, builder, onHead, () -> {});
+  }
+
+  /**
+   * {@code onEnd} runs once a request that was sent has ended, with or without a valid response.
+   */
+  void requestHead(int nodeId, HeadRequest.Builder builder, Consumer<Head> onHead, Runnable onEnd) {
     if (!pendingNodeIds.add(nodeId)) {
       return;
     }
@@ -59,6 +66,7 @@ final class HeadPoller {
                           if (response != null && response.getNonce().equals(request.getNonce())) {
                             verifyResponse(response, onHead);
                           }
+                          onEnd.run();
                         }));
   }
 

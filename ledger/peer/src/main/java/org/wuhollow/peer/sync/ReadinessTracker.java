@@ -68,6 +68,8 @@ final class ReadinessTracker {
     if (newConfigurationNumber != configurationNumber) {
       configurationNumber = newConfigurationNumber;
       quorumSize = newQuorumSize;
+      // Its signers may be retired now. The next answers or known height set it again.
+      targetHeight = 0;
       if (phase != Phase.READY) {
         startRound();
       }
@@ -85,7 +87,9 @@ final class ReadinessTracker {
         && finalSequence >= minAcceptedSequences.merge(ordererId, acceptedSequence, Math::min);
   }
 
-  /** Records a nonce-bound answer of a current orderer, whose {@code height} is proven final. */
+  /**
+   * Records a nonce-bound answer of a current orderer, and a {@code height} that is proven final.
+   */
   synchronized void recordAnswer(long answerRound, int ordererId, long height) {
     if (phase == Phase.COLLECTING && answerRound == round) {
       answeredOrdererIds.add(ordererId);

@@ -85,10 +85,17 @@ final class SourceMonitor {
         && peer.getKnownHeight() <= peer.getReceivedHeight();
   }
 
-  /** Records that {@code nodeId} has shown a final header at {@code height}. */
-  void recordHead(int nodeId, long height) {
+  /** Records that {@code nodeId} has shown a final header. */
+  void recordHead(int nodeId, HeadPoller.Head head) {
     compareSource();
+    long nextHeight = peer.getReceivedHeight() + 1;
+    // A node that has pruned the next block would refuse the stream, and reset the others' leads.
+    boolean hasPruned = head.response().getFirstHeight() > nextHeight;
+    long height = hasPruned ? 0 : head.height();
     selector.recordHead(nodeId, height);
+    if (hasPruned && head.height() >= nextHeight && stalledPollCount > 0) {
+      suspectSource("node " + nodeId + " is ahead of it, and has pruned the next block");
+    }
     if (stalledPollCount > 0 && height > peer.getReceivedHeight()) {
       scheduler.schedule(SourceSelector.MIN_THRESHOLD_MS, this::compareSource);
     }
@@ -100,10 +107,14 @@ final class SourceMonitor {
    * update. Trying another source while none delivers is harmless even if the claim is false.
    */
   void suspectSource() {
+    suspectSource("another node reports a later configuration");
+  }
+
+  private void suspectSource(String description) {
     long nowMs = scheduler.getTimeMs();
     if (nowMs - Math.max(peer.getLastBlockTimeMs(), lastSuspicionMs) > SLOW_INTERVAL_MS) {
       lastSuspicionMs = nowMs;
-      abandonSource(Reason.LAGGING, "another node reports a later configuration");
+      abandonSource(Reason.LAGGING, description);
     }
   }
 
@@ -189,7 +200,7 @@ final class SourceMonitor {
         HeadRequest.newBuilder().setNeedsReceivedHead(true),
         head -> {
           unansweredPollCount = 0;
-          recordHead(nodeId, head.height());
+          recordHead(nodeId, head);
           long backlogMs = Integer.toUnsignedLong(head.response().getPeakBacklogAgeMs());
           if (nodeId == sources.getParentId()) {
             parentBacklogMs = backlogMs;

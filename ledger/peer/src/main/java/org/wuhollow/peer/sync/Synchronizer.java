@@ -6,7 +6,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +32,7 @@ public final class Synchronizer implements AutoCloseable {
       int sourceId,
       int subscriberCount,
       List<String> awaitedOrderers,
+      boolean isCutOff,
       List<CommitHashComparator.Mismatch> commitHashMismatches,
       ForkDetector.@Nullable Fork fork) {}
 
@@ -44,7 +47,8 @@ public final class Synchronizer implements AutoCloseable {
   private final BlockReceiver receiver;
   private final SourceMonitor sourceMonitor;
   private final HeadMonitor monitor;
-  private final CommitHashComparator comparator = new CommitHashComparator();
+  private final CommitHashComparator comparator;
+  private final HistoryReader comparisonReader;
   private final SyncScheduler scheduler;
   private final Thread receiverThread;
   private final Consumer<NetworkConfiguration> onConfiguration;
@@ -90,9 +94,27 @@ public final class Synchronizer implements AutoCloseable {
     this.client = client;
     this.meters = meters;
     this.scheduler = scheduler;
+    comparisonReader = new HistoryReader(ledger, System::nanoTime, TimeUnit.NANOSECONDS::sleep);
+    BlockLookup storedBlocks = BlockLookup.createBounded(comparisonReader);
+    Supplier<NetworkConfiguration> latestConfiguration =
+        () -> client.getReachableConfiguration(ledger.getConfiguration());
+    comparator =
+        new CommitHashComparator(
+            storedBlocks,
+            mismatches ->
+                CommitHashComparator.findHalt(latestConfiguration.get(), mismatches)
+                    .ifPresent(ledger::haltPeer));
+    var forkDetector =
+        new ForkDetector(
+            ledger.getGenesisConfiguration(), latestConfiguration, storedBlocks, ledger::haltPeer);
     receiver =
         new BlockReceiver(
-            ledger, client, scheduler::getTimeMs, this::announceBlock, 4 * maxRecentBytes);
+            ledger,
+            client,
+            scheduler::getTimeMs,
+            forkDetector,
+            this::announceBlock,
+            4 * maxRecentBytes);
     service =
         new PeerDeliveryService(
             peerId, ledger, maxRecentBytes, receiver::getSourceId, scheduler::getTimeMs);
@@ -107,6 +129,8 @@ public final class Synchronizer implements AutoCloseable {
     ledger.addCommitListener(
         block -> comparator.recordLocalHash(block.height(), block.storedBlock().getCommitHash()));
     registerGauges(meters);
+    Gauge.builder("wuhollow.peer.halted", () -> ledger.findHalt().isPresent() ? 1 : 0)
+        .register(meters);
   }
 
   public BindableService getDeliveryService() {
@@ -127,6 +151,7 @@ public final class Synchronizer implements AutoCloseable {
         receiver.getSourceId(),
         service.getSubscriberCount(),
         monitor.listAwaitedOrderers().stream().map(NodeDefinition::getName).toList(),
+        monitor.isCutOff(),
         comparator.listMismatches(),
         receiver.findFork());
   }
@@ -137,6 +162,7 @@ public final class Synchronizer implements AutoCloseable {
     Threads.stopLoop(receiverThread);
     client.close();
     service.close();
+    comparisonReader.close();
   }
 
   private void announceBlock(VerifiedBlock block) {

@@ -2,9 +2,12 @@ package org.wuhollow.peer.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.commit.Halt;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.protocol.SignedHeader;
 
@@ -15,8 +18,9 @@ class ForkDetectorTest {
     chain.appendEmptyBlocks(1);
     SignedHeader header = chain.getBlock(1).getSignedHeader();
     Hash localHash = new Hash(1, 2, 3, 4);
-    var detector = new ForkDetector();
-    detector.recordBlock(1, localHash, chain.getGenesis());
+    var detector =
+        new ForkDetector(chain.getGenesis(), chain::getConfiguration, (_, _) -> {}, _ -> {});
+    detector.recordBlock(1, localHash);
 
     detector.checkHeader(SignedHeader.getDefaultInstance());
     detector.checkHeader(header.toBuilder().removeSignatures(0).build());
@@ -27,5 +31,23 @@ class ForkDetectorTest {
         .containsEntry("height", 1L)
         .containsEntry("local_hash", localHash.toHex())
         .containsEntry("other_hash", BlockHeader.computeHash(header.getHeader()).toHex());
+  }
+
+  @Test
+  void retiredKeysRaiseAnAlarmButCannotHaltThePeer() {
+    var chain = new TestChain();
+    chain.appendEmptyBlocks(1);
+    // Orderers 11 and 12 have signed block 1.
+    chain.appendUpdate(
+        next -> next.removeOrderers(0).addOrderers(TestChain.createNode(15, 1)).setNextNodeId(16));
+    List<Halt> halts = new ArrayList<>();
+    var detector =
+        new ForkDetector(chain.getGenesis(), chain::getConfiguration, (_, _) -> {}, halts::add);
+    detector.recordBlock(1, new Hash(1, 2, 3, 4));
+
+    detector.checkHeader(chain.getBlock(1).getSignedHeader());
+
+    assertThat(detector.findFork()).isNotNull();
+    assertThat(halts).isEmpty();
   }
 }

@@ -52,7 +52,14 @@ final class SimulatedPeer implements LocalPeer, DeliveryClient, SyncScheduler {
     var source =
         new SourceMonitor(id, this, this, this, (_, reason, _) -> sourceChanges.add(reason));
     source.start();
-    new HeadMonitor(id, this, this, this, source, new CommitHashComparator(), new RecentWaste())
+    new HeadMonitor(
+            id,
+            this,
+            this,
+            this,
+            source,
+            new CommitHashComparator((_, _) -> {}, _ -> {}),
+            new RecentWaste())
         .start();
   }
 

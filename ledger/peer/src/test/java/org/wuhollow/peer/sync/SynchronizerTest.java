@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.block.Batches;
+import org.wuhollow.peer.fixture.Conditions;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
@@ -30,8 +31,8 @@ class SynchronizerTest {
   private static final long TIMEOUT_MS = 90_000;
 
   private final TestChain chain = new TestChain();
-  private final SimulatedSyncScheduler scheduler = new SimulatedSyncScheduler(chain);
-  private final ScriptedNetwork network = scheduler.getNetwork();
+  private SimulatedSyncScheduler scheduler = new SimulatedSyncScheduler(chain);
+  private ScriptedNetwork network = scheduler.getNetwork();
   private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private TestLedger ledger;
   private Synchronizer synchronizer;
@@ -39,6 +40,19 @@ class SynchronizerTest {
   @BeforeEach
   void createPeer() throws Exception {
     ledger = TestLedger.openInMemory(chain);
+    createSynchronizer();
+  }
+
+  private void restartPeer() throws Exception {
+    synchronizer.close();
+    ledger.reopen();
+    scheduler = new SimulatedSyncScheduler(chain);
+    network = scheduler.getNetwork();
+    meters.clear();
+    createSynchronizer();
+  }
+
+  private void createSynchronizer() {
     synchronizer =
         new Synchronizer(
             6,
@@ -344,6 +358,150 @@ class SynchronizerTest {
     assertThat(synchronizer.getStatus().commitHashMismatches())
         .containsExactly(new CommitHashComparator.Mismatch(3, 2));
     appendBlocks(1);
+    waitUntilCurrent();
+  }
+
+  private void startCurrentPeer() throws InterruptedException {
+    synchronizer.start(HistorySource.NONE);
+    waitUntilCurrent();
+  }
+
+  private void advanceTime(long durationMs) throws InterruptedException {
+    long endMs = scheduler.getTimeMs() + durationMs;
+    waitUntil("the time has passed", () -> scheduler.getTimeMs() >= endMs);
+  }
+
+  private void showHead(int nodeId, Block block) {
+    network.getNode(nodeId).headFilter = head -> head.setHead(block.getSignedHeader());
+  }
+
+  private static TestChain createOtherChain(int height) {
+    var other = new TestChain();
+    other.appendEmptyBlocks(height);
+    return other;
+  }
+
+  @Test
+  void peerIsNeverReadyBelowTheHeadOfARunningPeer() throws Exception {
+    appendBlocks(9);
+    for (int nodeId = 1; nodeId <= 14; nodeId++) {
+      network.getNode(nodeId).maxDeliveredHeight = 2;
+    }
+    List.of(11, 12, 13, 14).forEach(ordererId -> showHead(ordererId, chain.getBlock(2)));
+    synchronizer.start(HistorySource.NONE);
+
+    waitUntil("30 s have passed", () -> ledger.get().isReady() || scheduler.getTimeMs() > 30_000);
+    assertThat(ledger.get().isReady()).isFalse();
+
+    network.getNode(STANDBY_ID).maxDeliveredHeight = Long.MAX_VALUE;
+    network.deliverBlocks();
+    waitUntilCurrent();
+  }
+
+  @Test
+  void forkHaltsThePeerAlsoAfterARestart() throws Exception {
+    appendBlocks(3);
+    startCurrentPeer();
+    showHead(STANDBY_ID, createOtherChain(3).getBlock(3));
+    waitUntil("the fork is found", () -> synchronizer.getStatus().fork() != null);
+    assertThat(ledger.get().isReady()).isFalse();
+
+    restartPeer();
+    appendBlocks(1);
+    synchronizer.start(HistorySource.NONE);
+    advanceTime(15_000);
+
+    assertThat(ledger.get().isReady()).isFalse();
+    assertThat(ledger.get().getHeight()).isEqualTo(3);
+    assertThat(synchronizer.getStatus().fork()).isNotNull();
+  }
+
+  @Test
+  void forkThatStartsBeforeAnUpdateHaltsThePeer() throws Exception {
+    chain.appendWindowUpdate(30);
+    appendBlocks(5);
+    startCurrentPeer();
+
+    showHead(PARENT_ID, createOtherChain(4).getBlock(4));
+
+    waitUntil("the fork is found", () -> synchronizer.getStatus().fork() != null);
+    assertThat(ledger.get().isReady()).isFalse();
+  }
+
+  @Test
+  void forkBelowTheHeightOfTheStartHaltsThePeer() throws Exception {
+    appendBlocks(8);
+    startCurrentPeer();
+    restartPeer();
+    showHead(PARENT_ID, createOtherChain(3).getBlock(3));
+    synchronizer.start(HistorySource.NONE);
+    advanceTime(1_000);
+
+    Conditions.waitUntil("the fork is found", () -> synchronizer.getStatus().fork() != null);
+    assertThat(ledger.get().isReady()).isFalse();
+  }
+
+  @Test
+  void oneOrdererCannotHaltThePeer() throws Exception {
+    appendBlocks(3);
+    var header = createOtherChain(3).getBlock(3).getSignedHeader();
+    network.getNode(PARENT_ID).headFilter =
+        head -> head.setHead(header.toBuilder().setSignatures(1, header.getSignatures(0)));
+    startCurrentPeer();
+    advanceTime(15_000);
+
+    assertThat(ledger.get().isReady()).isTrue();
+    assertThat(synchronizer.getStatus().fork()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void otherCommitHashHaltsThePeerOnlyIfOverAThirdOfTheMembersReportIt(int memberCount)
+      throws Exception {
+    appendBlocks(2);
+    startCurrentPeer();
+    for (int peerId = 2; peerId < 2 + memberCount; peerId++) {
+      network.getNode(peerId).headFilter =
+          head -> head.setCommitHash(ByteString.copyFromUtf8("other"));
+    }
+    advanceTime(60_000);
+
+    assertThat(synchronizer.getStatus().commitHashMismatches()).hasSize(memberCount);
+    assertThat(ledger.get().isReady()).isEqualTo(memberCount == 1);
+  }
+
+  @Test
+  void peerIsReadyWithoutOrderersButNotWithoutAnyOtherMember() throws Exception {
+    appendBlocks(2);
+    startCurrentPeer();
+    List.of(2, 3, 12, 13, 14).forEach(nodeId -> network.getNode(nodeId).isDown = true);
+    long endMs = scheduler.getTimeMs() + 80_000;
+    waitUntil("80 s have passed", () -> !ledger.get().isReady() || scheduler.getTimeMs() > endMs);
+    assertThat(ledger.get().isReady()).isTrue();
+
+    network.getNode(4).isDown = true;
+    advanceTime(25_000);
+    assertThat(ledger.get().isReady()).isFalse();
+
+    network.getNode(3).isDown = false;
+    waitUntilCurrent();
+  }
+
+  @Test
+  void peerLeavesAStalledSourceForAPeerThatHoldsPrunedBlocks() throws Exception {
+    chain.appendEmptyBlocks(300);
+    List.of(11, 12, 13, 14).forEach(ordererId -> network.getNode(ordererId).firstHeight = 250);
+    List.of(1, 2, 3, 4)
+        .forEach(
+            peerId -> {
+              network.getNode(peerId).maxDeliveredHeight = 0;
+              network.getNode(peerId).headFilter = HeadResponse.Builder::clearHead;
+            });
+    network.getNode(5).isDown = true;
+    synchronizer.start(HistorySource.NONE);
+    advanceTime(1_000);
+    network.getNode(5).isDown = false;
+
     waitUntilCurrent();
   }
 }
