@@ -78,6 +78,23 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a commit hash that differs from another peer's"
           description: "Its /status names the other peer. Run wuhollow audit on both."
+      - alert: WuhollowPeerHalted
+        expr: >-
+          wuhollow_peer_halted{job="wuhollow"} > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} is halted, because its ledger contradicts another"
+          description: "halt in its /status has the reason and the remedy."
+      - alert: WuhollowRecoveryBlocked
+        expr: >-
+          wuhollow_recovery_blocked{job="wuhollow"} > 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} cannot repair, backfill or archive blocks"
+          description: "recovery_failure in its /status has the cause."
       - alert: WuhollowManyInvalidTransactions
         expr: >-
           sum by (instance) (rate(wuhollow_transactions_total{job="wuhollow",flag!~"VALID|DUPLICATE"}[5m])) > 1 + 0.1 * sum by (instance) (rate(wuhollow_transactions_total{job="wuhollow"}[5m]))

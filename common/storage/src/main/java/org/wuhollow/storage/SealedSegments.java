@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -40,14 +39,24 @@ final class SealedSegments {
       offsetFile.write(0, SegmentFormat.encodeFileHeader(SegmentFormat.OFFSETS_MAGIC));
       offsetFile.write(
           SegmentFormat.getEntryPosition(0), offsets.encodeEntries(0, offsets.getCount()));
+      offsetFile.truncate(SegmentFormat.getEntryPosition(offsets.getCount()));
     }
   }
 
   NavigableSet<Long> listFirstIndexes() throws IOException {
-    List<String> names = new ArrayList<>(fileSystem.listNames(directory));
-    if (!archiveDirectory.equals(directory) && fileSystem.exists(archiveDirectory)) {
-      names.addAll(fileSystem.listNames(archiveDirectory));
-    }
+    NavigableSet<Long> firstIndexes = listFirstIndexes(directory);
+    firstIndexes.addAll(listArchivedFirstIndexes());
+    return firstIndexes;
+  }
+
+  NavigableSet<Long> listArchivedFirstIndexes() throws IOException {
+    return archiveDirectory.equals(directory)
+        ? new TreeSet<>()
+        : listFirstIndexes(archiveDirectory);
+  }
+
+  NavigableSet<Long> listFirstIndexes(Path location) throws IOException {
+    List<String> names = fileSystem.exists(location) ? fileSystem.listNames(location) : List.of();
     return names.stream()
         .filter(SegmentFormat::isLogName)
         .map(SegmentFormat::parseFirstIndex)
@@ -87,23 +96,64 @@ final class SealedSegments {
     return true;
   }
 
-  long trim(long firstIndex, long endIndex) throws IOException {
+  /**
+   * Returns {@code endIndex} if the record before it is intact, or else the end of the intact
+   * prefix.
+   */
+  long findEndIndex(long firstIndex, long endIndex) throws IOException {
     Path location = locate(firstIndex);
-    if (readOffset(location, firstIndex, endIndex - 1) > 0) {
-      return endIndex;
-    }
     try (FileHandle log =
-        fileSystem.openForWriting(SegmentFormat.getLogPath(location, firstIndex))) {
-      RecordOffsets offsets = SegmentFormat.scanRecords(log, firstIndex);
-      fileSystem.deleteIfExists(SegmentFormat.getOffsetsPath(location, firstIndex));
-      log.truncate(offsets.getEndOffset());
-      log.sync();
-      writeOffsets(fileSystem, location, firstIndex, offsets);
-      return Math.min(endIndex, firstIndex + offsets.getCount());
+        fileSystem.openForReading(SegmentFormat.getLogPath(location, firstIndex))) {
+      return findEndOffset(location, log, firstIndex, endIndex) > 0
+          ? endIndex
+          : Math.min(endIndex, firstIndex + SegmentFormat.scanRecords(log, firstIndex).getCount());
     }
   }
 
-  private byte[] read(Path location, long firstIndex, long index) throws IOException {
+  /**
+   * Returns true only if the offset file proves that no byte follows the record before {@code
+   * endIndex}.
+   */
+  boolean endsAt(Path location, long firstIndex, long endIndex) throws IOException {
+    try (FileHandle log =
+        fileSystem.openForReading(SegmentFormat.getLogPath(location, firstIndex))) {
+      return findEndOffset(location, log, firstIndex, endIndex) == log.getSize();
+    }
+  }
+
+  /** Removes what follows the record before {@code endIndex}, if that record is intact. */
+  void trim(Path location, long firstIndex, long endIndex) throws IOException {
+    Path logPath = SegmentFormat.getLogPath(location, firstIndex);
+    int count = Math.toIntExact(endIndex - firstIndex);
+    long endOffset;
+    try (FileHandle log = fileSystem.openForReading(logPath)) {
+      endOffset = findEndOffset(location, log, firstIndex, endIndex);
+      if (endOffset < 0) {
+        RecordOffsets offsets = SegmentFormat.scanRecords(log, firstIndex);
+        endOffset = offsets.getCount() < count ? log.getSize() : offsets.getOffset(count);
+      }
+      if (endOffset == log.getSize()) {
+        return;
+      }
+    }
+    // The entries go first: after a crash, a surplus entry would read as damage.
+    fileSystem.deleteIfExists(SegmentFormat.getOffsetsPath(location, firstIndex));
+    fileSystem.syncDirectory(location);
+    try (FileHandle log = fileSystem.openForWriting(logPath)) {
+      log.truncate(endOffset);
+      log.sync();
+    }
+  }
+
+  /** Returns -1 unless the offset file leads to an intact record before {@code endIndex}. */
+  private long findEndOffset(Path location, FileHandle log, long firstIndex, long endIndex)
+      throws IOException {
+    long offset = readOffset(location, firstIndex, endIndex - 1);
+    byte[] payload = SegmentFormat.readRecord(log, log.getSize(), offset, endIndex - 1);
+    return payload == null ? -1 : offset + SegmentFormat.RECORD_HEADER_BYTES + payload.length;
+  }
+
+  byte[] read(Path location, long firstIndex, long index) throws IOException {
     Path logPath = SegmentFormat.getLogPath(location, firstIndex);
     try (FileHandle log = fileSystem.openForReading(logPath)) {
       long offset = readOffset(location, firstIndex, index);
@@ -148,10 +198,29 @@ final class SealedSegments {
 
   /** Copies durably; {@code targetDirectory} may be on another device. */
   void copy(long firstIndex, Path targetDirectory) throws IOException {
-    Path target = SegmentFormat.getLogPath(targetDirectory, firstIndex);
+    Path offsetsPath = SegmentFormat.getOffsetsPath(directory, firstIndex);
+    // Without its offset file, one damaged record would hide all later ones.
+    if (fileSystem.exists(offsetsPath)) {
+      copyFile(offsetsPath, SegmentFormat.getOffsetsPath(targetDirectory, firstIndex));
+    }
+    copyFile(
+        SegmentFormat.getLogPath(directory, firstIndex),
+        SegmentFormat.getLogPath(targetDirectory, firstIndex));
+    fileSystem.syncDirectory(targetDirectory);
+  }
+
+  /** Copies a segment back from the archive, unless it is here. */
+  void copyFromArchive(long firstIndex) throws IOException {
+    if (!locate(firstIndex).equals(directory)) {
+      copyFile(
+          SegmentFormat.getLogPath(archiveDirectory, firstIndex),
+          SegmentFormat.getLogPath(directory, firstIndex));
+    }
+  }
+
+  private void copyFile(Path source, Path target) throws IOException {
     Path temporaryFile = target.resolveSibling(target.getFileName() + ".tmp");
-    try (FileHandle input =
-            fileSystem.openForReading(SegmentFormat.getLogPath(directory, firstIndex));
+    try (FileHandle input = fileSystem.openForReading(source);
         FileHandle output = fileSystem.openForWriting(temporaryFile)) {
       output.truncate(0);
       long sizeBytes = input.getSize();
@@ -164,7 +233,6 @@ final class SealedSegments {
       output.sync();
     }
     fileSystem.rename(temporaryFile, target);
-    fileSystem.syncDirectory(targetDirectory);
   }
 
   /** Returns -1 if the offset file has no entry for the index. */
@@ -184,7 +252,11 @@ final class SealedSegments {
     if (index - firstIndex >= offsets.getCount()) {
       return null;
     }
-    writeOffsets(fileSystem, location, firstIndex, offsets);
+    try {
+      writeOffsets(fileSystem, location, firstIndex, offsets);
+    } catch (IOException fullOrReadOnlyDisk) {
+      // The next read scans the segment again.
+    }
     long offset = offsets.getOffset((int) (index - firstIndex));
     return SegmentFormat.readRecord(log, offsets.getEndOffset(), offset, index);
   }

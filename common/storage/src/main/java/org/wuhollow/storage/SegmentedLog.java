@@ -57,6 +57,8 @@ public final class SegmentedLog implements AutoCloseable {
     if (firstIndexes.isEmpty()) {
       firstIndexes.add(options.initialIndex());
     }
+    // An empty last segment would hide, and later replace, the archived one.
+    sealedSegments.copyFromArchive(firstIndexes.last());
     firstIndex = firstIndexes.first();
     activeSegment =
         ActiveSegment.open(
@@ -293,9 +295,16 @@ public final class SegmentedLog implements AutoCloseable {
 
   /** Starts a segment that replaces a sealed one or fills a gap. Only one may be open at a time. */
   public SegmentWriter writeSealedSegment(long segment) throws IOException {
+    requireSealed(segment);
+    // A new file goes beside its successor, so that each directory holds consecutive segments.
+    long locatedSegment =
+        listSegmentFirstIndexes().stream()
+            .filter(first -> first >= segment && hasSegmentFile(first))
+            .findFirst()
+            .orElse(segment);
     return new SegmentWriter(
         fileSystem,
-        sealedSegments.locate(requireSealed(segment)),
+        sealedSegments.locate(locatedSegment),
         segment,
         () ->
             changeSegments(
@@ -306,11 +315,28 @@ public final class SegmentedLog implements AutoCloseable {
   }
 
   /**
-   * Returns the index after the last record of a sealed segment. If that is below {@code endIndex},
-   * a gap follows, and the segment is cut after its intact records.
+   * Returns {@code endIndex} if a sealed segment has the record before it, and otherwise the index
+   * after the segment's intact prefix.
    */
-  public long trimSealedSegment(long segment, long endIndex) throws IOException {
-    return sealedSegments.trim(requireSealed(segment), endIndex);
+  public long findSegmentEndIndex(long segment, long endIndex) throws IOException {
+    return sealedSegments.findEndIndex(requireSealed(segment), endIndex);
+  }
+
+  /** Cuts a sealed segment before {@code endIndex}, from which later segments hold the records. */
+  public void trimSealedSegment(long segment, long endIndex) throws IOException {
+    sealedSegments.trim(sealedSegments.locate(requireSealed(segment)), segment, endIndex);
+  }
+
+  /** Lists the files below {@code segment} again, since an archive can be attached or detached. */
+  public void refreshSegmentsBelow(long segment) throws IOException {
+    NavigableSet<Long> present = sealedSegments.listFirstIndexes();
+    changeSegments(
+        () -> {
+          long endIndex = Math.min(segment, activeSegment.getFirstIndex());
+          firstIndexes.headSet(endIndex).clear();
+          firstIndexes.addAll(present.headSet(endIndex));
+          firstIndex = firstIndexes.first();
+        });
   }
 
   public boolean isArchived(long segment) {
@@ -329,6 +355,11 @@ public final class SegmentedLog implements AutoCloseable {
   /** Returns the exception for a record whose checksum is correct but whose content is not. */
   public DamagedLogException describeMalformedRecord(long index, Exception cause) {
     return new DamagedLogException(directory, index, "is malformed: " + cause.getMessage());
+  }
+
+  /** Returns the exception for a record that a caller replaces because its read failed. */
+  public DamagedLogException describeUnreadableRecord(long index, UncheckedIOException cause) {
+    return new DamagedLogException(directory, index, "is unreadable: " + cause.getCause());
   }
 
   private long requireSealed(long segment) {

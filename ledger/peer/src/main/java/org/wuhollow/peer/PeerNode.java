@@ -72,6 +72,8 @@ public final class PeerNode implements AutoCloseable {
     recoveryThread =
         Threads.createLoop("recovery", this::maintainLedger, context::reportFatalError);
     registerSizeGauges(environment);
+    Gauge.builder("wuhollow.recovery.blocked", () -> recovery.getProgress().isBlocked() ? 1 : 0)
+        .register(context.getMeterRegistry());
     ledger = openLedger(NodeStatus.UNKNOWN_HEIGHT, null);
   }
 
@@ -130,7 +132,10 @@ public final class PeerNode implements AutoCloseable {
 
   private void maintainLedger() throws InterruptedException {
     while (true) {
-      recovery.maintainLedger(ledger, knownHeight);
+      recovery.maintainLedger(
+          ledger,
+          knownHeight,
+          () -> missingReferenceHeights.get().stream().findFirst().orElse(Long.MAX_VALUE));
       resources.close();
       isServing = false;
       try {
@@ -201,6 +206,7 @@ public final class PeerNode implements AutoCloseable {
             ledger,
             context.getSigningKey(),
             self.getOrganizationId(),
+            () -> references.listMissingHeights().isEmpty(),
             () -> sumFileBytes(StateStores.getStateDirectory(context.getDirectory())));
     resources.push(recoveryService);
     var markers = new MarkerService(context, self.getOrganizationId());
@@ -240,6 +246,8 @@ public final class PeerNode implements AutoCloseable {
     details.put("subscriber_count", sync.subscriberCount());
     details.put("hot_keys", hotKeys.get());
     details.put("waiting_for", sync.awaitedOrderers());
+    details.put("is_cut_off", sync.isCutOff());
+    ledger.findHalt().ifPresent(halt -> details.put("halt", halt.formatMessage(environment)));
     details.put(
         "commit_hash_mismatches",
         sync.commitHashMismatches().stream()

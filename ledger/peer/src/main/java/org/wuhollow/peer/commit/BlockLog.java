@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.storage.ArchiveOverlaps;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.DamagedLogException;
@@ -41,11 +43,14 @@ public final class BlockLog implements AutoCloseable {
   private final SegmentedLog log;
   private final long segmentBytes;
 
-  /** Holds the first height while a backfill is unfinished. */
+  /** Holds the first height and {@link #backfillTargetHeight} while a backfill is unfinished. */
   private final AtomicFile backfillFile;
 
   /** The segments up to this one are known to be archived. */
   private long archivedSegmentHeight;
+
+  /** The first height before the gap. Older blocks were offline, and stay so. */
+  private long backfillTargetHeight = 1;
 
   private volatile long firstHeight;
   private volatile boolean isBackfillPending;
@@ -56,6 +61,16 @@ public final class BlockLog implements AutoCloseable {
     LogOptions options = LogOptions.startingAt(1).withSegmentBytes(segmentBytes);
     // A network's only peer may hold the only copy of a block, and so never drops a damaged one.
     boolean canRefetchBlocks = environment.genesisConfiguration().getPeers().size() > 1;
+    try {
+      new ArchiveOverlaps(
+              environment.fileSystem(),
+              environment.getBlockDirectory(),
+              environment.getArchiveDirectory(),
+              BlockLog::haveSameCommitHash)
+          .removeOverlaps();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot open the block log: " + e, e);
+    }
     log =
         SegmentedLog.openWithArchive(
             environment.fileSystem(),
@@ -88,18 +103,27 @@ public final class BlockLog implements AutoCloseable {
     damageListener = listener;
   }
 
-  /** Throws {@link DamagedLogException} if the block is damaged or below the first height. */
+  /**
+   * Throws {@link DamagedLogException} if the block is damaged, unreadable or below the first
+   * height.
+   */
   public StoredBlock readBlock(long height) {
     try {
-      if (height < firstHeight) {
-        throw log.describeDamage(height);
-      }
-      return log.read(height, BlockLog::decodeBlock);
+      return readRecord(height);
     } catch (DamagedLogException e) {
       if (height >= firstHeight) {
         damageListener.accept(height);
       }
       throw e;
+    }
+  }
+
+  /** Returns nothing unless the log holds an intact block at {@code height}. Reports no damage. */
+  public Optional<StoredBlock> findBlock(long height) {
+    try {
+      return height > getLastHeight() ? Optional.empty() : Optional.of(readRecord(height));
+    } catch (DamagedLogException e) {
+      return Optional.empty();
     }
   }
 
@@ -136,21 +160,45 @@ public final class BlockLog implements AutoCloseable {
 
   /** Returns the intact blocks of the nearest segment below the first height. They can be none. */
   public Optional<HeightRange> findDetachedSegment() throws IOException {
+    log.refreshSegmentsBelow(firstHeight);
     Long segment = new TreeSet<>(log.listSegmentFirstIndexes()).lower(firstHeight);
     return segment == null
         ? Optional.empty()
-        : Optional.of(new HeightRange(segment, log.trimSealedSegment(segment, firstHeight) - 1));
+        : Optional.of(new HeightRange(segment, log.findSegmentEndIndex(segment, firstHeight) - 1));
+  }
+
+  /**
+   * Lowers the first height to a detached segment that ends just below it, if its chain is this
+   * one.
+   */
+  public void attachSegment(HeightRange segment) throws IOException {
+    BlockLinks.requireLink(
+        segment.lastHeight(),
+        log.read(segment.lastHeight(), BlockLog::decodeBlock),
+        readBlock(firstHeight));
+    log.trimSealedSegment(segment.firstHeight(), firstHeight);
+    lowerFirstHeight(segment.firstHeight());
+  }
+
+  /** Records durably that the backfill must reach {@code targetHeight}, unless one is pending. */
+  public void startBackfill(long targetHeight) {
+    if (!isBackfillPending) {
+      backfillTargetHeight = targetHeight;
+      isBackfillPending = true;
+    }
+    lowerFirstHeight(firstHeight);
   }
 
   /** Records that the sealed segments hold every block from {@code height} on. */
   public void lowerFirstHeight(long height) {
-    if (height > 1) {
-      backfillFile.write(new ByteWriter().writeUvarint(height).toByteArray());
+    if (isBackfillPending && height > backfillTargetHeight) {
+      backfillFile.write(
+          new ByteWriter().writeUvarint(height).writeUvarint(backfillTargetHeight).toByteArray());
     } else {
       backfillFile.delete();
+      isBackfillPending = false;
     }
     archivedSegmentHeight = 0;
-    isBackfillPending = height > 1;
     firstHeight = height;
   }
 
@@ -198,6 +246,10 @@ public final class BlockLog implements AutoCloseable {
 
   /** Continues at {@code nextHeight}, above a gap. */
   void skipTo(long nextHeight) {
+    if (!isBackfillPending) {
+      backfillTargetHeight = firstHeight;
+      isBackfillPending = true;
+    }
     // The file goes first: it is clamped to the log's end, so a crash between the two is harmless.
     lowerFirstHeight(nextHeight);
     log.skipTo(nextHeight);
@@ -228,6 +280,31 @@ public final class BlockLog implements AutoCloseable {
     log.close();
   }
 
+  private StoredBlock readRecord(long height) {
+    try {
+      if (height >= firstHeight) {
+        return log.read(height, BlockLog::decodeBlock);
+      }
+    } catch (UncheckedIOException e) {
+      throw log.describeUnreadableRecord(height, e);
+    } catch (IndexOutOfBoundsException e) {
+      // Its segment can have gone offline meanwhile.
+      if (height >= firstHeight) {
+        throw e;
+      }
+    }
+    throw log.describeDamage(height);
+  }
+
+  /** Two peers' copies of a block can have different signatures. */
+  private static boolean haveSameCommitHash(byte[] payload, byte[] otherPayload) {
+    try {
+      return decodeBlock(payload).getCommitHash().equals(decodeBlock(otherPayload).getCommitHash());
+    } catch (InvalidProtocolBufferException | MalformedDataException e) {
+      return false;
+    }
+  }
+
   private static StoredBlock decodeBlock(byte[] payload) throws InvalidProtocolBufferException {
     CodedInputStream input = UnsafeByteOperations.unsafeWrap(payload).newCodedInput();
     input.enableAliasing(true);
@@ -246,9 +323,17 @@ public final class BlockLog implements AutoCloseable {
     }
   }
 
+  private long decodeBackfillFile(byte[] payload) {
+    var reader = new ByteReader(payload);
+    long height = reader.readUvarint();
+    // Releases up to 0.2.0 store no target.
+    backfillTargetHeight = reader.getRemaining() > 0 ? Math.max(1, reader.readUvarint()) : 1;
+    return height;
+  }
+
   private long readBackfillHeight() {
     try {
-      Optional<Long> height = backfillFile.read(bytes -> new ByteReader(bytes).readUvarint());
+      Optional<Long> height = backfillFile.read(this::decodeBackfillFile);
       isBackfillPending = height.isPresent();
       return Math.min(height.orElse(1L), log.listSegmentFirstIndexes().getLast());
     } catch (DamagedFileException e) {

@@ -122,25 +122,17 @@ record LedgerStorage(
   }
 
   private static ChainHead readHead(
-      BlockLog blockLog, Savepoint savepoint, ConfigurationHistory configurations) {
+      BlockLog blockLog, Savepoint savepoint, ConfigurationHistory configurations)
+      throws MissingStateException {
     long height = savepoint.height();
-    if (height > blockLog.getLastHeight()) {
-      throw new StateDamagedException(
-          String.format(
-              Locale.ROOT,
-              "the state is at height %d, but the block log ends at %d",
-              height,
-              blockLog.getLastHeight()),
-          null);
-    }
-    if (Math.max(1, height) < blockLog.getFirstHeight()) {
-      throw new StateDamagedException(
-          String.format(
-              Locale.ROOT,
-              "the state is at height %d, but the block log starts at %d",
-              height,
-              blockLog.getFirstHeight()),
-          null);
+    // Absent blocks say nothing about the state. Above height 0, the read below reports them.
+    if (height > blockLog.getLastHeight() || (height == 0 && blockLog.getFirstHeight() > 1)) {
+      LOG.warn(
+          "The state is at height {}, but the block log holds blocks {} to {}",
+          height,
+          blockLog.getFirstHeight(),
+          blockLog.getLastHeight());
+      throw new MissingStateException();
     }
     ChainHead head = ChainHead.atGenesis(configurations.getLatest());
     if (height > 0) {

@@ -26,6 +26,7 @@ public final class SnapshotInstaller {
    *
    * @param windowBlocks returns the manifest's window blocks by height
    * @throws MalformedDataException if an incremental snapshot does not continue this peer's state
+   * @throws ChainMismatchException if a stored block differs from the window's; nothing is changed
    */
   public static void installSnapshot(
       LedgerEnvironment environment,
@@ -112,6 +113,18 @@ public final class SnapshotInstaller {
       throws IOException {
     try (BlockLog log = new BlockLog(environment)) {
       long firstHeight = manifest.getHeight() - manifest.getWindowBlocksCount() + 1;
+      for (long height = Math.min(log.getLastHeight(), manifest.getHeight());
+          height >= firstHeight;
+          height--) {
+        StoredBlock stored = log.findBlock(height).orElse(null);
+        if (stored != null) {
+          // A commit hash covers all earlier blocks and flags.
+          if (!stored.getCommitHash().equals(windowBlocks.apply(height).getCommitHash())) {
+            throw new ChainMismatchException(height);
+          }
+          break;
+        }
+      }
       if (log.getLastHeight() + 1 < firstHeight) {
         log.skipTo(firstHeight);
       }

@@ -1,22 +1,21 @@
 package org.wuhollow.peer.recovery;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.peer.concurrent.Throttle;
+import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.FileHandle;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LocalFileSystem;
-import org.wuhollow.storage.LogOptions;
-import org.wuhollow.storage.LogReader;
-import org.wuhollow.storage.SegmentedLog;
+import org.wuhollow.storage.StateFileReader;
 
 /** Copies the files of a running peer that a backup lacks, within a byte rate. */
 final class BackupFiles {
@@ -24,9 +23,8 @@ final class BackupFiles {
 
   private static final FileSystem FILE_SYSTEM = LocalFileSystem.INSTANCE;
   private static final int STEP_BYTES = 1 << 20;
-  private static final int HEIGHT_DIGITS = 20;
 
-  /** The peer can archive a segment or merge index files between a listing and the read. */
+  /** The peer can merge index files between a listing and the read. */
   private static final int MAX_ATTEMPTS = 10;
 
   private final Throttle throttle;
@@ -63,28 +61,32 @@ final class BackupFiles {
     FILE_SYSTEM.evictFromCache(target);
   }
 
-  /** Appends the peer's blocks through {@code lastHeight}, and verifies their checksums. */
-  void appendBlocks(Path sourceData, Path targetDirectory, long lastHeight)
+  /** Gives {@code target} the initial state that the genesis names, unless it has it. */
+  void copyInitialState(NodeDirectory source, NodeDirectory target)
       throws IOException, InterruptedException {
-    NavigableMap<Long, Path> segments = listSegments(sourceData);
-    long firstHeight = segments.isEmpty() ? 1 : segments.firstKey();
-    try (var log =
-        SegmentedLog.open(FILE_SYSTEM, targetDirectory, LogOptions.startingAt(firstHeight))) {
-      for (int failureCount = 0; log.getNextIndex() <= lastHeight; ) {
-        long height = log.getNextIndex();
-        Map.Entry<Long, Path> segment = segments.floorEntry(height);
-        if (segment == null || failureCount == MAX_ATTEMPTS) {
-          throw new IOException(
-              "block "
-                  + height
-                  + " in "
-                  + sourceData
-                  + " is damaged or offline; back up another peer");
-        }
-        appendFromSegment(segment.getValue(), segment.getKey(), lastHeight, log);
-        failureCount = log.getNextIndex() == height ? failureCount + 1 : 0;
-        segments = listSegments(sourceData);
-      }
+    ByteString hash = source.loadGenesisConfiguration().getGenesis().getInitialStateHash();
+    if (hash.isEmpty() || hasHash(target.getInitialStateFile(), hash)) {
+      return;
+    }
+    requireHash(source.getInitialStateFile(), hash);
+    copyFile(source.getInitialStateFile(), target.getInitialStateFile());
+    requireHash(target.getInitialStateFile(), hash);
+  }
+
+  private static void requireHash(Path stateFile, ByteString hash) throws IOException {
+    if (!hasHash(stateFile, hash)) {
+      throw new IOException(stateFile + " is missing or damaged; copy it from any other peer");
+    }
+  }
+
+  private static boolean hasHash(Path stateFile, ByteString hash) {
+    if (!Files.exists(stateFile)) {
+      return false;
+    }
+    try (StateFileReader reader = StateFileReader.open(FILE_SYSTEM, stateFile)) {
+      return reader.computeHash().toByteString().equals(hash);
+    } catch (DamagedFileException | MalformedDataException e) {
+      return false;
     }
   }
 
@@ -130,47 +132,5 @@ final class BackupFiles {
         && innerHeights.length == 2
         && outerHeights[0].compareTo(innerHeights[0]) <= 0
         && outerHeights[1].compareTo(innerHeights[1]) >= 0;
-  }
-
-  /** Continues into the later segments of {@code directory}, up to the first unreadable block. */
-  private void appendFromSegment(
-      Path directory, long segmentHeight, long lastHeight, SegmentedLog log)
-      throws IOException, InterruptedException {
-    try (var reader = new LogReader(FILE_SYSTEM, directory, segmentHeight)) {
-      long unsyncedBytes = 0;
-      for (long height = segmentHeight; height <= lastHeight; height++) {
-        long startNanos = System.nanoTime();
-        byte[] block = reader.readNext();
-        if (block == null) {
-          break;
-        }
-        if (height == log.getNextIndex()) {
-          log.append(block);
-          unsyncedBytes += block.length;
-        }
-        if (unsyncedBytes >= STEP_BYTES) {
-          log.sync();
-          unsyncedBytes = 0;
-        }
-        throttle.pauseAfter(startNanos, block.length);
-      }
-    } catch (NoSuchFileException archived) {
-      // The caller lists the segments again.
-    }
-    log.sync();
-  }
-
-  /** Returns each segment's directory by its first height. */
-  private static NavigableMap<Long, Path> listSegments(Path data) throws IOException {
-    NavigableMap<Long, Path> segments = new TreeMap<>();
-    // In this order, a segment that moves to the archive meanwhile is not missed.
-    for (Path directory : List.of(data.resolve("blocks"), data.resolve("archive"))) {
-      for (String name : listNames(directory, ".log")) {
-        if (name.matches("0[0-9]{19}\\.log")) {
-          segments.put(Long.parseLong(name, 0, HEIGHT_DIGITS, 10), directory);
-        }
-      }
-    }
-    return segments;
   }
 }

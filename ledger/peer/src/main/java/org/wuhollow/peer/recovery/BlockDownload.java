@@ -9,7 +9,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.block.BlockVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -33,6 +35,8 @@ final class BlockDownload {
     void acceptBlock(StoredBlock block) throws IOException, InterruptedException;
   }
 
+  private record Confirmation(List<NodeDefinition> holders, List<BlockSummary> summaries) {}
+
   private record Part(long firstHeight, List<BlockSummary> summaries) {}
 
   private final PeerConnections connections;
@@ -48,18 +52,43 @@ final class BlockDownload {
   /** Fetches a range whose summaries enough organizations confirm. */
   void downloadRange(PeerSurvey survey, long firstHeight, long lastHeight, BlockConsumer consumer)
       throws IOException, InterruptedException {
-    TrustRule rule = survey.createBlockRule();
-    List<NodeDefinition> holders = survey.findHolders(firstHeight, lastHeight);
-    if (!rule.isSatisfiedBy(holders)) {
-      throw new SourcesUnavailableException(
-          String.format(
-              Locale.ROOT, "too few organizations hold blocks %d to %d", firstHeight, lastHeight));
-    }
     for (long height = firstHeight; height <= lastHeight; ) {
-      List<BlockSummary> summaries = confirmSummaries(rule, holders, height, lastHeight);
-      downloadBlocks(holders, height, summaries, consumer);
-      height += summaries.size();
+      Confirmation confirmation = confirmPrefix(survey, height, lastHeight).orElse(null);
+      if (confirmation == null) {
+        throw new SourcesUnavailableException(
+            String.format(
+                Locale.ROOT,
+                "too few organizations confirm blocks %d to %d. Start the peers that hold them, or bring their archived segments online",
+                height,
+                lastHeight));
+      }
+      downloadBlocks(confirmation.holders(), height, confirmation.summaries(), consumer);
+      height += confirmation.summaries().size();
     }
+  }
+
+  /** Returns the summary of the block at {@code height}, if enough organizations agree on it. */
+  Optional<BlockSummary> findConfirmedSummary(PeerSurvey survey, long height)
+      throws InterruptedException {
+    return confirmPrefix(survey, height, height)
+        .map(confirmation -> confirmation.summaries().getFirst());
+  }
+
+  /** Asks the usual candidates, and all peers if those do not suffice. */
+  private Optional<Confirmation> confirmPrefix(PeerSurvey survey, long firstHeight, long lastHeight)
+      throws InterruptedException {
+    TrustRule rule = survey.createBlockRule();
+    for (List<NodeDefinition> peers :
+        Stream.of(survey.listCandidates(), survey.listAllPeers()).distinct().toList()) {
+      List<NodeDefinition> holders = survey.findHolders(peers, firstHeight, lastHeight);
+      if (rule.isSatisfiedBy(holders) || rule.isSatisfiedWithoutOwnOrganization(holders)) {
+        List<BlockSummary> summaries = confirmSummaries(rule, holders, firstHeight, lastHeight);
+        if (!summaries.isEmpty()) {
+          return Optional.of(new Confirmation(holders, summaries));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** Fetches the blocks from {@code firstHeight} on that have the trusted {@code summaries}. */
@@ -81,10 +110,13 @@ final class BlockDownload {
             });
   }
 
-  /** Asks as few peers as the rule needs, since each reads the blocks, and all if that fails. */
+  /**
+   * Asks as few peers as the rule needs, since each reads the blocks, and all if that fails.
+   * Returns no summaries if too few agree.
+   */
   private List<BlockSummary> confirmSummaries(
       TrustRule rule, List<NodeDefinition> holders, long firstHeight, long lastHeight)
-      throws SourcesUnavailableException, InterruptedException {
+      throws InterruptedException {
     BlockRange range = createRange(firstHeight, lastHeight);
     List<NodeDefinition> firstChoice =
         PeerSurvey.selectOnePerOrganization(
@@ -98,8 +130,20 @@ final class BlockDownload {
               peers,
               SUMMARY_TIMEOUT,
               stub -> stub.summarizeBlocks(range),
-              partial -> findConfirmed(rule, partial).isPresent());
-      BlockSummaryList confirmed = findConfirmed(rule, answers).orElse(null);
+              partial -> findConfirmed(rule::isSatisfiedBy, partial).isPresent());
+      // A peer of the own organization that answers has a veto. One that cannot is not waited for.
+      boolean isOwnOrganizationSilent =
+          peers.size() == holders.size()
+              && answers.keySet().stream()
+                  .noneMatch(peer -> peer.getOrganizationId() == rule.ownOrganizationId());
+      BlockSummaryList confirmed =
+          findConfirmed(
+                  group ->
+                      rule.isSatisfiedBy(group)
+                          || (isOwnOrganizationSilent
+                              && rule.isSatisfiedWithoutOwnOrganization(group)),
+                  answers)
+              .orElse(null);
       if (confirmed != null) {
         answers.forEach(
             (peer, answer) -> {
@@ -110,19 +154,16 @@ final class BlockDownload {
         return confirmed.getSummariesList();
       }
     }
-    throw new SourcesUnavailableException(
-        String.format(
-            Locale.ROOT, "too few organizations confirm blocks %d to %d", firstHeight, lastHeight));
+    return List.of();
   }
 
   private static Optional<BlockSummaryList> findConfirmed(
-      TrustRule rule, Map<NodeDefinition, BlockSummaryList> answers) {
+      Predicate<List<NodeDefinition>> areEnough, Map<NodeDefinition, BlockSummaryList> answers) {
     return answers.keySet().stream()
         .collect(Collectors.groupingBy(peer -> Objects.requireNonNull(answers.get(peer))))
         .entrySet()
         .stream()
-        .filter(
-            group -> group.getKey().getSummariesCount() > 0 && rule.isSatisfiedBy(group.getValue()))
+        .filter(group -> group.getKey().getSummariesCount() > 0 && areEnough.test(group.getValue()))
         .map(Map.Entry::getKey)
         .findAny();
   }

@@ -20,6 +20,9 @@ final class CatchUpPlanner {
   /** A byte of a snapshot costs less CPU time than one of a block, but as much disk time. */
   private static final int MAX_BYTES_PER_SKIPPED_BYTE = 2;
 
+  /** Even a forced snapshot is not requested for a gap of this size within one segment. */
+  private static final int MAX_REPLAYED_GAP_BLOCKS = 128;
+
   /**
    * A snapshot that is worth requesting.
    *
@@ -73,7 +76,7 @@ final class CatchUpPlanner {
 
   /** Returns the snapshot with which a replaying peer would reach the head sooner, if any. */
   Optional<SnapshotPlan> planSnapshot(LedgerDescription source, long committedHeight) {
-    if (!isSnapshotPossible(source)) {
+    if (!isSnapshotPossible(source, committedHeight + MAX_REPLAYED_GAP_BLOCKS)) {
       return Optional.empty();
     }
     SnapshotPlan plan = describeSnapshot(source, committedHeight);
@@ -101,7 +104,7 @@ final class CatchUpPlanner {
     double wholeStateSeconds =
         CatchUpEstimates.estimateSnapshotSeconds(
             source.getStateBytes() + source.getWindowBlockBytes());
-    return isSnapshotPossible(source)
+    return isSnapshotPossible(source, 0)
         && (mode == CatchUpMode.SNAPSHOT
             || wholeStateSeconds <= initialStateSeconds + catchUpSeconds);
   }
@@ -114,8 +117,10 @@ final class CatchUpPlanner {
                 * CatchUpEstimates.estimateInterruptionSeconds(plan.sizeBytes());
   }
 
-  private boolean isSnapshotPossible(LedgerDescription source) {
-    return source.getLaterBlockBytes() > 0
+  /** A source estimates its bytes in whole segments, so it reports 0 for a short ledger. */
+  private boolean isSnapshotPossible(LedgerDescription source, long maxReplayHeight) {
+    return (source.getLaterBlockBytes() > 0
+            || (mode == CatchUpMode.SNAPSHOT && source.getHeight() > maxReplayHeight))
         && allowsSnapshot()
         && nanoClock.getAsLong() - nextSnapshotNanos >= 0;
   }

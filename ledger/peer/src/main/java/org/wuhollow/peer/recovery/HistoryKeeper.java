@@ -1,6 +1,8 @@
 package org.wuhollow.peer.recovery;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -10,12 +12,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.peer.commit.BlockLog;
 import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.storage.DamagedLogException;
 
-/**
- * Keeps a running peer's old blocks whole: it repairs, backfills, archives and scrubs, in that
- * order.
- */
+/** Keeps a running peer's old blocks whole: it repairs, archives, backfills and scrubs. */
 final class HistoryKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryKeeper.class);
   private static final int MAX_DAMAGE_REPORTS = 1_024;
@@ -26,6 +26,12 @@ final class HistoryKeeper {
   private static final int SCRUB_STEP_BLOCKS = 64;
   private static final Duration SCRUB_PASS_INTERVAL = Duration.ofHours(1);
 
+  private static final Duration ARCHIVE_CHECK_INTERVAL = Duration.ofSeconds(5);
+
+  /** The backfill leaves this much disk space to new blocks. */
+  private static final int RESERVED_SEGMENT_COUNT = 4;
+
+  private final LedgerEnvironment environment;
   private final Ledger ledger;
   private final BlockLog log;
   private final LogRepairer repairer;
@@ -35,10 +41,16 @@ final class HistoryKeeper {
   private final long initialFirstHeight;
   private long scrubHeight;
   private boolean hasScrubWrapped;
+  private long nextArchiveCheckNanos = System.nanoTime();
   private long nextScrubNanos = System.nanoTime();
 
   HistoryKeeper(
-      Ledger ledger, LogRepairer repairer, RecoveryProgress progress, int archiveAfterSegments) {
+      LedgerEnvironment environment,
+      Ledger ledger,
+      LogRepairer repairer,
+      RecoveryProgress progress,
+      int archiveAfterSegments) {
+    this.environment = environment;
     this.ledger = ledger;
     this.repairer = repairer;
     this.progress = progress;
@@ -50,7 +62,9 @@ final class HistoryKeeper {
     log.setDamageListener(
         height -> {
           if (damagedHeights.size() < MAX_DAMAGE_REPORTS && damagedHeights.add(height)) {
-            LOG.warn("Stored block {} is damaged, and is refetched from other peers", height);
+            LOG.warn(
+                "Stored block {} is damaged or unreadable, and is refetched from other peers",
+                height);
           }
         });
   }
@@ -76,23 +90,56 @@ final class HistoryKeeper {
     return true;
   }
 
-  /** An operator who archives may have taken the oldest segments offline. */
-  static boolean needsBackfill(BlockLog log, int archiveAfterSegments) {
-    return log.getFirstHeight() > 1 && (archiveAfterSegments <= 0 || log.isBackfillPending());
-  }
-
-  /** Backfills one segment. Returns false if none is missing. */
-  boolean backfillSegment() throws IOException, InterruptedException {
-    if (!needsBackfill(log, archiveAfterSegments)) {
-      return false;
+  /**
+   * Archives or backfills one segment, and returns false if none is due. Archiving comes first, so
+   * that the backfill does not fill the main disk.
+   *
+   * @param neededHeight the lowest block that is fetched even if the operator took it offline
+   */
+  boolean archiveOrBackfillSegment(long neededHeight) throws IOException, InterruptedException {
+    if (log.getFirstHeight() == 1) {
+      return archiveSegment();
+    }
+    if (archiveAfterSegments > 0
+        && !log.isBackfillPending()
+        && neededHeight >= log.getFirstHeight()) {
+      return attachReturnedSegment() || archiveSegment();
+    }
+    if (archiveSegment()) {
+      return true;
     }
     progress.update(
         RecoveryProgress.Phase.BACKFILLING,
         1 - (double) log.getFirstHeight() / initialFirstHeight,
         0);
+    requireFreeSpace(environment.getBlockDirectory());
+    requireFreeSpace(environment.getArchiveDirectory());
     BlockLog.HeightRange segment = repairer.backfillSegment();
     ledger.indexBackfilledBlocks(segment.firstHeight(), segment.lastHeight());
     return true;
+  }
+
+  /** Serves an offline segment again once its file is back. */
+  private boolean attachReturnedSegment() throws IOException {
+    if (System.nanoTime() - nextArchiveCheckNanos < 0) {
+      return false;
+    }
+    BlockLog.HeightRange segment = log.findDetachedSegment().orElse(null);
+    if (segment == null || segment.lastHeight() + 1 < log.getFirstHeight()) {
+      nextArchiveCheckNanos = System.nanoTime() + ARCHIVE_CHECK_INTERVAL.toNanos();
+      return false;
+    }
+    log.attachSegment(segment);
+    ledger.indexBackfilledBlocks(segment.firstHeight(), segment.lastHeight());
+    return true;
+  }
+
+  private void requireFreeSpace(Path directory) throws IOException {
+    long reservedBytes = RESERVED_SEGMENT_COUNT * log.getSegmentBytes();
+    if (Files.isDirectory(directory) && directory.toFile().getUsableSpace() < reservedBytes) {
+      throw new IOException(
+          "the backfill waits until " + directory + " has " + reservedBytes + " free bytes");
+    }
   }
 
   /** Archives one segment. Returns false if none is due. */

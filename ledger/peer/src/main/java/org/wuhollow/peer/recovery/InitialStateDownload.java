@@ -37,15 +37,20 @@ final class InitialStateDownload {
   }
 
   void downloadFromAllSources() throws IOException, InterruptedException {
-    downloadFile(
-        PeerSurvey.selectOnePerOrganization(survey.listCandidates(), Integer.MAX_VALUE),
-        ParallelDownload.CATCH_UP_WINDOW_PARTS,
-        new Throttle(1, Long.MAX_VALUE));
+    var throttle = new Throttle(1, Long.MAX_VALUE);
+    try {
+      downloadFile(
+          PeerSurvey.selectOnePerOrganization(survey.listCandidates(), Integer.MAX_VALUE),
+          ParallelDownload.CATCH_UP_WINDOW_PARTS,
+          throttle);
+    } catch (SourcesUnavailableException e) {
+      downloadFile(survey.listAllPeers(), ParallelDownload.CATCH_UP_WINDOW_PARTS, throttle);
+    }
   }
 
   /** Uses one source at a time, since each one reads its whole file through its page cache. */
   void downloadInBackground(Throttle throttle) throws IOException, InterruptedException {
-    for (NodeDefinition source : survey.listCandidates()) {
+    for (NodeDefinition source : survey.listAllPeers()) {
       try {
         downloadFile(List.of(source), ParallelDownload.BACKGROUND_WINDOW_PARTS, throttle);
         return;

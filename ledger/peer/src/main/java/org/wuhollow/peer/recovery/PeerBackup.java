@@ -2,14 +2,17 @@ package org.wuhollow.peer.recovery;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -17,10 +20,13 @@ import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.node.DirectoryLock;
 import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.storage.AtomicFile;
+import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.LogOptions;
@@ -41,11 +47,14 @@ public final class PeerBackup {
   private static final int FORMAT_VERSION = 1;
   private static final String MARKER_PREFIX = "backup-complete-";
 
-  /** Written last. */
+  /** Written last. It holds the height of the last block, or nothing up to release 0.2.0. */
   private static final String MARKER_NAME = MARKER_PREFIX + FORMAT_VERSION;
 
   /** Written first. It holds the name of the organization, whose reference index the backup has. */
   private static final String ORGANIZATION_NAME = "backup-organization";
+
+  /** In a peer's data directory, from the start of a restore until the copy is verified. */
+  private static final String RESTORE_MARKER_NAME = "restore-unfinished";
 
   private PeerBackup() {}
 
@@ -69,26 +78,33 @@ public final class PeerBackup {
     claimDirectory(peer, backup);
     var throttle = new Throttle(1, bytesPerSecond);
     var files = new BackupFiles(throttle);
-    try (var _ = DirectoryLock.acquire(backupDirectory)) {
+    try (var _ = DirectoryLock.acquire(backupDirectory);
+        BackupLog log = openLog(backup, peer, readCompleteHeight(backup))) {
       files.copyFile(peer.path().resolve(GENESIS_NAME), backupDirectory.resolve(GENESIS_NAME));
       NetworkConfiguration configuration =
           readConfiguration(peer, backup.path().resolve("configurations"), files);
       // First, so that the index never describes blocks that the backup lacks.
       files.updateReferenceIndex(peer.getDataDirectory(), backup.getDataDirectory());
-      long height = stageOwnSnapshot(peer, configuration, backup, throttle);
-      files.appendBlocks(
-          peer.getDataDirectory(), backup.getDataDirectory().resolve("blocks"), height);
+      files.copyInitialState(peer, backup);
+      long snapshotHeight =
+          readSnapshotHeight(Recovery.getStagingDirectory(backup.getDataDirectory()), log);
+      long height = stageOwnSnapshot(peer, configuration, backup, snapshotHeight, throttle);
+      log.appendBlocks(peer.getDataDirectory(), height, throttle);
+      requireIntactSnapshot(getNewSnapshotDirectory(backup), log);
       replaceSnapshot(backup);
-
-      if (Files.exists(peer.getInitialStateFile()) && !Files.exists(backup.getInitialStateFile())) {
-        files.copyFile(peer.getInitialStateFile(), backup.getInitialStateFile());
-      }
-      new AtomicFile(FILE_SYSTEM, backupDirectory.resolve(MARKER_NAME)).write(new byte[0]);
+      getMarker(backup)
+          .write(
+              new ByteWriter()
+                  .writeUvarint(Math.max(height, readCompleteHeight(backup)))
+                  .toByteArray());
       return height;
     }
   }
 
-  /** Fills the empty data directory of a stopped peer. Its next start installs the snapshot. */
+  /**
+   * Fills the empty data directory of a stopped peer. Its next start installs the snapshot. After a
+   * failure the peer does not start, and the call can be repeated.
+   */
   public static void restoreBackup(Path backupDirectory, NodeDirectory peer)
       throws IOException, InterruptedException {
     if (!Files.exists(backupDirectory.resolve(MARKER_NAME))) {
@@ -101,12 +117,14 @@ public final class PeerBackup {
     Path referenceIndex = backup.getDataDirectory().resolve(BackupFiles.REFERENCE_INDEX_NAME);
     boolean isOwnBackup = isSameOrganization(peer, backup);
     try (var _ = DirectoryLock.acquire(peer.path())) {
-      requireEmpty(peer.getDataDirectory());
-      if (Files.exists(backup.getInitialStateFile()) && !Files.exists(peer.getInitialStateFile())) {
-        files.copyFile(backup.getInitialStateFile(), peer.getInitialStateFile());
+      long height = readCompleteHeight(backup);
+      if (BackupFiles.listNames(backup.getDataDirectory().resolve("blocks"), ".log").isEmpty()) {
+        throw new IOException(backup.getDataDirectory() + " holds no blocks; attach its disk");
       }
-      // In name order, an interrupted restore leaves a prefix of the blocks.
-      try (Stream<Path> paths = Files.walk(backup.getDataDirectory())) {
+      Path restoreMarker = startRestore(peer.getDataDirectory());
+      files.copyInitialState(backup, peer);
+      try (Stream<Path> paths =
+          Files.walk(backup.getDataDirectory(), FileVisitOption.FOLLOW_LINKS)) {
         for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
           if (isOwnBackup || !file.startsWith(referenceIndex)) {
             files.copyFile(
@@ -114,18 +132,93 @@ public final class PeerBackup {
           }
         }
       }
+      try (BackupLog log = openLog(peer, peer, height)) {
+        requireIntactSnapshot(Recovery.getStagingDirectory(peer.getDataDirectory()), log);
+      }
+      new AtomicFile(FILE_SYSTEM, restoreMarker).delete();
+    }
+  }
+
+  static void requireNoUnfinishedRestore(LedgerEnvironment environment) throws IOException {
+    if (environment.fileSystem().exists(environment.dataDirectory().resolve(RESTORE_MARKER_NAME))) {
+      throw new IOException(
+          "the restore of %s did not finish; run it again, or empty that directory"
+              .formatted(environment.dataDirectory()));
+    }
+  }
+
+  /**
+   * Accepts an empty directory, apart from an archive and empty mount points, or removes the files
+   * of an unfinished restore. Returns the marker.
+   */
+  private static Path startRestore(Path dataDirectory) throws IOException {
+    Path marker = dataDirectory.resolve(RESTORE_MARKER_NAME);
+    FILE_SYSTEM.createDirectories(dataDirectory);
+    if (Files.exists(marker)) {
+      for (String name : List.of("blocks", "snapshot", BackupFiles.REFERENCE_INDEX_NAME)) {
+        for (String entry : BackupFiles.listNames(dataDirectory.resolve(name), "")) {
+          FILE_SYSTEM.deleteRecursively(dataDirectory.resolve(name).resolve(entry));
+        }
+      }
+    } else {
+      boolean hasBlocks = !BackupFiles.listNames(dataDirectory.resolve("blocks"), "").isEmpty();
+      requireEmpty(dataDirectory, hasBlocks ? Set.of() : Set.of("archive", "blocks"));
+      Files.createFile(marker);
+      FILE_SYSTEM.syncDirectory(dataDirectory);
+    }
+    return marker;
+  }
+
+  private static BackupLog openLog(NodeDirectory copy, NodeDirectory peer, long minHeight)
+      throws IOException {
+    return BackupLog.openVerified(
+        copy.getDataDirectory().resolve("blocks"),
+        peer.loadGenesisConfiguration().getNetworkId(),
+        minHeight);
+  }
+
+  /** Returns 0 unless {@code directory} holds an intact snapshot of the chain in {@code log}. */
+  private static long readSnapshotHeight(Path directory, BackupLog log) throws IOException {
+    return StagedSnapshot.findVerifiedManifest(FILE_SYSTEM, directory)
+        .filter(log::containsSnapshot)
+        .map(SnapshotManifest::getHeight)
+        .orElse(0L);
+  }
+
+  /** A copy without a snapshot is complete too, since the blocks give the state. */
+  private static void requireIntactSnapshot(Path directory, BackupLog log) throws IOException {
+    if (!BackupFiles.listNames(directory, "").isEmpty()
+        && readSnapshotHeight(directory, log) == 0) {
+      throw new IOException(
+          "the backup's snapshot is damaged; update the backup, or delete its data/snapshot to restore only the blocks");
+    }
+  }
+
+  private static AtomicFile getMarker(NodeDirectory backup) {
+    return new AtomicFile(FILE_SYSTEM, backup.path().resolve(MARKER_NAME));
+  }
+
+  private static long readCompleteHeight(NodeDirectory backup) throws IOException {
+    try {
+      return getMarker(backup)
+          .read(bytes -> bytes.length == 0 ? 0 : new ByteReader(bytes).readUvarint())
+          .orElse(0L);
+    } catch (DamagedFileException e) {
+      throw new IOException(e.getMessage(), e);
     }
   }
 
   /** Accepts an empty directory, or one with a backup of the peer's network and organization. */
   private static void claimDirectory(NodeDirectory peer, NodeDirectory backup) throws IOException {
     Path organizationFile = backup.path().resolve(ORGANIZATION_NAME);
-    if (!Files.exists(organizationFile)) {
-      requireEmpty(backup.path());
-      FILE_SYSTEM.createDirectories(backup.path());
-      new AtomicFile(FILE_SYSTEM, organizationFile).write(readOrganizationName(peer));
+    // A backup of release 0.1.0 has only the marker.
+    if (!Files.exists(organizationFile) && !Files.exists(backup.path().resolve(MARKER_NAME))) {
+      requireEmpty(backup.path(), Set.of(ORGANIZATION_NAME + ".tmp"));
     } else if (Files.exists(backup.path().resolve(GENESIS_NAME))) {
       requireSameNetwork(peer, backup);
+    }
+    if (!Files.exists(organizationFile)) {
+      new AtomicFile(FILE_SYSTEM, organizationFile).write(readOrganizationName(peer));
     }
     if (!isSameOrganization(peer, backup)) {
       throw new IOException(backup.path() + " holds the backup of another organization");
@@ -195,12 +288,11 @@ public final class PeerBackup {
       NodeDirectory peer,
       NetworkConfiguration configuration,
       NodeDirectory backup,
+      long snapshotHeight,
       Throttle throttle)
       throws IOException, InterruptedException {
     FILE_SYSTEM.deleteRecursively(getNewSnapshotDirectory(backup));
-    long snapshotHeight =
-        StagedSnapshot.readHeight(
-            FILE_SYSTEM, Recovery.getStagingDirectory(backup.getDataDirectory()));
+
     int nodeId = peer.loadSettings().nodeId();
     List<NodeDefinition> self = Stream.ofNullable(configuration.findPeer(nodeId)).toList();
     try (var transport =
@@ -275,8 +367,8 @@ public final class PeerBackup {
     return backup.path().resolve("new-snapshot");
   }
 
-  private static void requireEmpty(Path directory) throws IOException {
-    if (Files.exists(directory) && !FILE_SYSTEM.listNames(directory).isEmpty()) {
+  private static void requireEmpty(Path directory, Set<String> ignoredNames) throws IOException {
+    if (Files.exists(directory) && !ignoredNames.containsAll(FILE_SYSTEM.listNames(directory))) {
       throw new IOException(directory + " is not empty; move its content away first");
     }
   }

@@ -1,6 +1,7 @@
 package org.wuhollow.peer.recovery;
 
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -30,6 +32,8 @@ final class PeerConnections implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnections.class);
   private static final Duration LIE_PENALTY = Duration.ofMinutes(30);
   private static final Duration FAILURE_MEMORY = Duration.ofMinutes(5);
+  private static final Set<Status.Code> CONNECTION_FAILURES =
+      Set.of(Status.Code.UNAVAILABLE, Status.Code.UNAUTHENTICATED, Status.Code.DEADLINE_EXCEEDED);
 
   /** A blocking call. It throws {@link MalformedDataException} if the answer is provably wrong. */
   @FunctionalInterface
@@ -71,6 +75,11 @@ final class PeerConnections implements AutoCloseable {
     } catch (StatusRuntimeException e) {
       if (!Thread.currentThread().isInterrupted()) {
         recordFailure(peer, String.valueOf(e.getMessage()));
+        // Only a new channel has the peer's current address, and presents a renewed certificate.
+        if (CONNECTION_FAILURES.contains(e.getStatus().getCode())
+            && channelByNodeId.remove(peer.getId(), channel)) {
+          channel.shutdown();
+        }
       }
     } catch (MalformedDataException e) {
       recordLie(peer, String.valueOf(e.getMessage()));

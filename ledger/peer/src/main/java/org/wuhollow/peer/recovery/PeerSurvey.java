@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.DescribeLedgerRequest;
@@ -98,6 +99,16 @@ final class PeerSurvey {
     return candidates;
   }
 
+  /** Lists the candidates, and then every other peer, for data that the candidates may lack. */
+  List<NodeDefinition> listAllPeers() {
+    return Stream.concat(
+            listCandidates().stream(),
+            configuration.get().getActiveOrganizationIds().toList().stream()
+                .flatMap(id -> listPeers(id, Integer.MAX_VALUE).stream()))
+        .distinct()
+        .toList();
+  }
+
   /** Replayed blocks authenticate themselves, so their sources need not grow with the network. */
   List<NodeDefinition> listReplayCandidates() {
     return listCandidates().stream().limit(MAX_REPLAY_CANDIDATES).toList();
@@ -129,9 +140,9 @@ final class PeerSurvey {
         .min(Comparator.comparingLong(LedgerDescription::getMinBaseHeight));
   }
 
-  /** Returns the candidates that hold all blocks of a range. */
+  /** Returns the peers that hold all blocks of a range. */
   List<NodeDefinition> findHolders(long firstHeight, long lastHeight) throws InterruptedException {
-    return findHolders(listCandidates(), firstHeight, lastHeight);
+    return findHolders(listAllPeers(), firstHeight, lastHeight);
   }
 
   List<NodeDefinition> findHolders(

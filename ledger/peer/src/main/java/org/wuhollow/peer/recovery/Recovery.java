@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
@@ -24,14 +25,19 @@ import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.peer.commit.BlockLog;
+import org.wuhollow.peer.commit.ChainMismatchException;
+import org.wuhollow.peer.commit.Halt;
 import org.wuhollow.peer.commit.IncompleteLogException;
 import org.wuhollow.peer.commit.InitialStateException;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.peer.reference.OrganizationPeers;
+import org.wuhollow.peer.snapshot.BlockSummaries;
 import org.wuhollow.peer.sync.HistorySource;
 import org.wuhollow.protocol.LedgerDescription;
+import org.wuhollow.protocol.SnapshotManifest;
+import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.DamagedLogException;
@@ -45,8 +51,8 @@ public final class Recovery {
   private static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
-  /** How long a start waits for other peers that it cannot do without. */
-  private static final Duration SOURCE_TIMEOUT = Duration.ofMinutes(2);
+  /** The longest wait for the flags of a damaged block before the peer validates it again. */
+  private static final Duration MAX_REPAIR_WAIT = Duration.ofMinutes(2);
 
   private static final int MAX_SNAPSHOT_ATTEMPTS_AT_START = 3;
   private static final long BACKFILL_BYTES_PER_CORE_SECOND = 4L << 20;
@@ -55,6 +61,12 @@ public final class Recovery {
 
   /** A peer that has just become ready needs its spare CPU for the JIT compiler and compaction. */
   private static final Duration MAX_BACKFILL_DELAY = Duration.ofSeconds(60);
+
+  /** Returns false if it had nothing to do. */
+  @FunctionalInterface
+  private interface Step {
+    boolean runStep() throws IOException, InterruptedException;
+  }
 
   private final NodeContext context;
   private final LedgerEnvironment environment;
@@ -72,13 +84,12 @@ public final class Recovery {
   private final long startNanos = System.nanoTime();
 
   private OptionalLong backfillStartNanos = OptionalLong.empty();
-  private String lastFailure = "";
 
   /** When the start began to wait for other peers. */
   private long waitStartNanos;
 
   private long maxGapBlocks;
-  private boolean areDisplacedBlocksDeleted;
+  private boolean areObsoleteFilesDeleted;
 
   public Recovery(NodeContext context, LedgerEnvironment environment) {
     this.context = context;
@@ -119,6 +130,7 @@ public final class Recovery {
 
   /** Opens the ledger. What it lacks for that comes from a snapshot or from other peers. */
   public Ledger openLedger() throws IOException, InterruptedException {
+    PeerBackup.requireNoUnfinishedRestore(environment);
     waitStartNanos = System.nanoTime();
     try (connections;
         var references = new ReferencePrefetcher(context)) {
@@ -131,21 +143,26 @@ public final class Recovery {
             ledger.close();
             throw e;
           }
+          progress.clearFailure();
           progress.setPhase(RecoveryProgress.Phase.NONE);
           return ledger;
         } catch (IOException failure) {
           if (tryToRepair(failure)) {
             waitStartNanos = System.nanoTime();
-          } else if (System.nanoTime() - waitStartNanos > SOURCE_TIMEOUT.toNanos()) {
-            throw failure;
+            progress.clearFailure();
           }
         }
       }
     }
   }
 
-  /** Runs until a snapshot is staged, which the next {@link #openLedger} installs. */
-  public void maintainLedger(Ledger ledger, LongSupplier knownHeight) throws InterruptedException {
+  /**
+   * Runs until a snapshot is staged, which the next {@link #openLedger} installs.
+   *
+   * @param neededHeight the lowest block that the reference index lacks
+   */
+  public void maintainLedger(Ledger ledger, LongSupplier knownHeight, LongSupplier neededHeight)
+      throws InterruptedException {
 
     survey.setAdminApproval(environment.fileSystem().exists(getAdminApprovalFile()));
     Supplier<BlockDownload> downloads =
@@ -155,6 +172,7 @@ public final class Recovery {
                 ParallelDownload.BACKGROUND_WINDOW_PARTS);
     var keeper =
         new HistoryKeeper(
+            environment,
             ledger,
             new LogRepairer(ledger.getBlockLog(), survey, downloads, backfillThrottle),
             progress,
@@ -162,18 +180,24 @@ public final class Recovery {
     try (connections) {
       Thread.sleep(STEP_INTERVAL);
       while (true) {
-        try {
-          if (ledger.isReady()) {
-            deleteDisplacedBlocksOnce(ledger);
-            maintainHistory(keeper);
-          } else if (tryToStageSnapshot(ledger, knownHeight.getAsLong())) {
-            return;
-          } else if (!keeper.repairSegment()) {
-            Thread.sleep(STEP_INTERVAL);
+        if (ledger.findHalt().isPresent()) {
+          progress.setPhase(RecoveryProgress.Phase.NONE);
+          Thread.sleep(STEP_INTERVAL);
+        } else if (ledger.isReady()) {
+          maintainHistory(ledger, keeper, neededHeight.getAsLong());
+        } else {
+          var isStaged = new AtomicBoolean();
+          Step stageStep =
+              () -> {
+                isStaged.set(tryToStageSnapshot(ledger, knownHeight.getAsLong()));
+                return isStaged.get();
+              };
+          if (!runSteps(ledger, keeper::repairSegment, keeper::archiveSegment, stageStep)) {
+            Thread.sleep(progress.isBlocked() ? RETRY_DELAY : STEP_INTERVAL);
           }
-        } catch (IOException | UncheckedIOException e) {
-          // The ledger works without this step, also on a full disk or without its archive.
-          waitAfterFailure(e);
+          if (isStaged.get()) {
+            return;
+          }
         }
       }
     }
@@ -190,34 +214,86 @@ public final class Recovery {
     }
   }
 
-  private void maintainHistory(HistoryKeeper keeper) throws IOException, InterruptedException {
+  private void maintainHistory(Ledger ledger, HistoryKeeper keeper, long neededHeight)
+      throws InterruptedException {
     planner.recordReady();
     maxGapBlocks = 0;
     boolean isBackfillDue = isBackfillDue();
-    if (environment.fileSystem().exists(getStagingDirectory())) {
-      StagedSnapshot.delete(environment.fileSystem(), getStagingDirectory());
-    }
-    // Archiving waits for the backfill, so that each directory holds consecutive segments.
-    if (keeper.repairSegment()
-        || (isBackfillDue && (keeper.backfillSegment() || keeper.archiveSegment()))) {
+    var isBackfilling = new AtomicBoolean();
+    boolean hasWorked =
+        runSteps(
+            ledger,
+            () -> deleteObsoleteFiles(ledger),
+            keeper::repairSegment,
+            () -> {
+              isBackfilling.set(isBackfillDue && keeper.archiveOrBackfillSegment(neededHeight));
+              return isBackfilling.get();
+            },
+            () -> isBackfillDue && !isBackfilling.get() && maintainInitialState());
+    if (hasWorked) {
       return;
     }
-    if (isBackfillDue) {
-      survey.setAdminApproval(false);
-      environment.fileSystem().deleteIfExists(getAdminApprovalFile());
-    }
     keeper.scrubBlocks();
-    if (isBackfillDue
-        && !environment.genesisConfiguration().getGenesis().getInitialStateHash().isEmpty()
+    if (progress.isBlocked()) {
+      Thread.sleep(RETRY_DELAY);
+    } else {
+      progress.setPhase(RecoveryProgress.Phase.NONE);
+      connections.close();
+      Thread.sleep(STEP_INTERVAL);
+    }
+  }
+
+  /**
+   * Runs every step, so that one which keeps failing delays no other. Returns whether any worked.
+   */
+  private boolean runSteps(Ledger ledger, Step... steps) throws InterruptedException {
+    boolean hasWorked = false;
+    Exception firstFailure = null;
+    for (Step step : steps) {
+      try {
+        hasWorked |= step.runStep();
+      } catch (ChainMismatchException e) {
+        ledger.haltPeer(new Halt(String.valueOf(e.getMessage())));
+        return false;
+      } catch (IOException | UncheckedIOException | DamagedFileException e) {
+        // The ledger works without this step, also on a full disk or without its archive.
+        firstFailure = firstFailure == null ? e : firstFailure;
+      }
+    }
+    if (firstFailure == null) {
+      progress.clearFailure();
+    } else {
+      progress.recordFailure(firstFailure);
+    }
+    return hasWorked;
+  }
+
+  private boolean deleteObsoleteFiles(Ledger ledger) throws IOException {
+    if (environment.fileSystem().exists(getStagingDirectory())) {
+      StagedSnapshot.delete(environment.fileSystem(), getStagingDirectory());
+      return true;
+    }
+    if (areObsoleteFilesDeleted || ledger.getBlockLog().isBackfillPending()) {
+      return false;
+    }
+    // The peer is ready and its log has no gap, so it holds every displaced block again.
+    ledger.getBlockLog().deleteDisplacedBlocks();
+    survey.setAdminApproval(false);
+    environment.fileSystem().deleteIfExists(getAdminApprovalFile());
+    areObsoleteFilesDeleted = true;
+    return true;
+  }
+
+  private boolean maintainInitialState() throws IOException, InterruptedException {
+    if (!environment.genesisConfiguration().getGenesis().getInitialStateHash().isEmpty()
         && !environment.fileSystem().exists(environment.initialStateFile())) {
       initialState.downloadInBackground(backfillThrottle);
+      return true;
     }
-    if (isBackfillDue && context.getSettings().archiveAfterSegments() > 0) {
+    if (context.getSettings().archiveAfterSegments() > 0) {
       archiveInitialState();
     }
-    progress.setPhase(RecoveryProgress.Phase.NONE);
-    connections.close();
-    Thread.sleep(STEP_INTERVAL);
+    return false;
   }
 
   /** Leaves a link in its place, so that its readers need not know where the file is. */
@@ -342,6 +418,10 @@ public final class Recovery {
       if (ledger.isPresent()) {
         return ledger.get();
       }
+      Halt halt = Halt.readFile(environment).orElse(null);
+      if (halt != null) {
+        throw new IOException(halt.formatMessage(environment));
+      }
       boolean canReplay = canReplayFromGenesis();
       if (survey.getOwnOrganizationId() == 0) {
         learnConfiguration();
@@ -350,6 +430,7 @@ public final class Recovery {
       if (attempt == MAX_SNAPSHOT_ATTEMPTS_AT_START
           || (canReplay ? !prefersWholeState() : survey.isOnlyPeerOfOrganization())) {
         progress.setPhase(RecoveryProgress.Phase.OPENING_LEDGER);
+        requireCopyOfAbsentLog();
         return Ledger.rebuild(environment);
       }
       try {
@@ -357,6 +438,51 @@ public final class Recovery {
         fetchWholeState(references);
       } catch (SourcesUnavailableException e) {
         waitAfterFailure(e);
+      }
+    }
+  }
+
+  /**
+   * An intact state without any block means an absent disk, and is kept until it can be rebuilt.
+   */
+  private void requireCopyOfAbsentLog() throws IOException, InterruptedException {
+    try (BlockLog log = new BlockLog(environment)) {
+      if (log.getLastHeight() > 0) {
+        return;
+      }
+    }
+    long stateHeight = Ledger.readStateHeight(environment);
+    if (stateHeight > 0) {
+      learnConfiguration();
+      if (survey.findHolders(1, stateHeight).isEmpty()) {
+        throw new SourcesUnavailableException(
+            String.format(
+                Locale.ROOT,
+                "the state is at height %d, but %s is empty and no peer serves those blocks. Attach its disk and restart this peer, start another peer, or move %s away",
+                stateHeight,
+                environment.getBlockDirectory(),
+                environment.dataDirectory()));
+      }
+    }
+  }
+
+  /**
+   * The indexes of the stored blocks stay in use, so the blocks are checked before a gap hides
+   * them.
+   */
+  private void checkBlocksBelowWindow(SnapshotManifest manifest)
+      throws IOException, InterruptedException {
+    try (BlockLog log = new BlockLog(environment)) {
+      long height = log.getLastHeight();
+      StoredBlock lastBlock = log.findBlock(height).orElse(null);
+      if (lastBlock != null && height <= manifest.getHeight() - manifest.getWindowBlocksCount()) {
+        learnConfiguration();
+        if (createBlockDownload(List.of(), 1)
+            .findConfirmedSummary(survey, height)
+            .filter(summary -> !summary.equals(BlockSummaries.summarize(lastBlock)))
+            .isPresent()) {
+          throw new ChainMismatchException(height);
+        }
       }
     }
   }
@@ -388,6 +514,7 @@ public final class Recovery {
         throw new IOException(getStagingDirectory() + " belongs to another network; delete it");
       }
       progress.setPhase(RecoveryProgress.Phase.INSTALLING_SNAPSHOT);
+      checkBlocksBelowWindow(staged.getManifest());
       references.startOnce();
       staged.install(
           environment,
@@ -396,11 +523,19 @@ public final class Recovery {
       planner.recordInstallation();
       maxGapBlocks = 0;
       LOG.info("Installed the snapshot at height {}", staged.getManifest().getHeight());
+    } catch (ChainMismatchException e) {
+      writeHalt(e);
     } catch (DamagedFileException e) {
       planner.recordFailedInstallation();
       LOG.warn("Discarding the staged snapshot: {}", e.getMessage());
     }
     StagedSnapshot.delete(environment.fileSystem(), getStagingDirectory());
+  }
+
+  private void writeHalt(ChainMismatchException mismatch) {
+    Halt.readFile(environment)
+        .orElse(new Halt(String.valueOf(mismatch.getMessage())))
+        .writeFile(environment);
   }
 
   private boolean canReplayFromGenesis() throws IOException {
@@ -428,26 +563,41 @@ public final class Recovery {
         throw failure;
       }
       return true;
+    } catch (ChainMismatchException e) {
+      writeHalt(e);
+      throw e;
     } catch (SourcesUnavailableException e) {
       waitAfterFailure(
-          new IOException(e.getMessage() + ", to repair this: " + failure.getMessage()));
+          e.equals(failure)
+              ? e
+              : new IOException(e.getMessage() + ", to repair this: " + failure.getMessage()));
       return false;
     }
   }
 
-  /** An organization's only peer gets no snapshot, so it completes its log for a replay. */
+  /**
+   * Without a ready peer of its organization, a peer gets no snapshot. It then completes its log
+   * for a replay, offline blocks included.
+   */
   private void backfillClosedLog() throws IOException, InterruptedException {
     try (BlockLog log = new BlockLog(environment)) {
-      if (!survey.isOnlyPeerOfOrganization()
-          || !HistoryKeeper.needsBackfill(log, context.getSettings().archiveAfterSegments())) {
-        throw new SourcesUnavailableException("no snapshot is available");
-      }
       progress.setPhase(RecoveryProgress.Phase.BACKFILLING);
       LogRepairer repairer = createClosedLogRepairer(log);
       while (log.getFirstHeight() > 1) {
-        repairer.backfillSegment();
-        waitStartNanos = System.nanoTime();
+        backfillClosedSegment(log, repairer);
+        if (survey.describeOwnOrganization(0).isPresent()) {
+          return;
+        }
       }
+    }
+  }
+
+  private void backfillClosedSegment(BlockLog log, LogRepairer repairer)
+      throws IOException, InterruptedException {
+    repairer.backfillSegment();
+    progress.clearFailure();
+    if (context.getSettings().archiveAfterSegments() > 0) {
+      log.archiveOldestSegment(context.getSettings().archiveAfterSegments());
     }
   }
 
@@ -486,7 +636,7 @@ public final class Recovery {
   /**
    * A peer that validates blocks itself needs one source and nobody's word on their flags, so
    * damaged peers need not wait for each other. It waits as long as that replay is predicted to
-   * take.
+   * take, up to a limit.
    */
   private boolean shouldValidateAgain(BlockLog log, long height) throws InterruptedException {
     double replaySeconds =
@@ -494,15 +644,9 @@ public final class Recovery {
             + CatchUpEstimates.estimateReplaySeconds(
                 log.estimateBytesAbove(0), Runtime.getRuntime().availableProcessors());
     return log.getFirstHeight() == 1
-        && (System.nanoTime() - waitStartNanos) / 1e9 >= replaySeconds
+        && (System.nanoTime() - waitStartNanos) / 1e9
+            >= Math.min(replaySeconds, (double) MAX_REPAIR_WAIT.toSeconds())
         && !survey.findHolders(height, log.getLastHeight()).isEmpty();
-  }
-
-  private void deleteDisplacedBlocksOnce(Ledger ledger) throws IOException {
-    if (!areDisplacedBlocksDeleted && ledger.getFirstHeight() == 1) {
-      ledger.getBlockLog().deleteDisplacedBlocks();
-      areDisplacedBlocksDeleted = true;
-    }
   }
 
   /**
@@ -533,11 +677,7 @@ public final class Recovery {
   }
 
   private void waitAfterFailure(Exception failure) throws InterruptedException {
-    String message = String.valueOf(failure.getMessage());
-    if (!message.equals(lastFailure)) {
-      LOG.warn("Recovery step failed and is retried: {}", message);
-      lastFailure = message;
-    }
+    progress.recordFailure(failure);
     Thread.sleep(RETRY_DELAY);
   }
 

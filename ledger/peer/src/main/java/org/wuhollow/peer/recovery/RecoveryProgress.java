@@ -36,6 +36,8 @@ public final class RecoveryProgress {
   private double startFraction;
   private double fraction;
   private double laterPhaseSeconds;
+  private String failure = "";
+  private String loggedFailure = "";
 
   /** Returns the values for {@code /status}. */
   public synchronized Map<String, Object> describe() {
@@ -46,7 +48,27 @@ public final class RecoveryProgress {
       estimatePhaseSeconds()
           .ifPresent(seconds -> values.put("remaining_s", Math.round(seconds + laterPhaseSeconds)));
     }
+    if (!failure.isEmpty()) {
+      values.put("recovery_failure", failure);
+    }
     return values;
+  }
+
+  /** Returns whether the last attempt of a step has failed. */
+  public synchronized boolean isBlocked() {
+    return !failure.isEmpty();
+  }
+
+  synchronized void recordFailure(Exception cause) {
+    failure = String.valueOf(cause.getMessage());
+    if (!failure.equals(loggedFailure)) {
+      LOG.warn("Recovery step failed and is retried: {}", failure);
+      loggedFailure = failure;
+    }
+  }
+
+  synchronized void clearFailure() {
+    failure = "";
   }
 
   /** Returns the time for which the current phase has run. */

@@ -183,9 +183,15 @@ final class SnapshotDownload {
             ledgers, ledger -> SnapshotHeights.canServeChanges(ledger, firstHeight));
     boolean isIncremental = firstHeight > 0 && rule.isSatisfiedBy(sources);
     long servedFirstHeight = isIncremental ? firstHeight : 0;
+    long maxSharedHeight = computeMaxSharedHeight(ledgers);
     SnapshotRange range =
         SnapshotHeights.findSharedSnapshot(
-                ledgers, rule, servedFirstHeight, shared -> isNewCandidate(shared, committedHeight))
+                ledgers,
+                rule,
+                servedFirstHeight,
+                shared ->
+                    shared.getHeight() <= maxSharedHeight
+                        && isNewCandidate(shared, committedHeight))
             .orElse(null);
     List<NodeDefinition> candidates;
     if (range != null) {
@@ -227,6 +233,17 @@ final class SnapshotDownload {
           new ManifestCollector(connections, survey, trustRules, genesis, adminKey, range);
       return collectManifest(collector, peers, stateBytes, prefetcher);
     }
+  }
+
+  /** Any member can request a snapshot at a height that the ledger does not reach soon. */
+  private long computeMaxSharedHeight(Map<NodeDefinition, LedgerDescription> ledgers)
+      throws InterruptedException {
+    long headHeight = getMedian(ledgers.values(), LedgerDescription::getHeight);
+    boolean isAnyPending =
+        ledgers.values().stream()
+            .flatMap(ledger -> ledger.getSnapshotsList().stream())
+            .anyMatch(range -> range.getHeight() > headHeight);
+    return headHeight + (isAnyPending ? 4 * measureLeadBlocks(List.copyOf(ledgers.keySet())) : 0);
   }
 
   private ManifestCollector.SignedManifest collectManifest(

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -106,10 +107,18 @@ final class StagedSnapshot implements AutoCloseable {
     }
   }
 
-  /** Returns the height of the complete snapshot in {@code directory}, or 0. */
-  static long readHeight(FileSystem fileSystem, Path directory) throws IOException {
+  /** Returns the manifest of the snapshot in {@code directory}, if every part matches it. */
+  static Optional<SnapshotManifest> findVerifiedManifest(FileSystem fileSystem, Path directory)
+      throws IOException {
     try (StagedSnapshot staged = open(fileSystem, directory).orElse(null)) {
-      return staged != null && staged.isMarkedComplete() ? staged.manifest.getHeight() : 0;
+      if (staged == null || !staged.isMarkedComplete() || !staged.listMissingChunks().isEmpty()) {
+        return Optional.empty();
+      }
+      LongStream.range(staged.window.getFirstIndex(), staged.window.getNextIndex())
+          .forEach(staged::readWindowBlock);
+      return Optional.of(staged.manifest);
+    } catch (DamagedFileException | MalformedDataException e) {
+      return Optional.empty();
     }
   }
 
@@ -171,6 +180,10 @@ final class StagedSnapshot implements AutoCloseable {
     try {
       checkManifest(environment.genesisConfiguration());
       if (store == null) {
+        // A whole state replaces the existing one before its last chunk is read.
+        if (manifest.getFirstHeight() == 0 && !listMissingChunks().isEmpty()) {
+          throw new MalformedDataException("a chunk is missing or damaged");
+        }
         SnapshotInstaller.installSnapshot(
             environment, manifest, this::readWindowBlock, sink -> writeRows(sink, progress));
       } else {

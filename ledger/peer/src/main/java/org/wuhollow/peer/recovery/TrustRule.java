@@ -3,6 +3,7 @@ package org.wuhollow.peer.recovery;
 import java.util.Collection;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.protocol.NodeDefinition;
 
@@ -22,9 +23,18 @@ record TrustRule(OrganizationSet countedIds, int ownOrganizationId, boolean need
         peers.stream().map(NodeDefinition::getOrganizationId).collect(Collectors.toSet()));
   }
 
+  /** For old blocks that no other peer of the own organization can supply. */
+  boolean isSatisfiedWithoutOwnOrganization(Collection<NodeDefinition> peers) {
+    return countOrganizations(peers.stream().map(NodeDefinition::getOrganizationId))
+        >= Math.max(2, getMinOrganizationCount());
+  }
+
   boolean isSatisfiedByOrganizations(Set<Integer> organizationIds) {
-    return organizationIds.stream().filter(countedIds::contains).count()
-            >= getMinOrganizationCount()
+    return countOrganizations(organizationIds.stream()) >= getMinOrganizationCount()
         && (!needsOwnOrganization || organizationIds.contains(ownOrganizationId));
+  }
+
+  private long countOrganizations(Stream<Integer> organizationIds) {
+    return organizationIds.distinct().filter(countedIds::contains).count();
   }
 }

@@ -13,6 +13,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.crypto.Hash;
@@ -60,6 +62,7 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
   }
 
   private final Ledger ledger;
+  private final IntPredicate isSourceFor;
   private final LongSupplier stateBytes;
   private final Throttle processorThrottle;
   private final Throttle byteThrottle = new Throttle(1, MAX_BYTES_PER_SECOND);
@@ -76,7 +79,12 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
       Ledger ledger,
       SigningKey signingKey,
       int organizationId,
+      BooleanSupplier hasAllReferences,
       LongSupplier stateBytes) {
+    // Peers of the same organization take their reference index from their snapshot's source.
+    isSourceFor =
+        callerId ->
+            ledger.isReady() && (callerId != organizationId || hasAllReferences.getAsBoolean());
     this.ledger = ledger;
     this.stateBytes = stateBytes;
     // A quarter of a small machine, and at most one core.
@@ -95,7 +103,7 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
         responses,
         () ->
             LedgerDescription.newBuilder()
-                .setIsReady(ledger.isReady())
+                .setIsReady(isSourceFor.test(organizationId))
                 .setHeight(ledger.getHeight())
                 .setFirstHeight(ledger.getFirstHeight())
                 .setStateBytes(stateBytes.getAsLong())
@@ -118,7 +126,10 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
     submitRequest(
         controlExecutor,
         responses,
-        () -> snapshots.prepareSnapshot(organizationId, request.getSnapshot()).getProgress());
+        () -> {
+          requireNoHalt();
+          return snapshots.prepareSnapshot(organizationId, request.getSnapshot()).getProgress();
+        });
   }
 
   @Override
@@ -171,6 +182,7 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
         bulkExecutor,
         responses,
         () -> {
+          requireNoHalt();
           var list = BlockSummaryList.newBuilder();
           readPrefix(range, MAX_SUMMARIZED_BYTES, (_, summary) -> list.addSummaries(summary));
           return list.build();
@@ -197,6 +209,13 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
     }
     snapshots.close();
     initialState.close();
+  }
+
+  /** A halted peer still serves blocks, which prove the fork to others, but attests nothing. */
+  private void requireNoHalt() {
+    if (ledger.findHalt().isPresent()) {
+      throw Status.UNAVAILABLE.withDescription("this peer is halted").asRuntimeException();
+    }
   }
 
   private long estimateBytesAbove(long height) {

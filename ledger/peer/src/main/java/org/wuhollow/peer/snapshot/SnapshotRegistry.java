@@ -1,11 +1,13 @@
 package org.wuhollow.peer.snapshot;
 
 import io.grpc.Status;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.concurrent.Throttle;
@@ -19,7 +21,8 @@ import org.wuhollow.protocol.SnapshotRange;
 final class SnapshotRegistry implements AutoCloseable {
   private static final int MAX_FOREIGN_SNAPSHOTS = 2;
 
-  private record Entry(int organizationId, PinnedSnapshot snapshot) {}
+  /** It is released once every organization that uses it has requested another. */
+  private record Entry(Set<Integer> organizationIds, PinnedSnapshot snapshot) {}
 
   private final Ledger ledger;
   private final SigningKey signingKey;
@@ -54,7 +57,7 @@ final class SnapshotRegistry implements AutoCloseable {
     return entryByRange.entrySet().stream()
         .filter(
             entry ->
-                entry.getValue().organizationId() == organizationId
+                entry.getValue().organizationIds().contains(organizationId)
                     && !entry.getValue().snapshot().isReleased())
         .map(Map.Entry::getKey)
         .findAny()
@@ -74,12 +77,19 @@ final class SnapshotRegistry implements AutoCloseable {
   synchronized PinnedSnapshot prepareSnapshot(int organizationId, SnapshotRange range) {
     if (!listSnapshots().contains(range)) {
       checkRequest(organizationId, range);
-      entryByRange.values().stream()
-          .filter(entry -> entry.organizationId() == organizationId)
-          .forEach(entry -> entry.snapshot().close());
       entryByRange.put(
           range,
-          new Entry(organizationId, new PinnedSnapshot(ledger, signingKey, throttle, range)));
+          new Entry(new HashSet<>(), new PinnedSnapshot(ledger, signingKey, throttle, range)));
+    }
+    Entry requested = Objects.requireNonNull(entryByRange.get(range));
+    requested.organizationIds().add(organizationId);
+    for (Entry entry : entryByRange.values()) {
+      if (!entry.equals(requested)
+          && entry.organizationIds().remove(organizationId)
+          && (entry.organizationIds().isEmpty()
+              || countForeignSnapshots(ownOrganizationId) > MAX_FOREIGN_SNAPSHOTS)) {
+        entry.snapshot().close();
+      }
     }
     return getSnapshot(range);
   }
@@ -87,6 +97,14 @@ final class SnapshotRegistry implements AutoCloseable {
   @Override
   public synchronized void close() {
     entryByRange.values().forEach(entry -> entry.snapshot().close());
+  }
+
+  /** Omits those of the own organization, and one that only {@code organizationId} uses. */
+  private long countForeignSnapshots(int organizationId) {
+    return entryByRange.values().stream()
+        .map(Entry::organizationIds)
+        .filter(ids -> !ids.contains(ownOrganizationId) && !ids.equals(Set.of(organizationId)))
+        .count();
   }
 
   private void checkRequest(int organizationId, SnapshotRange range) {
@@ -109,11 +127,7 @@ final class SnapshotRegistry implements AutoCloseable {
           .withDescription("this peer holds blocks only from " + ledger.getFirstHeight())
           .asRuntimeException();
     }
-    long foreignCount =
-        entryByRange.values().stream()
-            .map(Entry::organizationId)
-            .filter(id -> id != ownOrganizationId && id != organizationId)
-            .count();
+    long foreignCount = countForeignSnapshots(organizationId);
     if (organizationId != ownOrganizationId && foreignCount >= MAX_FOREIGN_SNAPSHOTS) {
       throw Status.RESOURCE_EXHAUSTED
           .withDescription("this peer holds " + foreignCount + " snapshots for other organizations")

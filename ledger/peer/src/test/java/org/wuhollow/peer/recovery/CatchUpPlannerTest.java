@@ -88,4 +88,14 @@ class CatchUpPlannerTest {
         .setMinBaseHeight(minBaseHeight)
         .build();
   }
+
+  @Test
+  void snapshotModeAppliesToALedgerOfOneSegment() {
+    var forced = new CatchUpPlanner(CatchUpMode.SNAPSHOT, () -> 0, 2);
+    var source = LedgerDescription.newBuilder().setHeight(500).build();
+
+    assertThat(forced.prefersWholeState(source, 0)).isTrue();
+    assertThat(forced.planSnapshot(source, 100)).isPresent();
+    assertThat(forced.planSnapshot(source, 499)).isEmpty();
+  }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import io.grpc.Channel;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -109,6 +111,29 @@ class SnapshotDownloadTest {
 
     assertSignedChunksAreStaged();
     assertThat(servedChunks).containsExactlyInAnyOrderElementsOf(SIGNED_CHUNKS);
+  }
+
+  @Test
+  void snapshotAboveTheHeadOfAnIdleLedgerIsNotShared() throws Exception {
+    snapshotCount = 2;
+
+    assertThat(stageSnapshot(createDownload())).isEqualTo(HEIGHT);
+  }
+
+  @Test
+  void failedConnectionIsReplaced() {
+    List<Channel> channels = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      connections.tryCall(
+          genesis.getPeers().getFirst(),
+          Duration.ofMinutes(1),
+          stub -> {
+            channels.add(stub.getChannel());
+            throw Status.UNAUTHENTICATED.asRuntimeException();
+          });
+    }
+
+    assertThat(channels).hasSize(2).doesNotHaveDuplicates();
   }
 
   @Test
@@ -230,6 +255,7 @@ class SnapshotDownloadTest {
           responses,
           LedgerDescription.newBuilder()
               .setIsReady(true)
+              .setHeight(HEIGHT)
               .addAllSnapshots(
                   LongStream.range(HEIGHT, HEIGHT + snapshotCount)
                       .mapToObj(height -> SnapshotHeights.createRange(0, height))

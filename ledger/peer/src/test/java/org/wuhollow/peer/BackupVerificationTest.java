@@ -1,0 +1,157 @@
+package org.wuhollow.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.wuhollow.peer.fixture.Conditions.waitUntil;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.peer.recovery.PeerBackup;
+import org.wuhollow.protocol.DescribeLedgerRequest;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.PrepareSnapshotRequest;
+import org.wuhollow.protocol.RecoveryServiceGrpc;
+import org.wuhollow.protocol.SnapshotRange;
+import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.storage.StateFileWriter;
+import org.wuhollow.storage.StateRecord;
+
+/** A backup or a restore succeeds only with a complete, intact copy. */
+class BackupVerificationTest extends PeerNetworkTestBase {
+  @TempDir Path directory;
+  private NodeDirectory peer;
+  private NodeDirectory backup;
+
+  @BeforeEach
+  void startArchivingPeer() throws Exception {
+    specification
+        .setNodeSetting("archive_after_segments", 1)
+        .setInitialStateWriter(
+            (_, target) -> {
+              try (var writer =
+                  new StateFileWriter(LocalFileSystem.INSTANCE, target.getInitialStateFile())) {
+                writer.add(
+                    new StateRecord(
+                        TestTransaction.createKey("open/initial"),
+                        1,
+                        OrganizationSet.of(),
+                        ByteString.copyFrom(new byte[64])));
+                return writer.finish();
+              }
+            });
+    startNetwork(directory, 2, 1);
+    commitBlocks(60);
+    waitUntilArchived(leaf);
+    peer = getDirectory(leaf);
+    waitUntil(
+        "the initial state is archived", () -> Files.isSymbolicLink(peer.getInitialStateFile()));
+    backup = new NodeDirectory(directory.resolve("backup"));
+  }
+
+  private void createBackup() throws Exception {
+    assertThat(PeerBackup.createBackup(peer, backup.path())).isEqualTo(60);
+  }
+
+  private void restoreAndStartPeer() throws Exception {
+    PeerBackup.restoreBackup(backup.path(), peer);
+    areOldBlocksWithheld = true;
+    startPeer(leaf);
+    assertThat(runningPeers.get(leaf).context().getStatus().height()).isEqualTo(60);
+  }
+
+  @Test
+  void newBackupNeedsTheOfflineBlocks() throws Exception {
+    Files.delete(listSegments(getArchiveDirectory(leaf)).getFirst());
+
+    assertThatThrownBy(this::createBackup).hasMessageContainingAll("block 1 ", "offline");
+  }
+
+  @Test
+  void damagedInitialStateIsRefusedAtThePeerAndReplacedInTheBackup() throws Exception {
+    Path file = peer.getInitialStateFile().toRealPath();
+    flipBit(file, 30);
+    assertThatThrownBy(this::createBackup)
+        .hasMessageContaining("initial-state.bin is missing or damaged");
+
+    flipBit(file, 30);
+    createBackup();
+    flipBit(backup.getInitialStateFile(), 30);
+    createBackup();
+    assertThat(backup.getInitialStateFile()).hasSameBinaryContentAs(file);
+  }
+
+  @Test
+  void backupIsRepeatedAfterItsFirstWriteFailed() throws Exception {
+    Files.createFile(Files.createDirectory(backup.path()).resolve("backup-organization.tmp"));
+
+    createBackup();
+  }
+
+  @Test
+  void restoreFollowsALinkedDataDirectory() throws Exception {
+    createBackup();
+    Files.createSymbolicLink(
+        backup.getDataDirectory(),
+        Files.move(backup.getDataDirectory(), directory.resolve("disk")));
+    wipePeer(leaf);
+
+    restoreAndStartPeer();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"blocks/00000000000000000001.log", "snapshot/manifest"})
+  void restoreOfADamagedBackupFailsAndCanBeRepeated(String name) throws Exception {
+    createBackup();
+    wipePeer(leaf);
+    flipBit(backup.getDataDirectory().resolve(name), 100);
+
+    assertThatThrownBy(() -> PeerBackup.restoreBackup(backup.path(), peer))
+        .hasMessageContaining("damaged");
+    try (NodeContext context = openContext(leaf)) {
+      assertThatThrownBy(() -> PeerNode.start(context)).hasMessageContaining("did not finish");
+    }
+
+    flipBit(backup.getDataDirectory().resolve(name), 100);
+    restoreAndStartPeer();
+  }
+
+  private RecoveryServiceGrpc.RecoveryServiceBlockingStub connectAs(NodeDefinition caller) {
+    return RecoveryServiceGrpc.newBlockingStub(
+        runningPeers.get(caller).context().getTransport().getChannel(leaf.getId()));
+  }
+
+  private void requestSnapshot(NodeDefinition caller, long height) {
+    var _ =
+        connectAs(caller)
+            .prepareSnapshot(
+                PrepareSnapshotRequest.newBuilder()
+                    .setSnapshot(SnapshotRange.newBuilder().setHeight(height))
+                    .build());
+  }
+
+  @Test
+  void anotherMemberCannotReleaseASharedSnapshot() throws Exception {
+    NodeDefinition foreignPeer = chain.getGenesis().getPeers(2).getFirst();
+    requestSnapshot(foreignPeer, 60);
+    requestSnapshot(leaf, 60);
+    requestSnapshot(foreignPeer, 1_000);
+    assertThat(
+            connectAs(leaf)
+                .describeLedger(DescribeLedgerRequest.getDefaultInstance())
+                .getSnapshotsList())
+        .extracting(SnapshotRange::getHeight)
+        .contains(60L);
+
+    createBackup();
+  }
+}

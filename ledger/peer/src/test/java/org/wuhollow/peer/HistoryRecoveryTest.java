@@ -1,0 +1,196 @@
+package org.wuhollow.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.wuhollow.peer.fixture.Conditions.waitUntil;
+
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.audit.AuditOptions;
+import org.wuhollow.audit.AuditReport;
+import org.wuhollow.audit.Auditor;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.recovery.PeerBackup;
+import org.wuhollow.protocol.DeliverRequest;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.storage.LocalFileSystem;
+
+/**
+ * Combines empty disks, damage, forks and archives that are offline or absent, in three
+ * organizations.
+ */
+class HistoryRecoveryTest extends PeerNetworkTestBase {
+  @TempDir Path directory;
+
+  private void startArchivingNetwork(int peersPerOrganization) throws Exception {
+    specification.setNodeSetting("archive_after_segments", 1);
+    startNetwork(directory, 3, peersPerOrganization);
+    commitBlocks(80);
+    waitUntilArchived(leaf);
+    waitUntilArchived(relay);
+  }
+
+  private void takeOldestSegmentOffline(NodeDefinition peer) throws IOException {
+    Files.move(
+        listSegments(getArchiveDirectory(peer)).getFirst(), directory.resolve(peer.getName()));
+  }
+
+  /** The peer's last block is below the snapshot's window, or within it. */
+  @ParameterizedTest
+  @ValueSource(ints = {80, 20})
+  void snapshotOfAnotherChainHaltsThePeer(int height) throws Exception {
+    startNetwork(directory, 3, 2);
+    commitBlocks(3);
+    stopPeer(leaf);
+    List<NodeDefinition> others = List.copyOf(runningPeers.keySet());
+    for (NodeDefinition peer : others) {
+      wipePeer(peer);
+    }
+    chain = new TestChain(chain.getGenesisBytes(), keyByNodeId::get);
+    chain.setClockOffsetMs(1);
+    for (NodeDefinition peer : others) {
+      startPeer(peer);
+    }
+    commitBlocks(height);
+    // Its head would halt the sources of the snapshot.
+    isLeafHeadWithheld = true;
+    areOldBlocksWithheld = true;
+
+    startPeer(leaf);
+    NodeContext context = runningPeers.get(leaf).context();
+    waitUntil(
+        "the recovery ends",
+        () -> context.getStatus().isReady() || getDetail(leaf, "halt") != null);
+    assertThat(context.getStatus().isReady()).isFalse();
+    assertThat(context.getStatus().height()).isEqualTo(3);
+
+    wipePeer(leaf);
+    startPeer(leaf);
+    waitUntilAllBlocksAreServed(leaf);
+  }
+
+  @Test
+  void repairAndBackfillOfOneOrganizationDoNotWaitForEachOther() throws Exception {
+    startNetwork(directory, 3, 2);
+    commitBlocks(80);
+    flipBit(listSegments(getBlockDirectory(relay)).getFirst(), 100);
+    wipePeer(leaf);
+    startPeer(leaf);
+
+    waitUntilAllBlocksAreServed(leaf);
+    waitUntilAllBlocksAreServed(relay);
+  }
+
+  @Test
+  void backfillFindsThePeersThatKeepTheOldestBlocksOnline() throws Exception {
+    startArchivingNetwork(3);
+    for (int organizationId = 1; organizationId <= 3; organizationId++) {
+      for (NodeDefinition peer : chain.getGenesis().getPeers(organizationId).subList(1, 3)) {
+        waitUntilArchived(peer);
+        stopPeer(peer);
+        takeOldestSegmentOffline(peer);
+        startPeer(peer);
+      }
+    }
+    commitBlocks(0);
+    wipePeer(leaf);
+    startPeer(leaf);
+
+    waitUntilAllBlocksAreServed(leaf);
+    assertThat(listSegments(getBlockDirectory(leaf))).hasSizeLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void backfillLeavesOfflineSegmentsOffline() throws Exception {
+    startArchivingNetwork(2);
+    stopPeer(leaf);
+    takeOldestSegmentOffline(leaf);
+    Path oldestSegment = listSegments(getArchiveDirectory(leaf)).getFirst();
+    commitBlocks(80);
+    areOldBlocksWithheld = true;
+    startPeer(leaf);
+    commitBlocks(0);
+
+    waitUntil(
+        "the backfill ends",
+        () -> !Files.exists(getBlockDirectory(leaf).resolveSibling("backfill")));
+    waitUntilArchived(leaf);
+    assertThat(listSegments(getArchiveDirectory(leaf)).getFirst()).isEqualTo(oldestSegment);
+  }
+
+  @Test
+  void archiveIsServedAgainOnceItReturns() throws Exception {
+    startArchivingNetwork(1);
+    stopPeer(leaf);
+    startPeer(leaf);
+    commitBlocks(0);
+    Files.move(getArchiveDirectory(leaf), directory.resolve("absent"));
+    var request = DeliverRequest.newBuilder().setStartHeight(1).setEndHeight(1).build();
+    assertThatThrownBy(() -> connectTo(leaf).deliver(request).next())
+        .isInstanceOf(StatusRuntimeException.class);
+    waitUntil("the segment is offline", () -> !getDetail(leaf, "first_height").equals(1L));
+
+    Files.move(directory.resolve("absent"), getArchiveDirectory(leaf));
+
+    waitUntilAllBlocksAreServed(leaf);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"state", "reference-index"})
+  void onlyPeerFetchesOfflineBlocksThatItCannotDoWithout(String lostName) throws Exception {
+    startArchivingNetwork(1);
+    stopPeer(leaf);
+    takeOldestSegmentOffline(leaf);
+    LocalFileSystem.INSTANCE.deleteRecursively(getBlockDirectory(leaf).resolveSibling(lostName));
+
+    startPeer(leaf);
+
+    commitBlocks(1);
+    waitUntilAllBlocksAreServed(leaf);
+  }
+
+  @Test
+  void unreadableSegmentIsRepaired() throws Exception {
+    startNetwork(directory, 3, 1);
+    commitBlocks(80);
+    stopPeer(leaf);
+    startPeer(leaf);
+    Path segment = listSegments(getBlockDirectory(leaf)).getFirst();
+    // Opening a link to itself fails with an I/O error.
+    Files.move(
+        Files.createSymbolicLink(directory.resolve("link"), segment),
+        segment,
+        StandardCopyOption.ATOMIC_MOVE);
+
+    waitUntilAllBlocksAreServed(leaf);
+  }
+
+  @Test
+  void restoredPeerAlignsItsSegmentsWithTheSurvivingArchive() throws Exception {
+    startArchivingNetwork(1);
+    Path backup = directory.resolve("backup");
+    PeerBackup.createBackup(getDirectory(leaf), backup);
+    stopPeer(leaf);
+    Files.move(getArchiveDirectory(leaf), directory.resolve("disk"));
+    LocalFileSystem.INSTANCE.deleteRecursively(getDirectory(leaf).getDataDirectory());
+    PeerBackup.restoreBackup(backup, getDirectory(leaf));
+    Files.move(directory.resolve("disk"), getArchiveDirectory(leaf));
+
+    startPeer(leaf);
+    commitBlocks(30);
+    waitUntilArchived(leaf);
+
+    waitUntilAllBlocksAreServed(leaf);
+    AuditReport report = Auditor.audit(AuditOptions.of(getDirectory(leaf).path()));
+    assertThat(report.peerHeights()).containsEntry(leaf.getName(), 110L);
+  }
+}
