@@ -435,6 +435,7 @@ schemas:
       ticket: {type: string}
       parents: {type: array, items: {type: string}}
       memo: {type: string}
+      legacy_memo: {type: string}
       note: {type: string}
       site_shortfall: {type: string}
   Shipment:
