@@ -15,4 +15,8 @@ refuses a `search` or `accounts` statement that an earlier release signed after 
 **Cost.** A report at an earlier height needs that block. `Statement` has a new field, so peers of different releases
 do not sign the same statement.
 
+**Still open.** A record that its guards delete against the contract is missing at earlier heights too, since the search
+starts from the present value. Finding it needs an index of deletions, which was not built. `HistoricalStateTest` has a
+test that is expected to fail.
+
 **Tests.** `ReportHeightTest`, `FormerMemberTest`.

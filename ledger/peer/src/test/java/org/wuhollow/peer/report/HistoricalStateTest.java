@@ -28,6 +28,7 @@ import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.index.IndexNotReadyException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 class HistoricalStateTest {
   private static final String KEY = "open/item";
@@ -97,6 +98,23 @@ class HistoricalStateTest {
 
       assertThatThrownBy(() -> scanRows(ledger, height, 10))
           .hasMessageContaining("its history is unknown");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("a record that its guards delete is also missing at earlier heights")
+  void keyThatWasDeletedLaterExistsAtItsHeight() throws Exception {
+    try (TestLedger ledger = TestLedger.openInMemory(chain)) {
+      commitWrites(ledger, 1, 10, null);
+      long height = chain.getHeight();
+      ledger.commit(
+          new TestTransaction(++saltNumber, height + 1)
+              .addRead(KEY, version)
+              .addChange(KEY, new Change.Delete()));
+
+      StateReader.Row row = readState(ledger, height, state -> state.get(KEY.getBytes(UTF_8)));
+
+      assertThat(row).isNotNull();
     }
   }
 
