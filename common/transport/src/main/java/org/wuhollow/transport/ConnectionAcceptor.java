@@ -58,6 +58,7 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
         new Handshake(
             connection, handshakeBudget.openLease(address, connection::abort), context.channel());
     handshakes.put(endpoints, handshake);
+    AllocationFailureHandler.installOn(socket);
     socket.pipeline().addFirst(connection);
     // This registers the socket with an event loop, without which it cannot be closed.
     context.fireChannelRead(socket);

@@ -129,6 +129,7 @@ final class NodeChannel extends ManagedChannel {
 
   private SocketChannel createSocketChannel() {
     SocketChannel socket = EventLoops.createSocketChannel();
+    AllocationFailureHandler.installOn(socket);
     socket.pipeline().addFirst(new SilenceDetector());
     return socket;
   }
