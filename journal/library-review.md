@@ -65,8 +65,7 @@ One run each, on a loaded machine.
 | Failed creation of a segment | Reported with the next entry. | None. Tested. |
 | Sizes | A value has at most 1 MiB, within the entry and buffer limits that we set. | None. |
 
-One gap remains. A failed truncation is ignored by Ratis, which then closes itself at the next append;
-the node stops and names the directory, but not the root cause.
+Ratis ignores a failed truncation; see [bug-raft-failed-truncation.md](bug-raft-failed-truncation.md).
 
 ### A damaged `raft-meta`
 

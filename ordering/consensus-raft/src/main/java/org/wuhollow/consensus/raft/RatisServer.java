@@ -3,12 +3,17 @@ package org.wuhollow.consensus.raft;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -19,13 +24,16 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.exceptions.StateMachineException;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.ProtoUtils;
 import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
 
@@ -33,6 +41,7 @@ import org.wuhollow.consensus.raft.RaftMessage.VoteRequest;
 final class RatisServer implements AutoCloseable {
   // Each epoch has its own directory and message namespace, so one group ID serves all.
   static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  private static final long LIVENESS_CHECK_MS = 100;
 
   private final RatisDirectory directory;
   private final RaftServer server;
@@ -148,40 +157,86 @@ final class RatisServer implements AutoCloseable {
 
   // The next two methods call the division, not the server, whose thread pools could reorder calls.
 
+  /** Returns at once, unless the request replaces entries: then only when it is durable. */
   CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    boolean mayTruncate =
-        request.getEntriesCount() > 0 && request.getEntries(0).getIndex() < getLog().getNextIndex();
+    Optional<LogEntryProto> conflict =
+        request.getEntriesList().stream().filter(this::conflictsWithLog).findFirst();
     CompletableFuture<AppendEntriesReplyProto> result =
         ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
-    return mayTruncate ? result.thenApply(this::syncTruncation) : result;
+    conflict.ifPresent(entry -> awaitTruncation(entry.getIndex(), result));
+    return result;
   }
 
+  /** Every refusal is a reply. Ratis fails the future instead while a leader steps down. */
   CompletableFuture<RaftClientReply> submitValue(ByteString value) throws IOException {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(division.getId())
+            .setGroupId(GROUP_ID)
+            .setCallId(nextCallId++)
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(value.toByteArray())))
+            .build();
     return ((RaftClientAsynchronousProtocol) division)
-        .submitClientRequestAsync(
-            RaftClientRequest.newBuilder()
-                .setClientId(clientId)
-                .setServerId(division.getId())
-                .setGroupId(GROUP_ID)
-                .setCallId(nextCallId++)
-                .setType(RaftClientRequest.writeRequestType())
-                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(value.toByteArray())))
-                .build());
+        .submitClientRequestAsync(request)
+        .exceptionally(
+            failure ->
+                RaftClientReply.newBuilder()
+                    .setRequest(request)
+                    .setException(new StateMachineException(division.getMemberId(), failure))
+                    .build());
   }
 
-  private AppendEntriesReplyProto syncTruncation(AppendEntriesReplyProto reply) {
+  private boolean conflictsWithLog(LogEntryProto entry) {
+    TermIndex stored = getLog().getTermIndex(entry.getIndex());
+    return stored != null && stored.getTerm() != entry.getTerm();
+  }
+
+  /**
+   * Until its first fsync after a truncation, Ratis takes the indexes of the removed entries for
+   * durable. It reports them as its flush index, and confirms a write to them without an fsync if
+   * another write is queued. So the replica neither reads nor appends meanwhile.
+   */
+  private void awaitTruncation(long index, CompletableFuture<?> result) {
     try {
+      // Ratis ignores a failed truncation, closes itself at the next write, and never replies.
+      while (!result.isDone()) {
+        if (!getInfo().isAlive()) {
+          throw new IOException("Ratis has stopped; its warning in the log gives the disk's error");
+        }
+        result.copy().completeOnTimeout(null, LIVENESS_CHECK_MS, TimeUnit.MILLISECONDS).join();
+      }
+      result.join();
       directory.syncEntries();
-      return reply;
-    } catch (IOException e) {
-      division.getStateMachine().event().notifyLogFailed(e, null);
-      throw new UncheckedIOException(e);
+    } catch (IOException | CompletionException e) {
+      throw new UncheckedIOException(
+          "Cannot replace the entries from index "
+              + index
+              + " of the Raft log in "
+              + directory.getRoot(),
+          new IOException(e.getMessage(), e));
+    }
+  }
+
+  /**
+   * Ratis joins this thread while it holds the log's write lock, for which the thread can be
+   * waiting. No public method stops it earlier.
+   */
+  private void stopCacheEviction() {
+    try {
+      Field field = getLog().getClass().getDeclaredField("cacheEviction");
+      field.setAccessible(true);
+      ((AwaitToRun) field.get(getLog())).close();
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("This version of Ratis lacks the field cacheEviction", e);
     }
   }
 
   @Override
   public void close() throws IOException {
+    stopCacheEviction();
     server.close();
     // A leader's event thread otherwise ends only at its next timeout, which never comes.
     threadGroup.interrupt();
