@@ -1,22 +1,25 @@
 /*
- * Vote markers: does an orderer vouch for itself only if its disk covers every vote that it sent?
+ * Vote markers: does an orderer vouch for itself only if its disk covers every vote that it sent,
+ * and does a disk that was never replaced cover every marker?
  *
- * With that property a self-vouched start is an ordinary crash recovery. One orderer is modeled,
- * and its consensus state is a counter. It restarts any number of times, from any earlier copy of
- * its disk. Its peers lose their markers at any time. Of the other orderers, LIARS are implicit:
- * they confirm every suspension and then deny it, which also stands for those with old disks.
- * Messages stay in flight across a crash of their sender.
+ * With the first property a self-vouched start is an ordinary crash recovery. With the second, no
+ * holder can keep an intact disk waiting. One orderer is modeled, and its consensus state is a
+ * counter, which also stands for the epoch. It restarts any number of times, from any earlier copy
+ * of its disk. Its holders lose their markers at any time. One request at a time can stay in
+ * flight, also across a crash of its sender.
+ * While it catches up, its disk is below the state that the rejoin has taught it.
  *
- * The marker holders are its own PEERS, then the correct FOREIGN_PEERS. LIARS further ones
- * acknowledge every marker and then deny it. With RESTORED_PEERS, its own peers return to any
- * earlier marker. With REQUIRE_FOREIGN, as under raft, their markers alone release no vote.
+ * The holders are its own PEERS, then the correct FOREIGN_PEERS, then the correct ones of the OTHERS,
+ * which are orderers. In each of the last two groups, LIARS further holders acknowledge every marker
+ * and then deny it. With RESTORED_PEERS, its own peers return to any earlier marker. With
+ * REQUIRE_FOREIGN, as under raft, their markers alone release no vote.
  *
  * Parameters: PEERS, OTHERS, LIARS, RECORDERS, READERS, MAX_STATE; optionally FOREIGN_PEERS,
  * FOREIGN_WRITES and FOREIGN_READS.
- * Mutations: NO_GATE, EMPTY_PEER_ANSWERS, EARLY_WRITE, EARLY_CLEAR, NO_TOKEN.
+ * Mutations: NO_GATE, EMPTY_PEER_ANSWERS, EARLY_WRITE, NO_INITIAL_MARKER, MARK_LEARNED_STATE,
+ * NO_TOKEN.
  */
 #include "common.pml"
-#define CORRECT (OTHERS - LIARS)
 #define WRITE_QUORUM ((PEERS + 1) / 2)
 #define READ_QUORUM (PEERS - WRITE_QUORUM + 1)
 #ifndef FOREIGN_PEERS
@@ -24,102 +27,112 @@
 #define FOREIGN_WRITES (LIARS + 1)
 #define FOREIGN_READS 0
 #endif
-#define HOLDERS (PEERS + FOREIGN_PEERS)
+#define ALL_PEERS (PEERS + FOREIGN_PEERS)
+#define HOLDERS (ALL_PEERS + OTHERS - LIARS)
 #define PEER_COUNT(set) SIZE((set) & (BIT(PEERS) - 1))
-#define FOREIGN_COUNT(set) (SIZE((set) >> PEERS) + LIARS)
-#define HAS_FOREIGN_MARKERS (FOREIGN_COUNT(markedAt) >= FOREIGN_WRITES)
+#define FOREIGN_COUNT(set) (SIZE(((set) & (BIT(ALL_PEERS) - 1)) >> PEERS) + LIARS)
+#define ORDERER_COUNT(set) (SIZE((set) >> ALL_PEERS) + LIARS)
+#define HAS_FALLBACK_MARKERS \
+    (FOREIGN_COUNT(markedAt) >= FOREIGN_WRITES || ORDERER_COUNT(markedAt) >= RECORDERS)
 #ifdef REQUIRE_FOREIGN
-#define IS_MARKED (PEER_COUNT(markedAt) >= WRITE_QUORUM && HAS_FOREIGN_MARKERS)
+#define IS_MARKED HAS_FALLBACK_MARKERS
 #else
-#define IS_MARKED (PEER_COUNT(markedAt) >= WRITE_QUORUM)
+#define IS_MARKED (PEER_COUNT(markedAt) >= WRITE_QUORUM || HAS_FALLBACK_MARKERS)
+#endif
+/* A request has a marker, and an initial marker for a holder that has none. */
+#define REQUEST(state, initial) ((state) + 16 * (initial))
+#if defined(NO_INITIAL_MARKER)
+#define CURRENT_REQUEST REQUEST(disk, disk)
+#elif defined(MARK_LEARNED_STATE)
+#define CURRENT_REQUEST REQUEST(MAX(disk, learned), MAX(disk, learned))
+#else
+#define CURRENT_REQUEST REQUEST(disk, MAX(disk, learned))
+#endif
+#ifdef EARLY_WRITE
+#define MAY_WRITE true
+#else
+#define MAY_WRITE isVoting
 #endif
 
-bool isEstablished = true, isSuspending;
+#ifdef NO_TOKEN
+#define IS_ENDED_BY_LOSS(i) (i < ALL_PEERS)
+#else
+#define IS_ENDED_BY_LOSS(i) true
+#endif
+
+bool isVoting = true;
+bool isIntact = true;      /* no disk was replaced, and no holder began with an initial marker */
 byte disk = 1, sent;       /* its durable state, and the highest state that a vote depended on */
-byte marker[HOLDERS];      /* 0 if the peer has none */
-byte written[HOLDERS];     /* the states in flight to the peer, as a set */
-byte markedAt;             /* peers that acknowledged the current state to this process */
-byte suspendedAt = (1 << CORRECT) - 1;
-byte confirmedAt;          /* orderers that confirmed the current suspension */
-byte clearInFlight;        /* orderers whose current token is quoted by a message in flight */
-byte coveringPeers, clearOrderers; /* the answers since the start */
+byte learned;              /* the state that the rejoin has taught, while the disk is below it */
+byte marker[HOLDERS];      /* 0 if the holder has none */
+byte written[HOLDERS];     /* the delayed request to the holder, or 0 */
+byte markedAt;             /* holders that acknowledged the current state to this process */
+byte coveringHolders;      /* the answers since the start */
+
+inline deliver_request(request) {
+  isIntact = isIntact && (marker[i] != 0 || request / 16 == request % 16);
+  marker[i] = (marker[i] == 0 -> request / 16 : MAX(marker[i], request % 16));
+  markedAt = markedAt | (isVoting && request % 16 == disk -> BIT(i) : 0);
+  /* A request that can change nothing any more is dropped. */
+  written[i] = (written[i] % 16 <= marker[i] && IS_ENDED_BY_LOSS(i) -> 0 : written[i])
+}
 
 active proctype system() {
   byte i, state;
 end:
   do
-  :: d_step { isEstablished && disk < MAX_STATE -> disk++; markedAt = 0 }
-  :: d_step { /* Send a vote. */
-       isEstablished &&
-#ifndef NO_GATE
-       (IS_MARKED || (isSuspending && (HAS_FOREIGN_MARKERS || SIZE(confirmedAt) + LIARS >= RECORDERS))) &&
-#endif
-       true -> sent = disk
+  :: d_step {
+       isVoting && disk < MAX_STATE ->
+       disk++; markedAt = 0; learned = (learned > disk -> learned : 0)
      }
-  :: d_step { isEstablished -> isSuspending = !isSuspending; confirmedAt = 0 }
+  :: d_step { /* Send a vote. */
+       isVoting &&
+#ifndef NO_GATE
+       IS_MARKED &&
+#endif
+       true -> sent = MAX(sent, disk)
+     }
   :: atomic { /* Restart. */
        select(state : 1 .. disk);
-       disk = state; isEstablished = false; isSuspending = false;
-       markedAt = 0; confirmedAt = 0; coveringPeers = 0; clearOrderers = 0; state = 0
+       isIntact = isIntact && state == disk;
+       disk = state; isVoting = false; learned = 0; markedAt = 0; coveringHolders = 0; state = 0
      }
-  :: d_step { /* The rejoin rule restores all that matters. */
-       !isEstablished ->
-       disk = MAX(disk, sent); markedAt = 0; isEstablished = true; coveringPeers = 0; clearOrderers = 0
+  :: d_step { /* The rejoin rule teaches all that matters. */
+       !isVoting -> learned = (sent > disk -> sent : 0); isVoting = true; coveringHolders = 0
+     }
+  :: d_step { /* It can also teach what was decided without this orderer. */
+       !isVoting && disk < MAX_STATE -> learned = MAX_STATE; isVoting = true; coveringHolders = 0
      }
   :: d_step { /* Vouch. */
-       !isEstablished && PEER_COUNT(coveringPeers) >= READ_QUORUM &&
-       FOREIGN_COUNT(coveringPeers) >= FOREIGN_READS && SIZE(clearOrderers) + LIARS >= READERS ->
+       !isVoting && PEER_COUNT(coveringHolders) >= READ_QUORUM &&
+       FOREIGN_COUNT(coveringHolders) >= FOREIGN_READS &&
+       ORDERER_COUNT(coveringHolders) >= READERS ->
        assert(disk >= sent);
-       isEstablished = true; coveringPeers = 0; clearOrderers = 0
+       isVoting = true; coveringHolders = 0
      }
   :: atomic {
        select(i : 0 .. HOLDERS - 1);
        if
-#ifdef EARLY_WRITE
-       :: true ->
-#else
-       :: isEstablished ->
-#endif
-          written[i] = written[i] | BIT(disk)
-       :: select(state : 1 .. MAX_STATE);
-          if
-          :: HAS(written[i], state) ->
-             marker[i] = MAX(marker[i], state);
-             markedAt = markedAt | (state == disk -> BIT(i) : 0)
-          :: else
-          fi
-       :: marker[i] = 0; written[i] = 0 /* Its connections end with its process. */
+       :: MAY_WRITE && MAX(disk, learned) > marker[i] ->
+          for (state : 0 .. HOLDERS - 1) { written[state] = 0 }
+          written[i] = CURRENT_REQUEST
+       :: MAY_WRITE -> state = CURRENT_REQUEST; deliver_request(state)
+       :: written[i] != 0 -> state = written[i]; deliver_request(state)
+       :: /* The holder loses its disk. A peer's connections, and an orderer's token, end with it. */
+          marker[i] = 0;
+          written[i] = (IS_ENDED_BY_LOSS(i) -> 0 : written[i])
 #ifdef RESTORED_PEERS
        :: i < PEERS && marker[i] > 1 -> marker[i]--; written[i] = 0
 #endif
 #ifdef EMPTY_PEER_ANSWERS
-       :: !isEstablished && marker[i] <= disk ->
+       :: !isVoting && marker[i] <= disk ->
 #else
-       :: !isEstablished && marker[i] <= disk && marker[i] != 0 ->
+       :: !isVoting && marker[i] <= disk && marker[i] != 0 ->
 #endif
-          coveringPeers = coveringPeers | BIT(i)
+          coveringHolders = coveringHolders | BIT(i)
        fi;
+       assert(!isIntact || marker[i] <= disk);
        i = 0; state = 0
-     }
-  :: atomic {
-       select(i : 0 .. CORRECT - 1);
-       if
-       :: /* A suspension request arrives, possibly an old one; or the orderer loses its disk. */
-          suspendedAt = suspendedAt | BIT(i);
-#ifndef NO_TOKEN
-          clearInFlight = clearInFlight & ~BIT(i);
-#endif
-          if :: isSuspending -> confirmedAt = confirmedAt | BIT(i) :: skip fi
-#ifdef EARLY_CLEAR
-       :: isEstablished && !isSuspending ->
-#else
-       :: isEstablished && !isSuspending && IS_MARKED ->
-#endif
-          clearInFlight = clearInFlight | BIT(i)
-       :: HAS(clearInFlight, i) -> suspendedAt = suspendedAt & ~BIT(i)
-       :: !isEstablished && !HAS(suspendedAt, i) -> clearOrderers = clearOrderers | BIT(i)
-       fi;
-       i = 0
      }
   od
 }

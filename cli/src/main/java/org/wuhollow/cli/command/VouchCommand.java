@@ -1,5 +1,6 @@
 package org.wuhollow.cli.command;
 
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,8 +24,9 @@ import picocli.CommandLine.Option;
     name = "vouch",
     description = {
       "Lets a restarted orderer vote without the answers that it waits for.",
-      "You state that its disk holds everything it wrote before it stopped. If the disk was"
-          + " restored or replaced, the chain can fork. See docs/rejoin.md."
+      "You state that its disk holds everything it wrote before it stopped. The orderer refuses"
+          + " if its vote markers show otherwise, and first fetches the blocks of the running peers. A"
+          + " false statement can fork the chain. See docs/rejoin.md."
     })
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class VouchCommand implements Callable<Integer> {
@@ -38,6 +40,13 @@ final class VouchCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "The running orderer's node directory.")
   private Path path;
+
+  @Option(
+      names = "--continue-from-peers",
+      description =
+          "Accept an old or empty disk. You state instead that no stopped or unreachable node holds"
+              + " a later block than the running peers, or will return with its data.")
+  private boolean continuesFromPeers;
 
   @Override
   public Integer call() throws IOException {
@@ -55,8 +64,14 @@ final class VouchCommand implements Callable<Integer> {
       var _ =
           ReplicationServiceGrpc.newBlockingStub(transport.getChannel(settings.nodeId()))
               .withDeadlineAfter(TIMEOUT)
-              .vouchForDisk(VouchRequest.getDefaultInstance());
+              .vouchForDisk(
+                  VouchRequest.newBuilder().setContinuesFromPeers(continuesFromPeers).build());
     } catch (StatusRuntimeException e) {
+      if (e.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
+        throw new IOException(
+            "%s refused the vouch. %s".formatted(settings.name(), e.getStatus().getDescription()),
+            e);
+      }
       throw new IOException(
           "%s did not accept the vouch (%s); check that it is running"
               .formatted(settings.name(), e.getMessage()),

@@ -1,16 +1,28 @@
 package org.wuhollow.simulation;
 
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.block.VoteMarkers;
+import org.wuhollow.orderer.catchup.PeerLedgerClient;
 import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.orderer.marker.MarkerClient;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.ConfigurationResponse;
+import org.wuhollow.protocol.DeliverRequest;
+import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.replication.OptionalMarker;
-import org.wuhollow.protocol.replication.VoteMarker;
 import org.wuhollow.testsupport.EventQueue;
 
-/** The marker services of all peers. A call takes 3 ms. */
+/** The marker services and the ledgers of all peers. A call takes 3 ms. */
 public final class SimulatedPeers {
   private static final long REQUEST_DELAY_MS = 2;
   private static final long RESPONSE_DELAY_MS = 1;
@@ -18,9 +30,13 @@ public final class SimulatedPeers {
   private final EventQueue events;
 
   /** By peer ID, and then by orderer ID. */
-  private final Map<Integer, Map<Integer, VoteMarker>> markersByPeer = new HashMap<>();
+  private final Map<Integer, Map<Integer, OptionalMarker>> markersByPeer = new HashMap<>();
 
   private final Map<Integer, Long> restartTimesMsByPeer = new HashMap<>();
+
+  private final NavigableMap<Long, Block> blocks = new TreeMap<>();
+  private final Map<Integer, Long> maxHeightsByPeer = new HashMap<>();
+  private boolean withholdsBlocks;
 
   public SimulatedPeers(EventQueue events) {
     this.events = events;
@@ -38,28 +54,104 @@ public final class SimulatedPeers {
     markersByPeer.remove(peerId);
   }
 
-  public MarkerClient createClient(int ordererId, Scheduler scheduler) {
-    return (peerId, request, callback) ->
-        events.schedule(
-            REQUEST_DELAY_MS,
-            () -> {
-              OptionalMarker response = exchangeMarker(ordererId, peerId, request);
-              scheduler.schedule(RESPONSE_DELAY_MS, () -> callback.accept(response));
-            });
+  /** Gives every peer a final block, unless they hold one at {@code height}. */
+  public void addBlock(long height, Block block) {
+    blocks.putIfAbsent(height, block);
   }
 
-  private @Nullable OptionalMarker exchangeMarker(
-      int ordererId, int peerId, OptionalMarker request) {
-    if (events.getTimeMs() < restartTimesMsByPeer.getOrDefault(peerId, 0L)) {
-      return null;
-    }
-    Map<Integer, VoteMarker> markers = markersByPeer.computeIfAbsent(peerId, _ -> new HashMap<>());
-    VoteMarker marker =
-        request.hasMarker()
-            ? markers.merge(ordererId, request.getMarker(), VoteMarkers::merge)
-            : markers.get(ordererId);
-    return marker == null
-        ? OptionalMarker.getDefaultInstance()
-        : OptionalMarker.newBuilder().setMarker(marker).build();
+  /** Makes the peer one that has received no block above {@code height}. */
+  public void setMaxHeight(int peerId, long height) {
+    maxHeightsByPeer.put(peerId, height);
+  }
+
+  /** Makes all peers show their heads, but send no block. */
+  public void setWithholdsBlocks(boolean withholds) {
+    withholdsBlocks = withholds;
+  }
+
+  public MarkerClient createClient(int ordererId, Scheduler scheduler) {
+    return (peerId, request, callback) ->
+        callPeer(peerId, scheduler, () -> exchangeMarker(ordererId, peerId, request), callback);
+  }
+
+  public PeerLedgerClient createLedgerClient(Scheduler scheduler) {
+    return new PeerLedgerClient() {
+      @Override
+      public void fetchHead(int peerId, Consumer<@Nullable HeadResponse> callback) {
+        callPeer(peerId, scheduler, () -> getHead(peerId), callback);
+      }
+
+      @Override
+      public void fetchUpdates(
+          int peerId, long knownNumber, Consumer<@Nullable ConfigurationResponse> callback) {
+        callPeer(peerId, scheduler, () -> listUpdates(peerId, knownNumber), callback);
+      }
+
+      @Override
+      public void fetchBlocks(
+          int peerId, DeliverRequest range, Predicate<Block> onBlock, Runnable onEnd) {
+        Consumer<@Nullable List<Block>> callback =
+            response -> {
+              if (response != null && !withholdsBlocks) {
+                var _ = response.stream().allMatch(onBlock);
+              }
+              onEnd.run();
+            };
+        callPeer(peerId, scheduler, () -> listBlocks(peerId, range), callback);
+      }
+    };
+  }
+
+  private <T> void callPeer(
+      int peerId, Scheduler scheduler, Supplier<T> handler, Consumer<@Nullable T> callback) {
+    events.schedule(
+        REQUEST_DELAY_MS,
+        () -> {
+          boolean isStopped = events.getTimeMs() < restartTimesMsByPeer.getOrDefault(peerId, 0L);
+          T response = isStopped ? null : handler.get();
+          scheduler.schedule(RESPONSE_DELAY_MS, () -> callback.accept(response));
+        });
+  }
+
+  private OptionalMarker exchangeMarker(int ordererId, int peerId, OptionalMarker request) {
+    Map<Integer, OptionalMarker> markers =
+        markersByPeer.computeIfAbsent(peerId, _ -> new HashMap<>());
+    OptionalMarker stored = markers.getOrDefault(ordererId, OptionalMarker.getDefaultInstance());
+    OptionalMarker raised = VoteMarkers.applyRequest(stored, request);
+    markers.put(ordererId, raised);
+    return raised;
+  }
+
+  private NavigableMap<Long, Block> getLedger(int peerId) {
+    return blocks.headMap(maxHeightsByPeer.getOrDefault(peerId, Long.MAX_VALUE), true);
+  }
+
+  private HeadResponse getHead(int peerId) {
+    Map.Entry<Long, Block> head = getLedger(peerId).lastEntry();
+    return head == null
+        ? HeadResponse.getDefaultInstance()
+        : HeadResponse.newBuilder().setHead(head.getValue().getSignedHeader()).build();
+  }
+
+  private List<Block> listBlocks(int peerId, DeliverRequest range) {
+    return getLedger(peerId).entrySet().stream()
+        .filter(
+            entry ->
+                entry.getKey() >= range.getStartHeight() && entry.getKey() <= range.getEndHeight())
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  private ConfigurationResponse listUpdates(int peerId, long knownNumber) {
+    List<ByteString> updates =
+        getLedger(peerId).values().stream()
+            .filter(
+                block ->
+                    BlockHeader.decode(block.getSignedHeader().getHeader()).kind()
+                        == BlockHeader.Kind.CONFIGURATION)
+            .skip(knownNumber)
+            .map(block -> block.getPayloads(0))
+            .toList();
+    return ConfigurationResponse.newBuilder().addAllUpdates(updates).build();
   }
 }

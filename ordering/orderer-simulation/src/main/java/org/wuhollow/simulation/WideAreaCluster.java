@@ -220,6 +220,7 @@ public final class WideAreaCluster {
                 random.split(),
                 new OrdererMetrics(new CompositeMeterRegistry()))),
         peers.createClient(id, scheduler),
+        peers.createLedgerClient(scheduler),
         new OrdererListener() {
           @Override
           public void onFinalBlock(long height, Block block) {

@@ -23,6 +23,7 @@ import org.wuhollow.orderer.assembly.BlockFinalizer;
 import org.wuhollow.orderer.assembly.PayloadFetcher;
 import org.wuhollow.orderer.assembly.PendingWork;
 import org.wuhollow.orderer.assembly.ProposalChecker;
+import org.wuhollow.orderer.catchup.PeerHeadSurvey;
 import org.wuhollow.orderer.catchup.StatusExchange;
 import org.wuhollow.orderer.chain.BatchId;
 import org.wuhollow.orderer.chain.ChainTip;
@@ -64,6 +65,8 @@ final class Epoch implements ConsensusApplication {
 
   private final EpochContext context;
   private final MarkerProtocol markers;
+  private final PeerHeadSurvey survey;
+  private final RejoinGuard guard;
   private final LeaderLatency leaderLatency;
   private final BlockStore store;
   private final StatusExchange statusExchange;
@@ -85,18 +88,23 @@ final class Epoch implements ConsensusApplication {
   private long deliveredSequence;
   private boolean hasResigned;
 
-  /** The highest block that was decided when the plugin completed its rejoin. */
+  /**
+   * The highest block that was decided, or shown by a peer, when the plugin completed its rejoin.
+   */
   private long rejoinHeight = Long.MAX_VALUE;
 
   Epoch(
       EpochContext context,
       MarkerProtocol markers,
+      PeerHeadSurvey survey,
       BlockStore store,
       Admission admission,
       StatusExchange statusExchange,
       Host host) {
     this.context = context;
     this.markers = markers;
+    this.survey = survey;
+    guard = new RejoinGuard(context, markers, survey, this::getConsensus);
     leaderLatency = new LeaderLatency(context.getConfiguration());
     this.store = store;
     this.statusExchange = statusExchange;
@@ -119,7 +127,9 @@ final class Epoch implements ConsensusApplication {
     ackCollector = new AcknowledgementCollector(context, pendingWork);
     proposalChecker =
         new ProposalChecker(context, pendingWork, store.getPayloads(), payloadFetcher, allocator);
-    finalizer = new BlockFinalizer(context, store, payloadFetcher, this::commitBlock);
+    finalizer =
+        new BlockFinalizer(
+            context, store, payloadFetcher, survey::getHighestHead, this::commitBlock);
     ownLane =
         new OwnLane(
             context,
@@ -155,6 +165,8 @@ final class Epoch implements ConsensusApplication {
                     isContinuation),
                 this);
     consensus.start();
+    guard.setDurableHeight(store.getHeight());
+    guard.start();
   }
 
   private void forwardOwnAck(BatchDescriptor batch, StorageAck ack) {
@@ -243,6 +255,7 @@ final class Epoch implements ConsensusApplication {
   }
 
   void handleDurableTip(ChainTip tip) {
+    guard.setDurableHeight(tip.height());
     DecisionPosition position = tip.metadata().completedPosition();
     if (tip.getEpoch() != context.getEpoch() || position.sequence() == 0) {
       return;
@@ -262,7 +275,7 @@ final class Epoch implements ConsensusApplication {
     leaderLatency.setLeaderId(
         status.role() == ConsensusStatus.Role.FOLLOWER ? status.leaderId() : 0);
     if (status.isRejoinComplete() && rejoinHeight == Long.MAX_VALUE) {
-      rejoinHeight = assembler.getTip().height();
+      rejoinHeight = Math.max(assembler.getTip().height(), survey.getHighestHead().height());
     }
     ownLane.scheduleCut();
     return status;
@@ -302,6 +315,10 @@ final class Epoch implements ConsensusApplication {
     }
     return ownLane.isDrained()
         && !(hasSuccessor && getConsensus().getStatus().leaderId() == context.getSelfId());
+  }
+
+  RejoinGuard getGuard() {
+    return guard;
   }
 
   OwnLane getOwnLane() {

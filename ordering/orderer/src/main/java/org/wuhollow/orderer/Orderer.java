@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,15 +19,18 @@ import org.wuhollow.orderer.admission.Admission;
 import org.wuhollow.orderer.admission.AdmissionQueue;
 import org.wuhollow.orderer.catchup.BlockFetcher;
 import org.wuhollow.orderer.catchup.BlockServer;
+import org.wuhollow.orderer.catchup.PeerBlockFetcher;
+import org.wuhollow.orderer.catchup.PeerHeadSurvey;
+import org.wuhollow.orderer.catchup.PeerLedgerClient;
 import org.wuhollow.orderer.catchup.StatusExchange;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.chain.OrderingMetadata;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionProgress;
 import org.wuhollow.orderer.marker.MarkerClient;
+import org.wuhollow.orderer.marker.MarkerExchange;
 import org.wuhollow.orderer.marker.MarkerProtocol;
 import org.wuhollow.orderer.marker.MarkerState;
-import org.wuhollow.orderer.marker.SuspensionRegistry;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
 import org.wuhollow.orderer.runtime.EpochContext;
 import org.wuhollow.orderer.runtime.NetworkClock;
@@ -40,6 +42,7 @@ import org.wuhollow.protocol.PayloadWaste;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SubmitResponse;
 import org.wuhollow.protocol.replication.OrdererMessage;
+import org.wuhollow.protocol.replication.VouchRequest;
 
 /**
  * An orderer as a deterministic state machine. It has no threads and no sockets: all inputs come
@@ -62,8 +65,10 @@ public final class Orderer implements AutoCloseable {
 
   private final StatusExchange statusExchange;
   private final NetworkClock clock;
-  private final MarkerClient markerClient;
-  private final SuspensionRegistry suspensions;
+  private final MarkerExchange markers;
+  private final PeerHeadSurvey survey;
+  private final PeerBlockFetcher peerFetcher;
+  private final WaitLogger waitLogger = new WaitLogger();
   private final BlockFetcher fetcher;
   private final BlockServer server;
   private final UpdateSubmissions updateSubmissions;
@@ -88,7 +93,6 @@ public final class Orderer implements AutoCloseable {
   private NetworkConfiguration latestKnownConfiguration;
 
   private boolean isContinuation;
-  private boolean isSelfVouched;
   private boolean isStopping;
   private boolean isLagging;
 
@@ -96,17 +100,19 @@ public final class Orderer implements AutoCloseable {
   private boolean hasBeenCurrent;
 
   private volatile OrdererStatus status =
-      new OrdererStatus(false, 0, null, List.of(), false, MarkerState.SUSPENDED);
+      new OrdererStatus(false, 0, null, List.of(), false, MarkerState.SUSPENDED, null);
 
-  /** Creates an orderer that cannot reach its organization's peers. */
+  /** Creates an orderer that cannot reach any peer. */
   public Orderer(OrdererEnvironment environment, OrdererListener listener) {
-    this(environment, MarkerClient.UNREACHABLE, listener);
+    this(environment, MarkerClient.UNREACHABLE, PeerLedgerClient.UNREACHABLE, listener);
   }
 
   /** Recovers the blocks on disk. The orderer does nothing else until {@link #start}. */
   public Orderer(
-      OrdererEnvironment environment, MarkerClient markerClient, OrdererListener listener) {
-    this.markerClient = markerClient;
+      OrdererEnvironment environment,
+      MarkerClient markerClient,
+      PeerLedgerClient ledgerClient,
+      OrdererListener listener) {
     this.environment = environment;
     this.listener = listener;
     latestKnownConfiguration = environment.genesisConfiguration();
@@ -119,7 +125,11 @@ public final class Orderer implements AutoCloseable {
     server = new BlockServer(environment, store);
     updateSubmissions = new UpdateSubmissions(environment.scheduler(), store.getConfigurations());
     equivocations = new EquivocationArchive(environment);
-    suspensions = new SuspensionRegistry(environment);
+    markers = new MarkerExchange(environment, store.getConfigurations(), markerClient);
+    survey = new PeerHeadSurvey(environment, store, ledgerClient);
+    peerFetcher =
+        new PeerBlockFetcher(
+            environment.scheduler(), store, ledgerClient, survey, fetcher::applyBlock);
     tickTimer = new CoalescingTimer(environment.scheduler(), this::tick);
     pruningTimer = new CoalescingTimer(environment.scheduler(), this::pruneBlocks);
     epochStartTimer = new CoalescingTimer(environment.scheduler(), this::startEpoch);
@@ -198,9 +208,6 @@ public final class Orderer implements AutoCloseable {
   /** Records the height that a peer of {@code organizationId} has committed. */
   public void reportPeerHeight(int organizationId, long height) {
     admission.getPeerProgress().recordReport(organizationId, height, getTimeMs());
-    if (epoch != null) {
-      epoch.getDiskAttestor().recordPeerContact();
-    }
     pruningTimer.scheduleWithin(PRUNING_INTERVAL_MS);
   }
 
@@ -226,21 +233,27 @@ public final class Orderer implements AutoCloseable {
     }
   }
 
-  /** Passes the operator's statement to the plugin. Returns false if none runs. */
+  /**
+   * Takes the operator's statement that the disk is current, and returns whether it is accepted.
+   */
   public boolean vouchForDisk() {
-    if (epoch == null) {
-      return false;
-    }
-    LOG.warn("The operator vouches that this disk is not older than the orderer's last run");
-    epoch.getConsensus().vouchForDisk();
-    epoch.getDiskAttestor().releaseVotes();
-    publishStatus();
-    return true;
+    return acceptVouch(VouchRequest.getDefaultInstance()) == VouchOutcome.ACCEPTED;
   }
 
-  private void vouchByMarkers() {
-    isSelfVouched = true;
-    Objects.requireNonNull(epoch).getConsensus().vouchForDisk();
+  public VouchOutcome acceptVouch(VouchRequest request) {
+    if (epoch == null) {
+      return VouchOutcome.NOT_AN_ORDERER;
+    }
+    if (!epoch.getGuard().acceptVouch(request.getContinuesFromPeers())) {
+      return VouchOutcome.OLD_DISK;
+    }
+    LOG.warn(
+        "The operator vouches that {}",
+        request.getContinuesFromPeers()
+            ? "no absent node holds a later block than the running peers"
+            : "this disk is not older than the orderer's last run");
+    publishStatus();
+    return VouchOutcome.ACCEPTED;
   }
 
   /** Handles a message from the authenticated node {@code senderId}. */
@@ -268,18 +281,8 @@ public final class Orderer implements AutoCloseable {
               .recordPayloadRequest(senderId, message.getPayloadRequest().getBatch());
         }
       }
-      case SUSPENSION_REQUEST -> {
-        // Another epoch can have other peers, whose markers do not replace a record of this one.
-        if (message.getSuspensionRequest().getSuspends()
-            || message.getEpoch() == getConfiguration().getNumber()) {
-          suspensions.acceptRequest(senderId, message.getSuspensionRequest());
-        }
-      }
-      case SUSPENSION_RESPONSE -> {
-        if (epoch != null) {
-          epoch.getDiskAttestor().acceptResponse(senderId, message.getSuspensionResponse());
-        }
-      }
+      case SUSPENSION_REQUEST -> markers.acceptRequest(senderId, message.getSuspensionRequest());
+      case SUSPENSION_RESPONSE -> markers.acceptResponse(senderId, message.getSuspensionResponse());
       default -> handleEpochMessage(senderId, message);
     }
   }
@@ -310,21 +313,12 @@ public final class Orderer implements AutoCloseable {
     if (endsEpoch) {
       endEpoch(header);
     }
-    NetworkConfiguration previous = getConfiguration();
     store.append(block);
     int transactionCount =
         endsEpoch ? 0 : block.getPayloadsList().stream().mapToInt(Batches::countTransactions).sum();
     environment.metrics().recordBlock(transactionCount);
     admission.getPeerProgress().recordFinalBlock(header.height(), transactionCount, getTimeMs());
     if (endsEpoch) {
-      // The markers of one set of marker holders say nothing about votes under another.
-      isContinuation &=
-          !isSelfVouched
-              || MarkerProtocol.haveSameMarkerHolders(
-                  previous, getConfiguration(), environment.selfId());
-      isSelfVouched &= isContinuation;
-      // The next epoch's empty state would cover the markers even on an old disk.
-      suspensions.resolveStoredRecords(/* isDiskConfirmed= */ false);
       LOG.info(
           "Configuration {} is in force after block {}",
           getConfiguration().getNumber(),
@@ -369,7 +363,8 @@ public final class Orderer implements AutoCloseable {
         Epoch started =
             new Epoch(
                 context,
-                new MarkerProtocol(context, markerClient, suspensions, this::vouchByMarkers),
+                new MarkerProtocol(context, markers),
+                survey,
                 store,
                 admission,
                 statusExchange,
@@ -410,15 +405,34 @@ public final class Orderer implements AutoCloseable {
 
   private void tick() {
     deleteEndedEpochs();
+    markers.confirmStoredMarkers();
+    survey.sendQuestions(getConfiguration());
+    if (latestKnownConfiguration.getNumber() > getConfiguration().getNumber()) {
+      survey.sendQuestions(latestKnownConfiguration);
+    }
+    statusExchange.setDiskAccepted(epoch != null && epoch.getGuard().isDiskAccepted());
     statusExchange.broadcastIfDue();
-    fetcher.fetchIfBehind(!status.isCurrent());
+    fetchMissingBlocks();
     admission.updateThrottle(getConfiguration(), getTimeMs());
     environment
         .metrics()
         .setClockOffset(
             environment.scheduler().getWallTimeMs() - clock.getTimeMs(getConfiguration()));
     publishStatus();
+    waitLogger.logIfDue(status, getConfiguration(), getTimeMs());
     tickTimer.scheduleWithin(TICK_MS);
+  }
+
+  private void fetchMissingBlocks() {
+    // A fetched block could end the epoch before the markers can be compared with its state.
+    if (epoch != null && epoch.getGuard().isReadingDisk()) {
+      return;
+    }
+    fetcher.fetchIfBehind(!status.isCurrent());
+    // The peers' blocks end no wait while orderers are missing, which may bring the blocks too.
+    if (epoch == null || epoch.getGuard().isVouchedByOperator() || statusExchange.canFormQuorum()) {
+      peerFetcher.fetchIfStalled();
+    }
   }
 
   private void pruneBlocks() {
@@ -456,7 +470,8 @@ public final class Orderer implements AutoCloseable {
             consensusStatus,
             awaitedIds,
             admission.isThrottling(),
-            epoch == null ? MarkerState.SUSPENDED : epoch.getDiskAttestor().getState());
+            epoch == null ? MarkerState.SUSPENDED : epoch.getDiskAttestor().getState(),
+            epoch == null ? null : epoch.getGuard().findWait());
   }
 
   private String describeUnavailability() {

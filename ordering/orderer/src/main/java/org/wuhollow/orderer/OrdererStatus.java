@@ -1,9 +1,12 @@
 package org.wuhollow.orderer;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.marker.MarkerState;
+import org.wuhollow.protocol.NodeDefinition;
 
 /**
  * A snapshot of an orderer's state.
@@ -11,6 +14,7 @@ import org.wuhollow.orderer.marker.MarkerState;
  * @param isCurrent whether it has rejoined and keeps up with the other orderers
  * @param consensus null while it is not an orderer of the configuration
  * @param awaitedOrdererIds whose answers or blocks it waits for before it is current
+ * @param currentWait null while nothing keeps it from voting
  */
 public record OrdererStatus(
     boolean isCurrent,
@@ -18,4 +22,26 @@ public record OrdererStatus(
     @Nullable ConsensusStatus consensus,
     List<Integer> awaitedOrdererIds,
     boolean isThrottling,
-    MarkerState markerState) {}
+    MarkerState markerState,
+    @Nullable OrdererWait currentWait) {
+  public List<String> listAwaitedOrdererNames(NetworkConfiguration configuration) {
+    return listNames(awaitedOrdererIds, configuration::findOrderer, "orderer #");
+  }
+
+  public List<String> listAwaitedPeerNames(NetworkConfiguration configuration) {
+    return currentWait == null
+        ? List.of()
+        : listNames(currentWait.peerIds(), configuration::findPeer, "peer #");
+  }
+
+  private static List<String> listNames(
+      List<Integer> ids, IntFunction<@Nullable NodeDefinition> findNode, String unknownPrefix) {
+    return ids.stream()
+        .map(
+            id -> {
+              NodeDefinition node = findNode.apply(id);
+              return node == null ? unknownPrefix + id : node.getName();
+            })
+        .toList();
+  }
+}

@@ -1,6 +1,8 @@
 package org.wuhollow.core.block;
 
+import com.google.protobuf.UnknownFieldSet;
 import java.util.Comparator;
+import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.protocol.replication.VoteMarker;
 
 /** The partial order of vote markers. A later epoch supersedes everything of an earlier one. */
@@ -26,6 +28,24 @@ public final class VoteMarkers {
       return state.getEpoch() > marker.getEpoch();
     }
     return state.getView() >= marker.getView() && POSITION_ORDER.compare(state, marker) >= 0;
+  }
+
+  /** Returns what a holder of {@code stored} holds after {@code request}. */
+  public static OptionalMarker applyRequest(OptionalMarker stored, OptionalMarker request) {
+    if (!request.hasMarker()) {
+      return stored;
+    }
+    VoteMarker raised = merge(stored.getMarker(), request.getMarker());
+    VoteMarker marker = isConfirmed(stored) ? raised : merge(raised, request.getInitialMarker());
+    // Unknown fields would let the sender make the holder store any amount of data.
+    return OptionalMarker.newBuilder()
+        .setMarker(marker.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()))
+        .build();
+  }
+
+  /** Returns whether {@code stored} covers every marker that its holder has acknowledged. */
+  public static boolean isConfirmed(OptionalMarker stored) {
+    return stored.hasMarker() && !stored.getIsUnconfirmed();
   }
 
   /** Returns the lowest marker that covers both. */

@@ -41,11 +41,11 @@ final class MarkerFile implements AutoCloseable {
    * Durably raises the marker to that of {@code request}, if it has one, and returns the result.
    */
   OptionalMarker exchangeMarker(OptionalMarker request) throws IOException {
-    if (!request.hasMarker()
-        || (stored.hasMarker() && VoteMarkers.covers(stored.getMarker(), request.getMarker()))) {
+    OptionalMarker raised = VoteMarkers.applyRequest(stored, request);
+    if (raised.equals(stored)) {
       return stored;
     }
-    VoteMarker marker = VoteMarkers.merge(stored.getMarker(), request.getMarker());
+    VoteMarker marker = raised.getMarker();
     ByteBuffer bytes =
         ByteBuffer.allocate(FILE_BYTES)
             .putLong(marker.getEpoch())
@@ -54,7 +54,7 @@ final class MarkerFile implements AutoCloseable {
             .putLong(marker.getPositionSequence());
     handle.write(0, bytes.putInt(computeChecksum(bytes)).flip());
     handle.sync();
-    stored = OptionalMarker.newBuilder().setMarker(marker).build();
+    stored = raised;
     return stored;
   }
 

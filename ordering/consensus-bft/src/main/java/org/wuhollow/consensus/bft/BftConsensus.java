@@ -110,6 +110,11 @@ final class BftConsensus implements Consensus {
   }
 
   @Override
+  public void onPeersChecked() {
+    getRunning().replica().getRejoiner().onPeersChecked();
+  }
+
+  @Override
   public void resign() {
     getRunning().replica().getHeartbeats().resign();
   }

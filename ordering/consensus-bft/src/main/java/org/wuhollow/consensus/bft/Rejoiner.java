@@ -76,6 +76,10 @@ final class Rejoiner {
   private long maxForgottenSequence;
   private long observedSequence;
   private long stalledMs;
+  private boolean arePeersChecked;
+
+  /** After a vouch the round goes on, until its answers show which decisions precede this start. */
+  private boolean isLearningAfterVouch;
 
   /** Extends every decision that was made before this process started. */
   private Certificate learnedLock = Certificate.ORIGIN;
@@ -92,6 +96,7 @@ final class Rejoiner {
     this.random = random;
     this.onComplete = onComplete;
     this.initialView = store.getView();
+    this.arePeersChecked = !environment.durability().attestor().checksPeers();
     this.round = createRound(environment.membership(), random);
     this.isNewEpoch = isContinuation && marker.getInitialRejoinStatus() == RejoinStatus.DISK_LOST;
     if (isNewEpoch) {
@@ -110,7 +115,7 @@ final class Rejoiner {
   }
 
   boolean isFreshDecision(long sequence) {
-    return isComplete() && sequence > learnedLock.getSequence();
+    return isComplete() && !isLearningAfterVouch && sequence > learnedLock.getSequence();
   }
 
   RejoinStatus getRejoinStatus() {
@@ -135,7 +140,7 @@ final class Rejoiner {
   }
 
   boolean isExpected(RejoinResponse response) {
-    return (isCollectingAnswers() || state == State.OBSERVING)
+    return (isCollectingAnswers() || state == State.OBSERVING || isLearningAfterVouch)
         && response.nonce() == round.getNonce();
   }
 
@@ -154,8 +159,13 @@ final class Rejoiner {
     }
   }
 
+  void onPeersChecked() {
+    arePeersChecked = true;
+  }
+
   void vouchForDisk() {
     if (isCollectingAnswers()) {
+      isLearningAfterVouch = true;
       state = State.VOUCHED;
       minView = initialView + 1;
       sendRequests();
@@ -164,14 +174,18 @@ final class Rejoiner {
 
   void sendRequests() {
     RejoinRequest request = new RejoinRequest(round.getNonce(), minView);
-    if (isCollectingAnswers()) {
-      round.getMissingOrdererIds().forEach(id -> environment.outbox().send(id, request));
-    } else if (state == State.VOUCHED) {
+    if (state == State.VOUCHED) {
       environment.outbox().broadcast(request);
+    } else if (isCollectingAnswers() || isLearningAfterVouch) {
+      round.getMissingOrdererIds().forEach(id -> environment.outbox().send(id, request));
     }
   }
 
   void advance() {
+    if (isLearningAfterVouch && round.isCompleteWithLocalDisk()) {
+      isLearningAfterVouch = false;
+      learnedLock = store.getLock();
+    }
     if (state == State.QUERYING && isRoundComplete()) {
       queriedView = store.getView();
       firstRememberedView = queriedView + 2;
@@ -241,7 +255,8 @@ final class Rejoiner {
         store.getLock().getSequence() > 0
             || environment.chain().getHighestCommit().getSequence() > 0
             || environment.chain().getDecidedSequence() > 0;
-    return round.isComplete(new RejoinAnswer<>(getRejoinStatus(), provesDecision, store.getLock()));
+    return (arePeersChecked || round.isConfirmedByOthers())
+        && round.isComplete(new RejoinAnswer<>(getRejoinStatus(), provesDecision, store.getLock()));
   }
 
   /** A decision in a later view supersedes the lock, whose entries may then be gone everywhere. */

@@ -80,11 +80,13 @@ final class ViewState {
       return statement.equals(Statement.createWish(view + 1)) ? wishes : null;
     }
     long distance = statement.getSequence() - environment.chain().getDecidedSequence();
-    // After a power loss of all replicas, the base can be far above their last logged decisions.
+    // The base can be far above the last logged decision after a power loss of all replicas, and
+    // far below it if they have lost their locks and continue from final blocks.
     boolean isTooFar =
-        distance > environment.settings().getBufferedSequenceCount()
+        (distance > environment.settings().getBufferedSequenceCount()
+                || distance < -environment.settings().windowSize())
             && statement.getSequence() != getTipId().sequence();
-    if (statement.view() != view || distance < -environment.settings().windowSize() || isTooFar) {
+    if (statement.view() != view || isTooFar) {
       return null;
     }
     return statement.phase() == Phase.PREPARE ? prepares : commits;

@@ -145,6 +145,11 @@ final class RaftConsensus implements Consensus {
   }
 
   @Override
+  public void onPeersChecked() {
+    thread.executeTask(() -> getReplica().onPeersChecked());
+  }
+
+  @Override
   public void resign() {
     thread.executeTask(() -> getReplica().resign());
   }

@@ -3,8 +3,11 @@ package org.wuhollow.consensus.raft;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,7 +53,13 @@ final class RejoinGate {
   private final DiskLostMarker marker;
   private final RandomGenerator random;
 
+  private final Supplier<LogPosition> lastDecision;
   private @Nullable Attempt attempt;
+
+  /** After a vouch, asks which decisions precede this start. */
+  private @Nullable Attempt vouchQuery;
+
+  private boolean arePeersChecked;
   private long nextResendMs;
   private long resumeDeadlineMs = NEVER;
   private long catchUpDeadlineMs;
@@ -81,7 +90,9 @@ final class RejoinGate {
       RaftState state,
       Messenger messenger,
       DiskLostMarker marker,
-      RandomGenerator random) {
+      RandomGenerator random,
+      Supplier<LogPosition> lastDecision) {
+    this.lastDecision = lastDecision;
     this.membership = membership;
     this.clockMs = clockMs;
     this.state = state;
@@ -95,23 +106,54 @@ final class RejoinGate {
     fencedTerm = state.getTerm();
     if (isContinuation) {
       catchUpPosition = LogPosition.EMPTY;
-    }
-    if (isContinuation || membership.getOtherIds().isEmpty()) {
-      trustDisk();
+      firstFreshPosition = LogPosition.EMPTY;
+      isParticipating = true;
+      becomeEstablished();
     } else {
       startRound(RejoinPhase.QUERY, 0);
+    }
+  }
+
+  void onPeersChecked() throws IOException {
+    arePeersChecked = true;
+    if (membership.getOtherIds().isEmpty()) {
+      trustDisk();
+    } else if (attempt != null) {
+      advanceAttempt(attempt);
     }
   }
 
   /** Ends the rejoin on the ground that this disk holds everything this replica ever promised. */
   void trustDisk() throws IOException {
     // During that wait the rejoin has enough answers, and can still keep the leader.
-    if (!isEstablished && resumeDeadlineMs == NEVER) {
+    if (isEstablished || resumeDeadlineMs != NEVER) {
+      return;
+    }
+    extendLogToLastDecision();
+    if (!isParticipating) {
       isParticipating = true;
-      firstFreshPosition = LogPosition.EMPTY;
-      catchUpPosition =
-          Collections.min(List.of(catchUpPosition, LogPosition.atStartOfTerm(fencedTerm + 1)));
-      becomeEstablished();
+      catchUpPosition = LogPosition.atStartOfTerm(fencedTerm + 1);
+      startRound(RejoinPhase.QUERY, 0);
+      vouchQuery = attempt;
+    }
+    becomeEstablished();
+    finishVouchQuery();
+  }
+
+  /** Final blocks can be ahead of every log, and no election may then choose a log without them. */
+  private void extendLogToLastDecision() throws IOException {
+    state.skipTo(lastDecision.get());
+  }
+
+  private void finishVouchQuery() {
+    if (vouchQuery != null && vouchQuery.round().isCompleteWithLocalDisk()) {
+      LogPosition highestLogEnd =
+          vouchQuery.round().getContents().stream()
+              .map(RejoinReply::logEnd)
+              .reduce(state.getLogEnd(), BinaryOperator.maxBy(Comparator.naturalOrder()));
+      vouchQuery = null;
+      firstFreshPosition = new LogPosition(highestLogEnd.term(), highestLogEnd.index() + 1);
+      catchUpPosition = Collections.max(List.of(catchUpPosition, highestLogEnd));
     }
   }
 
@@ -121,7 +163,7 @@ final class RejoinGate {
 
   /** Returns whether the replica votes, and {@code lastDelivered} covers all earlier decisions. */
   boolean isRejoinComplete(LogPosition lastDelivered) {
-    return isEstablished && !lastDelivered.isBefore(catchUpPosition);
+    return isEstablished && vouchQuery == null && !lastDelivered.isBefore(catchUpPosition);
   }
 
   /** Returns whether the fence is in place, so that appends may reach Ratis. */
@@ -141,9 +183,9 @@ final class RejoinGate {
         && !candidateLogEnd.isBefore(state.getLogEnd());
   }
 
-  /** Returns the log end that a disk must hold in order to replace this rejoin. */
-  LogPosition getRequiredLogEnd() {
-    return Collections.max(List.of(state.getDurableLogEnd(), learnedLogEnd));
+  /** Returns the log end that this replica still has to reach, or the empty one. */
+  LogPosition getLearnedLogEnd() {
+    return learnedLogEnd;
   }
 
   LogPosition getFirstFreshPosition() {
@@ -163,7 +205,9 @@ final class RejoinGate {
     if (attempt != null && nowMs >= resumeDeadlineMs) {
       advanceAttempt(attempt);
     }
-    if (attempt != null && nowMs >= nextResendMs) {
+    if (vouchQuery != null && nowMs >= nextResendMs) {
+      sendQuestion(vouchQuery);
+    } else if (attempt != null && nowMs >= nextResendMs) {
       sendQuestion(attempt);
     } else if (attempt == null && !isEstablished && nowMs >= catchUpDeadlineMs) {
       startRound(RejoinPhase.QUERY, 0);
@@ -182,6 +226,10 @@ final class RejoinGate {
   }
 
   void onReply(int senderId, RejoinReply reply) throws IOException {
+    if (vouchQuery != null
+        && vouchQuery.round().addAnswer(senderId, reply.nonce(), toAnswer(reply))) {
+      finishVouchQuery();
+    }
     Attempt current = attempt;
     if (current != null && current.round().addAnswer(senderId, reply.nonce(), toAnswer(reply))) {
       advanceAttempt(current);
@@ -189,8 +237,12 @@ final class RejoinGate {
   }
 
   private void advanceAttempt(Attempt current) throws IOException {
+    boolean isConfirmed = current.round().isConfirmedByOthers();
+    if (!isConfirmed && arePeersChecked && current.round().haveAllAnswered()) {
+      extendLogToLastDecision();
+    }
     RejoinReply localReply = answerQuestion(current.question());
-    if (!current.round().isComplete(toAnswer(localReply))) {
+    if (!(isConfirmed || arePeersChecked) || !current.round().isComplete(toAnswer(localReply))) {
       resumeDeadlineMs = NEVER;
       return;
     }

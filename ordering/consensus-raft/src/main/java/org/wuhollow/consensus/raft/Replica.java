@@ -71,6 +71,7 @@ final class Replica {
   private final AtomicBoolean isWakeUpQueued = new AtomicBoolean();
   private final AtomicInteger unappliedBatchCount = new AtomicInteger();
 
+  private LogPosition reportedLogEnd = LogPosition.EMPTY;
   private long nextTickMs;
   private long scheduledElectionCheckMs;
   private @Nullable ReplicaStatus lastStatus;
@@ -99,9 +100,16 @@ final class Replica {
     voteCalls = new VoteCalls(messenger, processNonce);
     directory = new RatisDirectory(context.fileSystem(), context.directory().resolve("ratis"));
     state = new RaftState(directory, base, voteCalls, this::startServer);
+    decisionReader = new DecisionReader(state, LogPosition.fromDecision(context.lastApplied()));
     gate =
         new RejoinGate(
-            context.scheduler()::getMonotonicTimeMs, membership, state, messenger, marker, random);
+            context.scheduler()::getMonotonicTimeMs,
+            membership,
+            state,
+            messenger,
+            marker,
+            random,
+            decisionReader::getLastRead);
     election =
         new Election(
             context.scheduler()::getMonotonicTimeMs,
@@ -113,7 +121,6 @@ final class Replica {
             processNonce);
     appendReceiver = new AppendReceiver(state, gate, election, messenger);
     replication = new Replication(context.scheduler()::getMonotonicTimeMs, membership, state);
-    decisionReader = new DecisionReader(state, LogPosition.fromDecision(context.lastApplied()));
   }
 
   void start() throws IOException {
@@ -130,6 +137,9 @@ final class Replica {
     VoteMarker recoveredState = createMarker();
     context.scheduler().execute(() -> attestor.reportRecoveredState(recoveredState));
     gate.start(context.isContinuation());
+    if (!attestor.checksPeers()) {
+      gate.onPeersChecked();
+    }
     onTick();
   }
 
@@ -209,8 +219,16 @@ final class Replica {
     gate.trustDisk();
   }
 
+  void onPeersChecked() throws IOException {
+    gate.onPeersChecked();
+  }
+
   /** Does whatever the last task has made possible. */
   void advance() throws IOException {
+    if (state.isLeader() && state.getLogEnd().index() < decisionReader.getLastRead().index()) {
+      // Its next entries would get the indexes of decisions whose final blocks it has fetched.
+      state.skipTo(decisionReader.getLastRead());
+    }
     gate.checkCatchUp();
     replication.sendPending();
     messenger.recordState();
@@ -228,12 +246,19 @@ final class Replica {
     messenger.runWhenCommitRecorded(action);
   }
 
+  /** First reports a new learned log end, which must reach the attestor before the state. */
   private @Nullable VoteMarker findVotingState() {
+    LogPosition learnedLogEnd = gate.getLearnedLogEnd();
+    if (!learnedLogEnd.equals(reportedLogEnd)) {
+      reportedLogEnd = learnedLogEnd;
+      VoteMarker learnedState = learnedLogEnd.toMarker(context.epoch(), state.getTerm());
+      context.scheduler().execute(() -> attestor.reportLearnedState(learnedState));
+    }
     return gate.isParticipating() ? createMarker() : null;
   }
 
   private VoteMarker createMarker() {
-    return gate.getRequiredLogEnd().toMarker(context.epoch(), state.getTerm());
+    return state.getDurableLogEnd().toMarker(context.epoch(), state.getTerm());
   }
 
   private LogPosition getDurableCommit() {

@@ -21,6 +21,7 @@ import org.wuhollow.consensus.bft.message.Entry;
 import org.wuhollow.consensus.bft.message.EntryId;
 import org.wuhollow.consensus.bft.message.Message;
 import org.wuhollow.consensus.bft.message.MessageCodec;
+import org.wuhollow.consensus.node.EmptyPeers;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.node.NodeContext;
@@ -61,6 +62,7 @@ class OversizedFetchResponseTest {
                 .setOrdererCount(7)
                 .setOrderingPlugin("bft"));
     var genesis = cluster.loadGenesisConfiguration();
+    var peers = new EmptyPeers(cluster);
     List<NodeContext> contexts = new ArrayList<>();
     List<OrdererNode> nodes = new ArrayList<>();
     for (int id = 1; id <= 7; id++) {
@@ -116,6 +118,7 @@ class OversizedFetchResponseTest {
     transports.forEach(Transport::close);
     nodes.forEach(OrdererNode::close);
     contexts.forEach(NodeContext::close);
+    peers.close();
     assertThat(decodedMs).as("mean latency in ms").isLessThan(3 * controlMs + 50);
   }
 

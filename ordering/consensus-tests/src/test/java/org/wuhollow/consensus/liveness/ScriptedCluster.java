@@ -144,7 +144,13 @@ final class ScriptedCluster {
             recordLatencies(id, block);
           }
         };
-    orderers.put(id, new Orderer(environment, peers.createClient(id, scheduler), listener));
+    orderers.put(
+        id,
+        new Orderer(
+            environment,
+            peers.createClient(id, scheduler),
+            peers.createLedgerClient(scheduler),
+            listener));
     orderers.get(id).start();
   }
 

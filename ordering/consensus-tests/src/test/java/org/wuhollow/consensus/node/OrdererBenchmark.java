@@ -34,8 +34,6 @@ import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.OrderingServiceGrpc;
 import org.wuhollow.protocol.SubmitRequest;
 import org.wuhollow.protocol.SubmitResponse;
-import org.wuhollow.protocol.replication.MarkerServiceGrpc;
-import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.transport.Transport;
 
 /**
@@ -97,7 +95,7 @@ public final class OrdererBenchmark {
     }
     for (NodeDefinition peer : genesis.getPeers()) {
       peers.add(NodeContext.open(cluster.getNode(peer.getName())));
-      peers.getLast().startServer(List.of(new EchoingMarkerService()));
+      peers.getLast().startServer(EmptyPeers.createServices());
     }
     List<StreamObserver<SubmitRequest>> streams = new ArrayList<>();
     for (int index = 0; index < ORDERER_COUNT; index++) {
@@ -237,14 +235,6 @@ public final class OrdererBenchmark {
 
   private static long getCpuMs(Process process) {
     return process.info().totalCpuDuration().orElseThrow().toMillis();
-  }
-
-  private static final class EchoingMarkerService extends MarkerServiceGrpc.MarkerServiceImplBase {
-    @Override
-    public void exchangeMarker(OptionalMarker request, StreamObserver<OptionalMarker> responses) {
-      responses.onNext(request);
-      responses.onCompleted();
-    }
   }
 
   private static <T> StreamObserver<T> createObserver(Consumer<T> consumer) {

@@ -81,6 +81,7 @@ class OrdererNodeTest {
   private NetworkConfiguration genesis;
   private Transport client;
   private Transport peer;
+  private EmptyPeers emptyPeers;
   private final List<Transport> subscriberTransports = new ArrayList<>();
 
   @AfterEach
@@ -89,6 +90,7 @@ class OrdererNodeTest {
     peer.close();
     subscriberTransports.forEach(Transport::close);
     List.copyOf(nodes.keySet()).forEach(this::stopNode);
+    emptyPeers.close();
     assertThat(fatalErrors).isEmpty();
   }
 
@@ -339,6 +341,7 @@ class OrdererNodeTest {
                 .setOrdererCount(ordererCount)
                 .setOrderingPlugin(plugin));
     genesis = cluster.loadGenesisConfiguration();
+    emptyPeers = new EmptyPeers(cluster);
     client = cluster.loadOrganization(genesis.getOrganizationName(1)).openTransport(() -> genesis);
     peer = openNodeTransport(cluster.getNode(genesis.getPeers(1).getFirst().getName()));
   }

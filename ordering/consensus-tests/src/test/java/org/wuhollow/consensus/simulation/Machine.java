@@ -133,7 +133,10 @@ final class Machine implements OrdererListener {
         () -> {
           orderer =
               new Orderer(
-                  createEnvironment(), world.peers().createClient(getOrdererId(), scheduler), this);
+                  createEnvironment(),
+                  world.peers().createClient(getOrdererId(), scheduler),
+                  world.peers().createLedgerClient(scheduler),
+                  this);
           orderer.start();
           if (isByzantine() && world.random().nextBoolean()) {
             orderer.vouchForDisk();
@@ -240,6 +243,7 @@ final class Machine implements OrdererListener {
   @Override
   public void onFinalBlock(long height, Block block) {
     invariants.forEach(invariant -> invariant.onFinalBlock(ordererId, height, block));
+    world.peers().addBlock(height, block);
   }
 
   @Override

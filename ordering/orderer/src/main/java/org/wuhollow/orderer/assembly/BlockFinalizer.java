@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.VerifyingKey;
@@ -59,16 +60,25 @@ public final class BlockFinalizer {
   private final CoalescingTimer retryTimer;
   private final NavigableMap<Long, Candidate> candidates = new TreeMap<>();
   private final PayloadFetcher payloadFetcher;
+  private final Supplier<ChainTip> peerHead;
+  private long signedHeight;
 
   /** By height and signer. One sender's entry cannot displace another's. */
   private final NavigableMap<Long, Map<Integer, ByteString>> unverifiedSignatures = new TreeMap<>();
 
-  /** {@code onFinal} must append to {@code store}. It runs from a timer. */
+  /**
+   * Creates a finalizer without blocks.
+   *
+   * @param peerHead supplies the highest final block that a peer has shown
+   * @param onFinal must append to {@code store}. It runs from a timer
+   */
   public BlockFinalizer(
       EpochContext context,
       BlockStore store,
       PayloadFetcher payloadFetcher,
+      Supplier<ChainTip> peerHead,
       BiConsumer<AssembledBlock, Block> onFinal) {
+    this.peerHead = peerHead;
     this.context = context;
     this.signer = context.createSigner(SignatureDomain.BLOCK_HEADER);
     this.store = store;
@@ -82,16 +92,45 @@ public final class BlockFinalizer {
   public void addDecidedBlock(AssembledBlock block) {
     Candidate candidate = new Candidate(block, context.getTimeMs());
     candidates.put(candidate.getHeight(), candidate);
-    candidate.verifiedSignatures.put(
-        context.getSelfId(), signer.sign(block.tip().blockHash().toByteString()));
-    broadcastSignature(candidate);
+    signCandidates();
     scheduleCompletion();
     payloadFetcher.fetchMissingPayloads(block);
     retryTimer.scheduleWithin(SIGNATURE_CHECK_MS);
   }
 
+  /** Below a peer's head, signs only once the decided blocks are seen to lead to that head. */
+  private void signCandidates() {
+    ChainTip head = peerHead.get();
+    if (head.height() > store.getHeight()) {
+      if (!candidates.containsKey(head.height())) {
+        return;
+      }
+      requireAgreement(head);
+    }
+    for (Candidate candidate : candidates.tailMap(signedHeight, false).values()) {
+      signedHeight = candidate.getHeight();
+      candidate.verifiedSignatures.put(
+          context.getSelfId(), signer.sign(candidate.block.tip().blockHash().toByteString()));
+      broadcastSignature(candidate);
+    }
+  }
+
+  private void requireAgreement(ChainTip finalTip) {
+    Candidate candidate = candidates.get(finalTip.height());
+    if (candidate != null && !candidate.block.tip().blockHash().equals(finalTip.blockHash())) {
+      throw new IllegalStateException(
+          String.format(
+              Locale.ROOT,
+              "the final block %d has hash %s, but this orderer decided %s; more orderers are faulty than the network tolerates",
+              finalTip.height(),
+              finalTip.blockHash(),
+              candidate.block.tip().blockHash()));
+    }
+  }
+
   private void broadcastSignature(Candidate candidate) {
-    if (context.getConfiguration().getHeaderSignatureThreshold() > 1) {
+    if (context.getConfiguration().getHeaderSignatureThreshold() > 1
+        && candidate.getHeight() <= signedHeight) {
       context.broadcast(
           OrdererMessage.newBuilder()
               .setHeaderSignature(
@@ -124,17 +163,9 @@ public final class BlockFinalizer {
   /** Drops the blocks up to the store's head, which may have come from another orderer. */
   public void removeFinalBlocks() {
     ChainTip head = store.getTip();
-    Candidate candidate = candidates.get(head.height());
-    if (candidate != null && !candidate.block.tip().blockHash().equals(head.blockHash())) {
-      throw new IllegalStateException(
-          String.format(
-              Locale.ROOT,
-              "the final block %d has hash %s, but this orderer decided %s; more orderers are faulty than the network tolerates",
-              head.height(),
-              head.blockHash(),
-              candidate.block.tip().blockHash()));
-    }
+    requireAgreement(head);
     candidates.headMap(head.height(), true).clear();
+    signCandidates();
     unverifiedSignatures.headMap(head.height(), true).clear();
     context.getMetrics().setBacklog(OrdererMetrics.Backlog.UNFINALIZED_BLOCKS, candidates.size());
     scheduleCompletion();

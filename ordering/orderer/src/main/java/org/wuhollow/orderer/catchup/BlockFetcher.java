@@ -307,35 +307,50 @@ public final class BlockFetcher {
     if (response.getBlocksCount() > BlockServer.MAX_RESPONSE_BLOCKS) {
       return false;
     }
+    long minHeight = response.getRequest().getStartHeight();
     for (Block block : response.getBlocksList()) {
-      ChainTip tip = store.getTip();
       BlockHeader header = verifyBlock(block);
-      if (header == null) {
+      // Valid blocks outside the request would make a response look full, and its source fast.
+      if (header == null
+          || header.height() < minHeight
+          || !appendBlock(header, block, response.getRequest().getAllowsGap())) {
         return false;
       }
-      if (header.height() <= tip.height()) {
-        continue;
-      }
-      if (header.height() > tip.height() + 1) {
-        if (!response.getRequest().getAllowsGap()) {
-          return false;
-        }
-        LOG.info(
-            "Blocks {} to {} are pruned; continuing after them",
-            tip.height() + 1,
-            header.height() - 1);
-      } else if (!header.previousHash().equals(tip.blockHash())) {
-        throw new IllegalStateException(
-            String.format(
-                Locale.ROOT,
-                "the final block %d does not follow the stored block %s; the chain has forked",
-                header.height(),
-                tip.blockHash()));
-      }
-      environment.metrics().countEvent("block_fetched");
-      onFinal.accept(block);
+      minHeight = header.height() + 1;
     }
     return isFull(response) || store.getHeight() >= sourceHeight;
+  }
+
+  /** Takes a block from a peer. Returns false if it is invalid or follows a gap. */
+  public boolean applyBlock(Block block) {
+    BlockHeader header = verifyBlock(block);
+    return header != null && appendBlock(header, block, /* allowsGap= */ false);
+  }
+
+  private boolean appendBlock(BlockHeader header, Block block, boolean allowsGap) {
+    ChainTip tip = store.getTip();
+    if (header.height() <= tip.height()) {
+      return true;
+    }
+    if (header.height() > tip.height() + 1) {
+      if (!allowsGap) {
+        return false;
+      }
+      LOG.info(
+          "Blocks {} to {} are pruned; continuing after them",
+          tip.height() + 1,
+          header.height() - 1);
+    } else if (!header.previousHash().equals(tip.blockHash())) {
+      throw new IllegalStateException(
+          String.format(
+              Locale.ROOT,
+              "the final block %d does not follow the stored block %s; the chain has forked",
+              header.height(),
+              tip.blockHash()));
+    }
+    environment.metrics().countEvent("block_fetched");
+    onFinal.accept(block);
+    return true;
   }
 
   private boolean applyRepair(BlockResponse response) {
@@ -358,14 +373,15 @@ public final class BlockFetcher {
       BlockVerifier.verifyPayloads(header, block);
       return header;
     } catch (MalformedDataException e) {
-      LOG.warn("Another orderer sent an invalid block: {}", e.getMessage());
+      LOG.warn("Another node sent an invalid block: {}", e.getMessage());
       return null;
     }
   }
 
   private static boolean isFull(BlockResponse response) {
     return response.getBlocksCount() >= BlockServer.getMaxBlockCount(response.getRequest())
-        || response.getSerializedSize() >= BlockServer.MAX_RESPONSE_BYTES;
+        || response.getBlocksList().stream().mapToLong(Block::getSerializedSize).sum()
+            >= BlockServer.MAX_RESPONSE_BYTES;
   }
 
   private void backOff(Source source) {

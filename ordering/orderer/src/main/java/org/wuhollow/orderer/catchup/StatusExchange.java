@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.wuhollow.orderer.admission.LedgerQuota;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
@@ -29,6 +30,7 @@ public final class StatusExchange {
     final Deque<Report> unreachedReports = new ArrayDeque<>();
     long nonce;
     long nextAnswerTimeMs = Long.MIN_VALUE;
+    boolean isDiskAccepted;
 
     /** The lowest height that it reported in answer to this start's nonce. */
     long answeredHeight = Long.MAX_VALUE;
@@ -43,6 +45,7 @@ public final class StatusExchange {
   private long sendTimeMs;
 
   private boolean hasCaughtUp;
+  private boolean isDiskAccepted;
 
   public StatusExchange(OrdererEnvironment environment, BlockStore store, LedgerQuota quota) {
     this.quota = quota;
@@ -58,6 +61,7 @@ public final class StatusExchange {
         store.getConfigurations().getCurrent(),
         environment.scheduler().getMonotonicTimeMs());
     Remote remote = remotes.computeIfAbsent(senderId, _ -> new Remote());
+    remote.isDiskAccepted = status.getIsDiskAccepted();
     remote.unreachedReports.removeIf(report -> report.height() > status.getHeight());
     if (remote.unreachedReports.isEmpty()
         || remote.unreachedReports.getLast().height() < status.getHeight()) {
@@ -107,6 +111,20 @@ public final class StatusExchange {
     return hasCaughtUp;
   }
 
+  public void setDiskAccepted(boolean isAccepted) {
+    isDiskAccepted = isAccepted;
+  }
+
+  /** Returns whether all orderers run, or a quorum, with this one, whose disks are accepted. */
+  public boolean canFormQuorum() {
+    List<Remote> answered =
+        listOtherIds().stream().map(remotes::get).filter(Objects::nonNull).toList();
+    long acceptedCount = answered.stream().filter(remote -> remote.isDiskAccepted).count();
+    return answered.size() == listOtherIds().size()
+        || (isDiskAccepted
+            && acceptedCount + 1 >= store.getConfigurations().getCurrent().getOrdererQuorum());
+  }
+
   /** Returns whether a correct orderer has been ahead of this one for too long. */
   public boolean isLagging() {
     long maxTimeMs = environment.scheduler().getMonotonicTimeMs() - MAX_LAG_MS;
@@ -142,6 +160,7 @@ public final class StatusExchange {
             .setEchoedNonce(remotes.getOrDefault(ordererId, new Remote()).nonce)
             .setHeight(store.getHeight())
             .setFirstHeight(store.getFirstHeight())
+            .setIsDiskAccepted(isDiskAccepted)
             .addAllAdmissionRates(quota.listRates(environment.scheduler().getMonotonicTimeMs()))
             .setWallTimeMs(environment.scheduler().getWallTimeMs());
     environment

@@ -40,7 +40,7 @@ public interface Consensus extends AutoCloseable {
   /**
    * Returns whether the decision at {@code position}, which ends the epoch, is known to have been
    * made after this process started. If so, the process cannot have forgotten a vote of the next
-   * epoch. False is always safe, and costs a rejoin.
+   * epoch. A vouch does not show that. False is always safe, and costs a rejoin.
    */
   default boolean isFreshDecision(DecisionPosition position) {
     return false;
@@ -60,6 +60,13 @@ public interface Consensus extends AutoCloseable {
    * older than its last run.
    */
   void vouchForDisk();
+
+  /**
+   * Signals that no peer is known to hold a block above the positions that this plugin has been
+   * given. If {@link DiskAttestor#checksPeers}, only established orderers complete a rejoin until
+   * then. Afterwards, and after a vouch, the plugin votes only to extend those positions.
+   */
+  default void onPeersChecked() {}
 
   /**
    * Signals that this node is about to stop. It should keep voting, and have another orderer lead

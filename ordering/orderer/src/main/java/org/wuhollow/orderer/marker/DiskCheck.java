@@ -1,77 +1,57 @@
 package org.wuhollow.orderer.marker;
 
-import java.util.HashSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.Map;
 import org.wuhollow.core.block.VoteMarkers;
-import org.wuhollow.orderer.runtime.EpochContext;
 import org.wuhollow.protocol.replication.OptionalMarker;
-import org.wuhollow.protocol.replication.OrdererMessage;
-import org.wuhollow.protocol.replication.SuspensionRequest;
-import org.wuhollow.protocol.replication.SuspensionResponse;
 import org.wuhollow.protocol.replication.VoteMarker;
 
-/** Finds out whether the state on the disk covers every vote that this orderer has sent. */
-final class DiskCheck {
-  private final EpochContext context;
-  private final MarkerClient client;
-  private final MarkerQuorums quorums;
-  private final VoteMarker recoveredState;
-  private final long nonce;
-  private final Set<Integer> askedPeerIds = new HashSet<>();
-  private final Set<Integer> denyingOrdererIds = new HashSet<>();
-  private final Set<Integer> coveredPeerIds = new HashSet<>();
-  private boolean isOld;
-
-  DiskCheck(
-      EpochContext context, MarkerClient client, MarkerQuorums quorums, VoteMarker recoveredState) {
-    this.context = context;
-    this.client = client;
-    this.quorums = quorums;
-    this.recoveredState = recoveredState;
-    nonce = context.getEnvironment().random().nextLong();
-  }
-
-  void sendQuestions() {
-    for (int peerId : quorums.listHolderIds()) {
-      if (askedPeerIds.add(peerId)) {
-        client.exchangeMarker(
-            peerId,
-            OptionalMarker.getDefaultInstance(),
-            response -> acceptMarker(peerId, response));
-      }
-    }
-    if (coversMarkers() && !isDiskCurrent()) {
-      context.broadcast(
-          OrdererMessage.newBuilder()
-              .setSuspensionRequest(SuspensionRequest.newBuilder().setNonce(nonce)));
-    }
-  }
-
-  private void acceptMarker(int peerId, @Nullable OptionalMarker response) {
-    if (response == null) {
-      askedPeerIds.remove(peerId);
-    } else if (response.hasMarker() && VoteMarkers.covers(recoveredState, response.getMarker())) {
-      coveredPeerIds.add(peerId);
-    } else {
-      // One peer of another organization must not be able to prevent a restart.
-      isOld |= response.hasMarker() && quorums.ownPeers().peerIds().contains(peerId);
-    }
-  }
-
-  void acceptResponse(int senderId, SuspensionResponse response) {
-    if (response.getNonce() == nonce && response.getToken() == 0) {
-      denyingOrdererIds.add(senderId);
-    }
-  }
-
-  boolean coversMarkers() {
-    return !isOld
-        && quorums.ownPeers().hasReadQuorum(coveredPeerIds::contains)
-        && quorums.foreignPeers().hasReadQuorum(coveredPeerIds::contains);
-  }
-
+/**
+ * Compares the state on the disk with the markers of earlier votes.
+ *
+ * @param answers by holder ID; a holder that has not answered is absent
+ */
+record DiskCheck(MarkerQuorums quorums, VoteMarker state, Map<Integer, OptionalMarker> answers) {
+  /** Returns whether the state covers every vote that this orderer has sent. */
   boolean isDiskCurrent() {
-    return coversMarkers() && denyingOrdererIds.size() >= quorums.readerCount();
+    return coversPeerMarkers() && quorums.hasReadQuorum(this::coversMarker);
+  }
+
+  boolean coversPeerMarkers() {
+    return quorums.hasHolders()
+        && !isRefutedByOwnPeer()
+        && quorums.hasPeerReadQuorum(this::coversMarker);
+  }
+
+  /** Like {@link #isDiskCurrent}, but holders without a marker count, as in a new network. */
+  boolean isUnrefuted() {
+    return !isRefutedByOwnPeer()
+        && quorums.hasReadQuorum(id -> answers.containsKey(id) && !hasLaterMarker(id));
+  }
+
+  List<Integer> listRefutingHolderIds() {
+    return quorums.listHolderIds().stream().filter(this::hasLaterMarker).toList();
+  }
+
+  List<Integer> listSilentPeerIds() {
+    return quorums.listPeerIds().stream().filter(id -> !answers.containsKey(id)).toList();
+  }
+
+  /** One peer of another organization must not be able to prevent a restart. */
+  private boolean isRefutedByOwnPeer() {
+    return !quorums.otherOrdererIds().isEmpty()
+        && quorums.ownPeers().peerIds().stream().anyMatch(this::hasLaterMarker);
+  }
+
+  private boolean coversMarker(int holderId) {
+    return VoteMarkers.isConfirmed(getAnswer(holderId)) && !hasLaterMarker(holderId);
+  }
+
+  private boolean hasLaterMarker(int holderId) {
+    return !VoteMarkers.covers(state, getAnswer(holderId).getMarker());
+  }
+
+  private OptionalMarker getAnswer(int holderId) {
+    return answers.getOrDefault(holderId, OptionalMarker.getDefaultInstance());
   }
 }

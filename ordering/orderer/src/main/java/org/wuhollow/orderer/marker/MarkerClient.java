@@ -4,7 +4,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.protocol.replication.OptionalMarker;
 
-/** Calls a peer's marker service. */
+/** Calls the marker service of a peer, or of another orderer. */
 public interface MarkerClient {
   long TIMEOUT_MS = 2_000;
 

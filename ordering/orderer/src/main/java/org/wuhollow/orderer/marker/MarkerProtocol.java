@@ -1,66 +1,43 @@
 package org.wuhollow.orderer.marker;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.orderer.runtime.EpochContext;
-import org.wuhollow.protocol.replication.SuspensionResponse;
 import org.wuhollow.protocol.replication.VoteMarker;
 
 /** This orderer's own markers during one epoch. */
 public final class MarkerProtocol implements DiskAttestor {
-  private static final Logger LOG = LoggerFactory.getLogger(MarkerProtocol.class);
   private static final long TICK_MS = 100;
 
-  /** The rejoin rule needs fewer assumptions and can keep the leader, so it gets the first try. */
-  private static final long REJOIN_WAIT_MS = 1_500;
-
   private final EpochContext context;
-  private final MarkerClient client;
-  private final SuspensionRegistry registry;
-  private final Runnable onDiskCurrent;
+  private final MarkerExchange exchange;
   private final MarkerQuorums quorums;
   private final VoteGate gate;
-  private final long startTimeMs;
-  private @Nullable DiskCheck check;
-  private boolean hasVouched;
+  private @Nullable VoteMarker recoveredState;
 
-  /** {@code onDiskCurrent} runs from a timer, repeatedly, until the plugin votes. */
-  public MarkerProtocol(
-      EpochContext context,
-      MarkerClient client,
-      SuspensionRegistry registry,
-      Runnable onDiskCurrent) {
+  public MarkerProtocol(EpochContext context, MarkerExchange exchange) {
     this.context = context;
+    this.exchange = exchange;
     // The epoch's scheduler drops the responses that arrive after its end.
-    this.client =
-        (peerId, request, callback) ->
-            client.exchangeMarker(
-                peerId,
-                request,
-                response -> context.getScheduler().execute(() -> callback.accept(response)));
-    this.registry = registry;
-    this.onDiskCurrent = onDiskCurrent;
+    MarkerClient client =
+        (holderId, request, callback) ->
+            exchange
+                .getReader()
+                .exchangeMarker(
+                    holderId,
+                    request,
+                    response -> context.getScheduler().execute(() -> callback.accept(response)));
     quorums = MarkerQuorums.of(context.getConfiguration(), context.getSelfId());
-    gate = new VoteGate(context, this.client, quorums);
-    startTimeMs = context.getTimeMs();
-  }
-
-  /** Returns whether a check under one configuration also finds the votes under the other. */
-  public static boolean haveSameMarkerHolders(
-      NetworkConfiguration first, NetworkConfiguration second, int ordererId) {
-    return MarkerQuorums.of(first, ordererId).equals(MarkerQuorums.of(second, ordererId));
+    gate = new VoteGate(context, client, quorums);
   }
 
   public MarkerState getState() {
     return gate.getMarkerState();
   }
 
-  /** Records that a peer of any organization is running. */
-  public void recordPeerContact() {
-    gate.recordPeerContact();
+  public List<Integer> listHolderPeerIds() {
+    return quorums.listPeerIds();
   }
 
   /** Lets a blocked orderer vote, on its operator's responsibility. */
@@ -68,46 +45,46 @@ public final class MarkerProtocol implements DiskAttestor {
     gate.releaseByOperator();
   }
 
-  public void acceptResponse(int senderId, SuspensionResponse response) {
-    gate.acceptResponse(senderId, response);
-    if (check != null) {
-      check.acceptResponse(senderId, response);
+  public boolean hasRecoveredState() {
+    return recoveredState != null;
+  }
+
+  /** Asks the holders that have not answered. Returns null until the plugin has read its disk. */
+  public @Nullable DiskVerdict checkDisk() {
+    if (recoveredState == null) {
+      return null;
     }
+    DiskCheck check = exchange.getReader().checkDisk(quorums, recoveredState);
+    return new DiskVerdict(
+        check.isDiskCurrent(),
+        check.isUnrefuted(),
+        quorums.hasHolders(),
+        check.listRefutingHolderIds(),
+        check.listSilentPeerIds());
+  }
+
+  @Override
+  public boolean checksPeers() {
+    return true;
   }
 
   @Override
   public void reportRecoveredState(VoteMarker state) {
+    recoveredState = state;
+    exchange.recordRecoveredState(state);
     if (quorums.hasHolders()) {
-      check = new DiskCheck(context, client, quorums, state);
-      check.sendQuestions();
-      context.getScheduler().schedule(TICK_MS, this::runTick);
+      runTick();
     }
   }
 
   private void runTick() {
     context.getScheduler().schedule(TICK_MS, this::runTick);
     gate.onTick();
-    if (check != null) {
-      advanceCheck(check);
-    }
   }
 
-  private void advanceCheck(DiskCheck running) {
-    if (running.coversMarkers() || gate.hasVoted()) {
-      registry.resolveStoredRecords(running.coversMarkers());
-    }
-    if (gate.hasVoted()) {
-      check = null;
-      return;
-    }
-    running.sendQuestions();
-    if (running.isDiskCurrent() && context.getTimeMs() - startTimeMs >= REJOIN_WAIT_MS) {
-      if (!hasVouched) {
-        LOG.info("The peers' markers show that this disk is current");
-      }
-      hasVouched = true;
-      onDiskCurrent.run();
-    }
+  @Override
+  public void reportLearnedState(VoteMarker state) {
+    gate.setLearnedState(state);
   }
 
   @Override

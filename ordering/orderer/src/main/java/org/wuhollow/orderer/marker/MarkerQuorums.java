@@ -14,12 +14,12 @@ import org.wuhollow.protocol.NodeDefinition;
 /**
  * Who holds one orderer's markers in one configuration, and how many of them must answer.
  *
- * @param ownPeers peers of the orderer's organization
+ * @param ownPeers peers of the orderer's organization; for a single orderer, of any organization
  * @param foreignPeers peers of other organizations, which are not restored together with it
  * @param requiresForeignMarkers whether a vote waits for {@code foreignPeers} while {@code
  *     ownPeers} answer
- * @param recorderCount other orderers that record a suspension before a vote leaves without marker
- * @param readerCount other orderers that deny a suspension before the orderer vouches for itself
+ * @param recorderCount other orderers whose markers release a vote during a suspension
+ * @param readerCount other orderers whose markers the disk covers before it vouches for itself
  */
 record MarkerQuorums(
     HolderGroup ownPeers,
@@ -32,6 +32,7 @@ record MarkerQuorums(
       new MarkerQuorums(HolderGroup.EMPTY, HolderGroup.EMPTY, false, List.of(), 0, 0);
 
   private static final int MAX_PEERS_PER_ORGANIZATION = 4;
+  private static final int MAX_SINGLE_ORDERER_HOLDERS = 8;
 
   static MarkerQuorums of(NetworkConfiguration configuration, int selfId) {
     NodeDefinition self = configuration.findOrderer(selfId);
@@ -41,9 +42,11 @@ record MarkerQuorums(
             .filter(id -> id != selfId)
             .sorted()
             .toList();
-    if (self == null
-        || otherIds.isEmpty()
-        || configuration.getPeers(self.getOrganizationId()).isEmpty()) {
+    if (otherIds.isEmpty()) {
+      return new MarkerQuorums(
+          selectSingleOrdererHolders(configuration), HolderGroup.EMPTY, false, otherIds, 0, 0);
+    }
+    if (self == null || configuration.getPeers(self.getOrganizationId()).isEmpty()) {
       return NONE;
     }
     List<Integer> ownPeerIds =
@@ -55,16 +58,34 @@ record MarkerQuorums(
     // Shares a correct orderer with the rest of any quorum.
     int intersectingCount =
         otherIds.size() - restOfQuorum + configuration.getHeaderSignatureThreshold();
-    // The failure of a single peer must not stop a quorum of orderers.
-    boolean hasSinglePeer = ownPeerIds.size() == 1;
+    // Under bft the foreign peers tolerate fewer failures, so a single peer needs another fallback.
+    boolean needsBareQuorum = ownPeerIds.size() == 1 && configuration.isByzantine();
     return new MarkerQuorums(
         HolderGroup.create(ownPeerIds, (ownPeerIds.size() - 1) / 2, 0),
         foreignPeers,
         // Under bft, an orderer that is restored together with its peers is one of the f liars.
         !configuration.isByzantine() && !foreignPeers.equals(HolderGroup.EMPTY),
         otherIds,
-        hasSinglePeer ? restOfQuorum : intersectingCount,
-        hasSinglePeer && !configuration.isByzantine() ? intersectingCount : restOfQuorum);
+        needsBareQuorum ? restOfQuorum : intersectingCount,
+        restOfQuorum);
+  }
+
+  /** Takes up to two peers of each organization, so that no member's outage stops the orderer. */
+  private static HolderGroup selectSingleOrdererHolders(NetworkConfiguration configuration) {
+    List<Integer> peerIds =
+        Stream.of(0, 1)
+            .flatMap(
+                rank ->
+                    configuration.getOrganizations().stream()
+                        .flatMap(
+                            organization ->
+                                listEligiblePeers(configuration, organization.getId()).stream()
+                                    .skip(rank)
+                                    .limit(1)))
+            .limit(MAX_SINGLE_ORDERER_HOLDERS)
+            .map(NodeDefinition::getId)
+            .toList();
+    return HolderGroup.create(peerIds, (peerIds.size() - 1) / 2, 0);
   }
 
   /**
@@ -149,8 +170,34 @@ record MarkerQuorums(
     return !ownPeers.peerIds().isEmpty();
   }
 
-  List<Integer> listHolderIds() {
+  HolderGroup getOtherOrderers() {
+    return otherOrdererIds.isEmpty()
+        ? HolderGroup.EMPTY
+        : new HolderGroup(otherOrdererIds, recorderCount, readerCount);
+  }
+
+  List<Integer> listPeerIds() {
     return Stream.concat(ownPeers.peerIds().stream(), foreignPeers.peerIds().stream()).toList();
+  }
+
+  List<Integer> listHolderIds() {
+    return Stream.concat(listPeerIds().stream(), otherOrdererIds.stream()).toList();
+  }
+
+  /** Returns whether the given holders include one of every set that can release a vote. */
+  boolean hasReadQuorum(Predicate<Integer> containsHolderId) {
+    return hasPeerReadQuorum(containsHolderId)
+        && getOtherOrderers().hasReadQuorum(containsHolderId);
+  }
+
+  boolean hasPeerReadQuorum(Predicate<Integer> containsPeerId) {
+    return ownPeers.hasReadQuorum(containsPeerId) && foreignPeers.hasReadQuorum(containsPeerId);
+  }
+
+  /** Returns whether the given holders release a vote during a suspension. */
+  boolean hasFallbackWriteQuorum(Predicate<Integer> containsHolderId) {
+    return foreignPeers.hasWriteQuorum(containsHolderId)
+        || getOtherOrderers().hasWriteQuorum(containsHolderId);
   }
 
   /** Returns whether the given peers release a vote while no suspension is requested. */

@@ -3,8 +3,8 @@ package org.wuhollow.orderer.marker;
 /** Whether an orderer could vouch for its disk after a power loss at this moment. */
 public enum MarkerState {
   ACTIVE,
-  /** It has no peers, has not voted yet, or votes without a part of its markers. */
+  /** Its votes bypass its usual holders, or too few holders have a marker that its disk covers. */
   SUSPENDED,
-  /** It cannot vote: too few marker holders answer, and too few orderers have recorded that. */
+  /** It cannot vote: too few marker holders answer. */
   BLOCKED
 }

@@ -2,6 +2,7 @@ package org.wuhollow.orderer.marker;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -13,7 +14,7 @@ import org.wuhollow.orderer.runtime.OrdererMetrics;
 import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.protocol.replication.VoteMarker;
 
-/** Keeps the peers' markers at the latest state. */
+/** Keeps the holders' markers at the latest state. */
 final class MarkerWriter {
   /** Well above a peer's fsync, and well below the timeouts of the plugins. */
   static final long SLOW_WRITE_MS = 400;
@@ -46,7 +47,9 @@ final class MarkerWriter {
   private final Runnable onAcknowledged;
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private @Nullable VoteMarker state;
-  private boolean needsForeignMarkers;
+  private final Map<Integer, OptionalMarker> lastResponses = new HashMap<>();
+  private VoteMarker learnedState = VoteMarker.getDefaultInstance();
+  private boolean needsFallbackMarkers;
 
   MarkerWriter(
       EpochContext context, MarkerClient client, MarkerQuorums quorums, Runnable onAcknowledged) {
@@ -58,9 +61,13 @@ final class MarkerWriter {
     quorums.listHolderIds().forEach(id -> peers.put(id, new Peer()));
   }
 
-  /** Returns null until the plugin takes part in the epoch. */
-  @Nullable VoteMarker getState() {
-    return state;
+  /** Returns whether the holders, as they last answered, would confirm the disk at a start. */
+  boolean canConfirmDisk() {
+    return state != null && new DiskCheck(quorums, state, lastResponses).isDiskCurrent();
+  }
+
+  void setLearnedState(VoteMarker newLearnedState) {
+    learnedState = newLearnedState;
   }
 
   void raiseState(VoteMarker newState) {
@@ -70,15 +77,20 @@ final class MarkerWriter {
     }
   }
 
-  /** Unless votes wait for the foreign peers, these get only the periodic refresh. */
-  void setNeedsForeignMarkers(boolean isNeeded) {
-    needsForeignMarkers = isNeeded;
+  /** A holder that votes do not wait for gets only the periodic refresh. */
+  void setNeedsFallbackMarkers(boolean isNeeded) {
+    needsFallbackMarkers = isNeeded;
     peers.forEach(this::writeIfAwaited);
   }
 
   boolean hasAcknowledged(int peerId, VoteMarker marker) {
     VoteMarker acknowledged = Objects.requireNonNull(peers.get(peerId)).acknowledged;
     return acknowledged != null && VoteMarkers.covers(acknowledged, marker);
+  }
+
+  boolean isAnswering(int peerId) {
+    return lastResponses.containsKey(peerId)
+        && !Objects.requireNonNull(peers.get(peerId)).hasFailed;
   }
 
   /** Returns whether the peer has answered in time for a while. */
@@ -95,6 +107,7 @@ final class MarkerWriter {
         (id, peer) -> {
           boolean isDue =
               peer.healthySinceMs == NEVER
+                  || !hasConfirmedMarker(id)
                   || scheduler.getMonotonicTimeMs() - peer.lastCallTimeMs >= REFRESH_INTERVAL_MS;
           if (isDue && peer.pendingCallTimesMs.isEmpty()) {
             writeState(id, peer);
@@ -102,9 +115,14 @@ final class MarkerWriter {
         });
   }
 
+  private boolean hasConfirmedMarker(int peerId) {
+    return VoteMarkers.isConfirmed(
+        lastResponses.getOrDefault(peerId, OptionalMarker.getDefaultInstance()));
+  }
+
   private boolean isAwaited(int peerId) {
-    return needsForeignMarkers
-        || quorums.requiresForeignMarkers()
+    return needsFallbackMarkers
+        || (quorums.requiresForeignMarkers() && quorums.foreignPeers().peerIds().contains(peerId))
         || quorums.ownPeers().peerIds().contains(peerId);
   }
 
@@ -120,27 +138,40 @@ final class MarkerWriter {
       long callTimeMs = scheduler.getMonotonicTimeMs();
       peer.pendingCallTimesMs.add(callTimeMs);
       peer.lastCallTimeMs = callTimeMs;
-      peer.sent = written;
+      OptionalMarker.Builder request = OptionalMarker.newBuilder();
+      // The refresh of an orderer that has a marker only checks for its loss, and costs no fsync.
+      if (isAwaited(peerId)
+          || !quorums.otherOrdererIds().contains(peerId)
+          || !hasConfirmedMarker(peerId)) {
+        peer.sent = written;
+        request.setMarker(written).setInitialMarker(learnedState);
+      }
       client.exchangeMarker(
           peerId,
-          OptionalMarker.newBuilder().setMarker(written).build(),
-          response -> finishWrite(peerId, callTimeMs, response == null ? null : written));
+          request.build(),
+          response ->
+              finishWrite(peerId, callTimeMs, request.hasMarker() ? written : null, response));
     }
   }
 
-  private void finishWrite(int peerId, long callTimeMs, @Nullable VoteMarker acknowledged) {
+  private void finishWrite(
+      int peerId,
+      long callTimeMs,
+      @Nullable VoteMarker written,
+      @Nullable OptionalMarker response) {
     Peer peer = Objects.requireNonNull(peers.get(peerId));
     long nowMs = scheduler.getMonotonicTimeMs();
     peer.pendingCallTimesMs.remove(callTimeMs);
-    peer.hasFailed = acknowledged == null;
+    peer.hasFailed = response == null;
     boolean isSlow = nowMs - callTimeMs >= HEALTHY_WRITE_MS;
     peer.healthySinceMs = (peer.hasFailed || isSlow) ? NEVER : Math.min(peer.healthySinceMs, nowMs);
-    if (acknowledged != null) {
+    if (response != null) {
+      lastResponses.put(peerId, response);
       if (isAwaited(peerId)) {
         metrics.recordStage(OrdererMetrics.Stage.MARKER, nowMs - callTimeMs);
       }
-      if (!hasAcknowledged(peerId, acknowledged)) {
-        peer.acknowledged = acknowledged;
+      if (written != null && !hasAcknowledged(peerId, written)) {
+        peer.acknowledged = written;
       }
       writeIfAwaited(peerId, peer);
       onAcknowledged.run();

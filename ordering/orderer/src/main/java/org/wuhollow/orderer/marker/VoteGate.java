@@ -1,44 +1,26 @@
 package org.wuhollow.orderer.marker;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.orderer.runtime.EpochContext;
-import org.wuhollow.protocol.replication.OrdererMessage;
-import org.wuhollow.protocol.replication.SuspensionRequest;
-import org.wuhollow.protocol.replication.SuspensionResponse;
 import org.wuhollow.protocol.replication.VoteMarker;
 
 /**
- * Holds votes until the peers have their markers, or until other orderers have recorded that the
- * markers are suspended. ordering/models/restart-markers.pml is its model.
+ * Holds votes until enough holders have their markers. ordering/models/restart-markers.pml is its
+ * model.
  *
  * <pre>
- * marking    -> suspending  a vote has waited too long
- * suspending -> suspended   enough orderers have recorded that; until then, the foreign peers
- *                           alone release votes
- * either     -> marking     the peers answer in time; the records end once they have all states
+ * marking    -> suspending  a vote has waited too long; the foreign peers alone, or the other
+ *                           orderers alone, then release votes
+ * suspending -> marking     the usual holders answer in time
  * </pre>
  */
 final class VoteGate {
   private static final Logger LOG = LoggerFactory.getLogger(VoteGate.class);
   private static final int MAX_WAITING_COUNT = 4_096;
-
-  /**
-   * The wait while no peer of any organization is heard. The whole network may be stopping, and a
-   * suspended orderer cannot vouch for itself afterwards.
-   */
-  private static final long OUTAGE_WAIT_MS = 2_000;
-
-  private static final long REQUEST_INTERVAL_MS = 1_000;
 
   private record Waiter(VoteMarker marker, Runnable action, long startTimeMs) {}
 
@@ -46,35 +28,13 @@ final class VoteGate {
   private final MarkerQuorums quorums;
   private final MarkerWriter writer;
   private final List<Waiter> waiters = new ArrayList<>();
-  private final Set<Integer> recorderIds = new HashSet<>();
-  private final Map<Integer, Long> tokensByOrderer = new HashMap<>();
-
-  /** The records of a suspension may end once the peers have this state. */
-  private @Nullable VoteMarker unmarkedState;
-
   private boolean isSuspending;
   private boolean isReleasedByOperator;
-  private boolean hasAcknowledgement;
-  private long nonce;
-  private long nextRequestTimeMs = Long.MIN_VALUE;
-  private long peerContactTimeMs = Long.MIN_VALUE;
 
   VoteGate(EpochContext context, MarkerClient client, MarkerQuorums quorums) {
     this.context = context;
     this.quorums = quorums;
-    writer =
-        new MarkerWriter(
-            context,
-            client,
-            quorums,
-            () -> {
-              hasAcknowledgement = true;
-              releaseWaiters();
-            });
-  }
-
-  boolean hasVoted() {
-    return writer.getState() != null;
+    writer = new MarkerWriter(context, client, quorums, this::releaseWaiters);
   }
 
   boolean isBacklogged() {
@@ -82,32 +42,32 @@ final class VoteGate {
   }
 
   MarkerState getMarkerState() {
-    if (isSuspending
-        && !isSuspended()
-        && !quorums.foreignPeers().hasWriteQuorum(writer::isHealthy)) {
+    if (isBlocked()) {
       return MarkerState.BLOCKED;
     }
-    boolean isActive =
-        !isSuspending
-            && quorums.hasHolders()
-            && Collections.frequency(tokensByOrderer.values(), 0L) >= quorums.readerCount();
-    return isActive ? MarkerState.ACTIVE : MarkerState.SUSPENDED;
+    return !isSuspending && writer.canConfirmDisk() ? MarkerState.ACTIVE : MarkerState.SUSPENDED;
   }
 
-  void recordPeerContact() {
-    peerContactTimeMs = context.getTimeMs();
+  private boolean isBlocked() {
+    return isSuspending && !isReleasedByOperator && !canRecordMarkers();
   }
 
-  /** Accepts the current suspension although too few orderers have recorded it. */
+  private boolean canRecordMarkers() {
+    return quorums.hasWriteQuorum(writer::isAnswering)
+        || quorums.hasFallbackWriteQuorum(writer::isAnswering);
+  }
+
+  /** Lets votes leave without markers for as long as too few holders answer. */
   void releaseByOperator() {
-    isReleasedByOperator = isSuspending;
+    isReleasedByOperator = isSuspending && !canRecordMarkers();
     releaseWaiters();
   }
 
+  void setLearnedState(VoteMarker state) {
+    writer.setLearnedState(state);
+  }
+
   void runWhenRecorded(VoteMarker state, VoteMarker requiredMarker, Runnable action) {
-    if (unmarkedState == null) {
-      unmarkedState = state;
-    }
     writer.raiseState(state);
     if (mayRelease(requiredMarker)) {
       action.run();
@@ -117,19 +77,11 @@ final class VoteGate {
   }
 
   private boolean mayRelease(VoteMarker marker) {
+    Predicate<Integer> hasMarker = id -> writer.hasAcknowledged(id, marker);
     return !quorums.hasHolders()
-        || isSuspended()
-        || isRecorded(marker)
-        || (isSuspending
-            && quorums.foreignPeers().hasWriteQuorum(id -> writer.hasAcknowledged(id, marker)));
-  }
-
-  private boolean isRecorded(VoteMarker marker) {
-    return quorums.hasWriteQuorum(id -> writer.hasAcknowledged(id, marker));
-  }
-
-  private boolean isSuspended() {
-    return isSuspending && (isReleasedByOperator || recorderIds.size() >= quorums.recorderCount());
+        || isReleasedByOperator
+        || quorums.hasWriteQuorum(hasMarker)
+        || (isSuspending && quorums.hasFallbackWriteQuorum(hasMarker));
   }
 
   private void releaseWaiters() {
@@ -139,70 +91,27 @@ final class VoteGate {
   }
 
   void onTick() {
-    if (!hasVoted() || !quorums.hasHolders()) {
-      return;
-    }
     writer.repeatWrites();
+    isReleasedByOperator = isReleasedByOperator && !canRecordMarkers();
     if (isSuspending ? quorums.hasWriteQuorum(writer::isHealthy) : isWaitOverdue()) {
       switchMode();
     }
-    writer.setNeedsForeignMarkers(isSuspending && !isSuspended());
-    boolean isDue = context.getTimeMs() >= nextRequestTimeMs;
-    if (isDue) {
-      nextRequestTimeMs = context.getTimeMs() + REQUEST_INTERVAL_MS;
-    }
-    quorums.otherOrdererIds().forEach(id -> sendRequest(id, isDue));
   }
 
   private boolean isWaitOverdue() {
-    if (waiters.isEmpty()) {
-      return false;
-    }
-    long startTimeMs = waiters.getFirst().startTimeMs();
-    long waitMs = context.getTimeMs() - startTimeMs;
-    boolean isOutage =
-        hasAcknowledgement && peerContactTimeMs < startTimeMs + MarkerWriter.SLOW_WRITE_MS / 2;
-    return waitMs >= (isOutage ? OUTAGE_WAIT_MS : MarkerWriter.SLOW_WRITE_MS);
+    return !waiters.isEmpty()
+        && context.getTimeMs() - waiters.getFirst().startTimeMs() >= MarkerWriter.SLOW_WRITE_MS;
   }
 
   private void switchMode() {
     isSuspending = !isSuspending;
-    isReleasedByOperator = false;
-    unmarkedState = writer.getState();
-    nonce = context.getEnvironment().random().nextLong();
-    recorderIds.clear();
+    writer.setNeedsFallbackMarkers(isSuspending);
     if (isSuspending) {
       context.getMetrics().countEvent("markers_suspended");
-      LOG.info("Suspending vote markers: too few of the peers {} answer", quorums.listHolderIds());
+      LOG.info("Suspending vote markers: too few of the peers {} answer", quorums.listPeerIds());
       releaseWaiters();
     } else {
       LOG.info("Resuming vote markers");
-    }
-  }
-
-  private void sendRequest(int ordererId, boolean isDue) {
-    boolean mayEndRecords = !isSuspending && isRecorded(Objects.requireNonNull(unmarkedState));
-    long endedToken = mayEndRecords ? tokensByOrderer.getOrDefault(ordererId, 0L) : 0;
-    if (isDue
-        || endedToken != 0
-        || (isSuspending && !isSuspended() && !recorderIds.contains(ordererId))) {
-      context.send(
-          ordererId,
-          OrdererMessage.newBuilder()
-              .setSuspensionRequest(
-                  SuspensionRequest.newBuilder()
-                      .setNonce(nonce)
-                      .setSuspends(isSuspending)
-                      .setEndedToken(endedToken)));
-    }
-  }
-
-  void acceptResponse(int senderId, SuspensionResponse response) {
-    if (response.getNonce() == nonce) {
-      tokensByOrderer.put(senderId, response.getToken());
-      if (isSuspending && recorderIds.add(senderId)) {
-        releaseWaiters();
-      }
     }
   }
 }

@@ -22,12 +22,14 @@ import org.wuhollow.orderer.EquivocationArchive;
 import org.wuhollow.orderer.Orderer;
 import org.wuhollow.orderer.OrdererListener;
 import org.wuhollow.orderer.OrdererStatus;
+import org.wuhollow.orderer.OrdererWait;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.rpc.BundleReceiver;
 import org.wuhollow.orderer.rpc.DeliveryEndpoint;
 import org.wuhollow.orderer.rpc.EventLoop;
 import org.wuhollow.orderer.rpc.GrpcMarkerClient;
+import org.wuhollow.orderer.rpc.GrpcPeerLedgerClient;
 import org.wuhollow.orderer.rpc.OrderingEndpoint;
 import org.wuhollow.orderer.rpc.ReplicationEndpoint;
 import org.wuhollow.orderer.rpc.StreamMessageSender;
@@ -84,7 +86,10 @@ public final class OrdererNode implements AutoCloseable {
         wiring.environmentDecorator().apply(createEnvironment(context, loop));
     orderer =
         new Orderer(
-            environment, new GrpcMarkerClient(context.getTransport(), loop), new Listener());
+            environment,
+            new GrpcMarkerClient(context.getTransport(), loop),
+            new GrpcPeerLedgerClient(context.getTransport(), loop),
+            new Listener());
     delivery =
         new DeliveryEndpoint(
             context.getNodeId(),
@@ -198,8 +203,13 @@ public final class OrdererNode implements AutoCloseable {
     details.put("phase", describePhase(status));
     details.put("configuration_number", status.epoch());
     details.put("first_height", getBlockSource().getFirstHeight());
-    details.put(
-        "waiting_for", status.awaitedOrdererIds().stream().map(this::getOrdererName).toList());
+    details.put("waiting_for", status.listAwaitedOrdererNames(context.getConfiguration()));
+    OrdererWait wait = status.currentWait();
+    if (wait != null) {
+      details.put("waiting_for_peers", status.listAwaitedPeerNames(context.getConfiguration()));
+      details.put("wait_reason", wait.reason().name().toLowerCase(Locale.ROOT));
+      details.put("wait_description", wait.reason().getDescription());
+    }
     details.put("is_throttling", status.isThrottling());
     details.put("markers", status.markerState().name().toLowerCase(Locale.ROOT));
     if (consensus != null) {

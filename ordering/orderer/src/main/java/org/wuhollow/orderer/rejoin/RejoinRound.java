@@ -68,14 +68,10 @@ public final class RejoinRound<T> {
    * @param localAnswer what the local orderer would answer to the same question
    */
   public boolean isComplete(RejoinAnswer<T> localAnswer) {
-    if (otherOrdererIds.isEmpty()) {
+    if (otherOrdererIds.isEmpty() || isConfirmedByOthers()) {
       return true;
     }
-    if (answers.values().stream().filter(RejoinRound::isEstablished).count()
-        >= requiredAnswerCount) {
-      return true;
-    }
-    if (answers.size() < otherOrdererIds.size()) {
+    if (!haveAllAnswered()) {
       return false;
     }
     List<RejoinAnswer<T>> allAnswers = new ArrayList<>(answers.values());
@@ -86,6 +82,24 @@ public final class RejoinRound<T> {
             .count();
     return survivingDiskCount >= requiredAnswerCount
         || allAnswers.stream().noneMatch(RejoinAnswer::provesDecision);
+  }
+
+  /** Returns whether enough established orderers answered, so that no old disk can matter. */
+  public boolean isConfirmedByOthers() {
+    return countEstablished() >= requiredAnswerCount;
+  }
+
+  /** Returns whether the answers and a current local disk together show every decision. */
+  public boolean isCompleteWithLocalDisk() {
+    return countEstablished() + 1 >= requiredAnswerCount;
+  }
+
+  public boolean haveAllAnswered() {
+    return answers.size() == otherOrdererIds.size();
+  }
+
+  private long countEstablished() {
+    return answers.values().stream().filter(RejoinRound::isEstablished).count();
   }
 
   /** Returns the contents of the other orderers' answers, in ascending order of orderer ID. */

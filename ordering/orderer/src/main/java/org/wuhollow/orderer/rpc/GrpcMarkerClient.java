@@ -1,6 +1,5 @@
 package org.wuhollow.orderer.rpc;
 
-import io.grpc.stub.StreamObserver;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,31 +14,13 @@ public record GrpcMarkerClient(Transport transport, Scheduler scheduler) impleme
   @Override
   public void exchangeMarker(
       int peerId, OptionalMarker request, Consumer<@Nullable OptionalMarker> callback) {
-    var observer =
-        new StreamObserver<OptionalMarker>() {
-          private @Nullable OptionalMarker response;
-
-          @Override
-          public void onNext(OptionalMarker value) {
-            response = value;
-          }
-
-          @Override
-          public void onError(Throwable cause) {
-            onCompleted();
-          }
-
-          @Override
-          public void onCompleted() {
-            scheduler.execute(() -> callback.accept(response));
-          }
-        };
-    try {
-      MarkerServiceGrpc.newStub(transport.getChannel(peerId))
-          .withDeadlineAfter(TIMEOUT_MS, TimeUnit.MILLISECONDS)
-          .exchangeMarker(request, observer);
-    } catch (IllegalArgumentException e) {
-      observer.onError(e); // The peer has left the configuration.
-    }
+    new PeerCalls(transport, scheduler)
+        .<OptionalMarker>startCall(
+            peerId,
+            (channel, observer) ->
+                MarkerServiceGrpc.newStub(channel)
+                    .withDeadlineAfter(TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .exchangeMarker(request, observer),
+            callback);
   }
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.Orderer;
+import org.wuhollow.orderer.OrdererWait;
 import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.protocol.replication.OrdererEnvelope;
 import org.wuhollow.protocol.replication.ReplicateResponse;
@@ -103,13 +104,19 @@ public final class ReplicationEndpoint extends ReplicationServiceGrpc.Replicatio
     StreamWriter<VouchResponse> writer = StreamWriter.forServer(responses, 1, () -> {});
     Runnable vouch =
         () -> {
-          if (orderer.vouchForDisk()) {
-            var _ = writer.offer(VouchResponse.getDefaultInstance());
-            writer.complete();
-          } else {
-            writer.fail(
-                Status.FAILED_PRECONDITION.withDescription(
-                    "this node is not an orderer of its configuration"));
+          switch (orderer.acceptVouch(request)) {
+            case ACCEPTED -> {
+              var _ = writer.offer(VouchResponse.getDefaultInstance());
+              writer.complete();
+            }
+            case NOT_AN_ORDERER ->
+                writer.fail(
+                    Status.FAILED_PRECONDITION.withDescription(
+                        "This node is not an orderer of its configuration."));
+            case OLD_DISK ->
+                writer.fail(
+                    Status.FAILED_PRECONDITION.withDescription(
+                        OrdererWait.Reason.OLD_DISK.getDescription()));
           }
         };
     if (CallerIdentity.getCurrent().nodeId() != selfId) {

@@ -53,6 +53,10 @@ public final class ConfigurationChain implements AutoCloseable {
     return configurations.getLast();
   }
 
+  public @Nullable NetworkConfiguration findConfiguration(long number) {
+    return number >= 0 && number < configurations.size() ? configurations.get((int) number) : null;
+  }
+
   /** Returns the configuration whose orderers signed the block at {@code height}. */
   public NetworkConfiguration getConfigurationAt(long height) {
     return configurations.get(

@@ -22,7 +22,7 @@ class MarkerQuorumsTest {
     "raft, 7, 2, 4, 3, 1, 2",
     "raft, 3, 4, 2, 1, 2, 3",
     "bft, 7, 1, 4, 4, 1, 1",
-    "raft, 7, 1, 3, 4, 1, 1"
+    "raft, 7, 1, 4, 3, 1, 1"
   })
   void quorumsAreThoseOfTheModel(
       String plugin,

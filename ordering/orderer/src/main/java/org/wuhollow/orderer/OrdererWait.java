@@ -1,0 +1,43 @@
+package org.wuhollow.orderer;
+
+import java.util.List;
+
+/**
+ * Why an orderer does not vote.
+ *
+ * @param peerIds the peers whose answers or blocks would help
+ */
+public record OrdererWait(Reason reason, List<Integer> peerIds) {
+  /** The causes, each with what the operator can do. */
+  public enum Reason {
+    ORDERERS(
+        "Too few orderers have answered, and the vote markers do not confirm this disk. Start the"
+            + " nodes in waiting_for and waiting_for_peers. If that is impossible and the disk was"
+            + " neither restored nor replaced, run 'wuhollow vouch'."),
+    QUORUM("Too few orderers vote. Start the others, and see the status of those that run."),
+    MARKER_PEERS(
+        "The other orderers cannot confirm this disk, and too few holders of its vote markers have"
+            + " answered. Start the nodes in waiting_for and waiting_for_peers. If that is"
+            + " impossible and the disk was neither restored nor replaced, run 'wuhollow vouch'."),
+    OLD_DISK(
+        "The vote markers show that this disk is older than the orderer's last run. Put the current"
+            + " disk back, or start the nodes in waiting_for and waiting_for_peers. If their data"
+            + " is lost, see 'wuhollow vouch --continue-from-peers' in docs/rejoin.md."),
+    PEER_BLOCKS(
+        "The peers in waiting_for_peers hold final blocks that this orderer lacks. Keep one of them"
+            + " running. The orderer fetches the blocks once a quorum of orderers can vote."),
+    MARKER_WRITES(
+        "Too few holders of the vote markers answer. Start the peers in waiting_for_peers or the"
+            + " stopped orderers. 'wuhollow vouch' lets the orderer vote without markers.");
+
+    private final String description;
+
+    Reason(String description) {
+      this.description = description;
+    }
+
+    public String getDescription() {
+      return description;
+    }
+  }
+}

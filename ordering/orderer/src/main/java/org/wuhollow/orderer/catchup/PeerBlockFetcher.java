@@ -1,0 +1,88 @@
+package org.wuhollow.orderer.catchup;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.orderer.consensus.Scheduler;
+import org.wuhollow.orderer.store.BlockStore;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.DeliverRequest;
+
+/** Fetches the final blocks that peers hold and that no orderer supplies. */
+public final class PeerBlockFetcher {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerBlockFetcher.class);
+
+  /** The other orderers and the plugin get this long to raise the head. */
+  private static final long MAX_STALL_MS = 1_000;
+
+  private final Scheduler scheduler;
+  private final BlockStore store;
+  private final PeerLedgerClient client;
+  private final PeerHeadSurvey survey;
+  private final Predicate<Block> applyBlock;
+  private long lastSeenHeight = -1;
+  private long fetchTimeMs;
+  private int failureCount;
+  private boolean isFetching;
+  private boolean hasFetched;
+
+  /** {@code applyBlock} verifies and stores a block, and returns false if it is invalid. */
+  public PeerBlockFetcher(
+      Scheduler scheduler,
+      BlockStore store,
+      PeerLedgerClient client,
+      PeerHeadSurvey survey,
+      Predicate<Block> applyBlock) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.client = client;
+    this.survey = survey;
+    this.applyBlock = applyBlock;
+  }
+
+  public void fetchIfStalled() {
+    if (lastSeenHeight != store.getHeight()) {
+      lastSeenHeight = store.getHeight();
+      fetchTimeMs = scheduler.getMonotonicTimeMs() + MAX_STALL_MS;
+    }
+    if (isFetching || store.isBacklogged() || scheduler.getMonotonicTimeMs() < fetchTimeMs) {
+      return;
+    }
+    List<Integer> peerIds = survey.listPeerIdsAhead();
+    if (!peerIds.isEmpty()) {
+      fetchRange(peerIds.get(Math.floorMod(failureCount, peerIds.size())));
+    }
+  }
+
+  private void fetchRange(int peerId) {
+    if (!hasFetched) {
+      LOG.warn(
+          "Fetching the blocks {} to {} from the peers, since no orderer supplies them",
+          store.getHeight() + 1,
+          survey.getHighestHead().height());
+    }
+    hasFetched = true;
+    isFetching = true;
+    long endHeight =
+        Math.min(survey.getHeight(peerId), store.getHeight() + BlockServer.MAX_RESPONSE_BLOCKS);
+    client.fetchBlocks(
+        peerId,
+        DeliverRequest.newBuilder()
+            .setStartHeight(store.getHeight() + 1)
+            .setEndHeight(endHeight)
+            .build(),
+        block -> applyBlock.test(block) && !store.isBacklogged(),
+        () -> finishRange(endHeight));
+  }
+
+  private void finishRange(long endHeight) {
+    isFetching = false;
+    lastSeenHeight = store.getHeight();
+    if (store.getHeight() >= endHeight) {
+      fetchIfStalled();
+    } else if (!store.isBacklogged()) {
+      failureCount++;
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package org.wuhollow.orderer.catchup;
+
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.ConfigurationException;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UnsupportedVersionException;
+import org.wuhollow.orderer.chain.ChainTip;
+import org.wuhollow.orderer.runtime.OrdererEnvironment;
+import org.wuhollow.orderer.store.BlockStore;
+import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SignedHeader;
+
+/**
+ * Asks every peer for its highest final header, until it has answered once. It trusts signatures,
+ * so a peer can withhold a block but cannot invent one.
+ */
+public final class PeerHeadSurvey {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerHeadSurvey.class);
+
+  /** Bounds the verification that a peer can cause with invalid answers. */
+  private static final long PENALTY_MS = 10_000;
+
+  private final OrdererEnvironment environment;
+  private final BlockStore store;
+  private final PeerLedgerClient client;
+  private final NavigableMap<Integer, Long> heightsByPeer = new TreeMap<>();
+  private final Set<Integer> answeredIds = new HashSet<>();
+  private final Set<Integer> askedIds = new HashSet<>();
+  private ChainTip highestHead;
+
+  public PeerHeadSurvey(OrdererEnvironment environment, BlockStore store, PeerLedgerClient client) {
+    this.environment = environment;
+    this.store = store;
+    this.client = client;
+    highestHead = store.getTip();
+  }
+
+  /** Asks those peers of {@code configuration} whose answers are missing. */
+  public void sendQuestions(NetworkConfiguration configuration) {
+    for (NodeDefinition peer : configuration.getPeers()) {
+      int peerId = peer.getId();
+      if (!answeredIds.contains(peerId) && askedIds.add(peerId)) {
+        client.fetchHead(peerId, response -> acceptResponse(peerId, response));
+      }
+    }
+  }
+
+  /** Makes every peer answer again. */
+  public void restartSurvey() {
+    answeredIds.clear();
+  }
+
+  /** Returns the highest block of any peer, or the store's head at the start if that is higher. */
+  public ChainTip getHighestHead() {
+    return highestHead;
+  }
+
+  public List<Integer> listSilentPeerIds() {
+    return store.getConfigurations().getCurrent().getPeers().stream()
+        .map(NodeDefinition::getId)
+        .filter(id -> !answeredIds.contains(id))
+        .toList();
+  }
+
+  /** Returns the peers that have shown a block above the store's head, in ascending order. */
+  public List<Integer> listPeerIdsAhead() {
+    return heightsByPeer.entrySet().stream()
+        .filter(entry -> entry.getValue() > store.getHeight())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  long getHeight(int peerId) {
+    return heightsByPeer.getOrDefault(peerId, 0L);
+  }
+
+  private void acceptResponse(int peerId, @Nullable HeadResponse response) {
+    if (response == null) {
+      askedIds.remove(peerId);
+    } else if (response.hasHead()) {
+      verifyHead(peerId, response.getHead(), store.getConfigurations().getCurrent(), List.of());
+    } else {
+      recordAnswer(peerId, 0);
+    }
+  }
+
+  /** Applies {@code updates} to {@code known}, and fetches more until they reach the head. */
+  private void verifyHead(
+      int peerId, SignedHeader head, NetworkConfiguration known, List<ByteString> updates) {
+    try {
+      NetworkConfiguration configuration = known;
+      BlockHeader header = BlockHeader.decode(head.getHeader());
+      for (ByteString update : updates) {
+        if (configuration.getNumber() < header.configurationNumber()) {
+          configuration = configuration.applyUpdate(update);
+        }
+      }
+      if (header.height() <= store.getHeight()) {
+        recordAnswer(peerId, header.height());
+      } else if (configuration.getNumber() < header.configurationNumber()) {
+        fetchUpdates(peerId, head, configuration);
+      } else {
+        environment.signer().verifyFinalHeader(configuration, head);
+        if (header.height() > highestHead.height()) {
+          highestHead = ChainTip.ofHeader(head.getHeader());
+        }
+        recordAnswer(peerId, header.height());
+      }
+    } catch (MalformedDataException | ConfigurationException | UnsupportedVersionException e) {
+      LOG.warn("Cannot verify the head of peer {}: {}", peerId, e.getMessage());
+      environment.scheduler().schedule(PENALTY_MS, () -> askedIds.remove(peerId));
+    }
+  }
+
+  private void fetchUpdates(int peerId, SignedHeader head, NetworkConfiguration known) {
+    client.fetchUpdates(
+        peerId,
+        known.getNumber(),
+        response -> {
+          if (response == null || response.getUpdatesCount() == 0) {
+            askedIds.remove(peerId);
+          } else {
+            verifyHead(peerId, head, known, response.getUpdatesList());
+          }
+        });
+  }
+
+  private void recordAnswer(int peerId, long height) {
+    askedIds.remove(peerId);
+    answeredIds.add(peerId);
+    heightsByPeer.put(peerId, height);
+  }
+}

@@ -1,0 +1,71 @@
+package org.wuhollow.orderer.marker;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.protocol.replication.OptionalMarker;
+import org.wuhollow.protocol.replication.VoteMarker;
+
+/**
+ * Keeps the markers that earlier processes left. It reads each holder before this process first
+ * writes there, so that a disk can still be checked after votes and changes of epoch.
+ */
+final class MarkerReader implements MarkerClient {
+  private final MarkerClient client;
+  private final Map<Integer, OptionalMarker> answers = new HashMap<>();
+  private final Set<Integer> askedIds = new HashSet<>();
+  private final Set<Integer> writtenIds = new HashSet<>();
+
+  MarkerReader(MarkerClient client) {
+    this.client = client;
+  }
+
+  /** Asks the holders whose answers are missing. The result also reflects later answers. */
+  DiskCheck checkDisk(MarkerQuorums quorums, VoteMarker state) {
+    for (int holderId : quorums.listHolderIds()) {
+      OptionalMarker answer = answers.get(holderId);
+      boolean mayChange =
+          answer == null || (answer.getIsUnconfirmed() && !writtenIds.contains(holderId));
+      if (mayChange && askedIds.add(holderId)) {
+        readMarker(holderId, () -> askedIds.remove(holderId));
+      }
+    }
+    return new DiskCheck(quorums, state, answers);
+  }
+
+  @Override
+  public void exchangeMarker(
+      int holderId, OptionalMarker request, Consumer<@Nullable OptionalMarker> callback) {
+    if (answers.containsKey(holderId)) {
+      if (request.hasMarker()) {
+        writtenIds.add(holderId);
+      }
+      client.exchangeMarker(holderId, request, callback);
+      return;
+    }
+    readMarker(
+        holderId,
+        () -> {
+          if (answers.containsKey(holderId)) {
+            exchangeMarker(holderId, request, callback);
+          } else {
+            callback.accept(null);
+          }
+        });
+  }
+
+  private void readMarker(int holderId, Runnable onComplete) {
+    client.exchangeMarker(
+        holderId,
+        OptionalMarker.getDefaultInstance(),
+        response -> {
+          if (response != null && !writtenIds.contains(holderId)) {
+            answers.put(holderId, response);
+          }
+          onComplete.run();
+        });
+  }
+}
