@@ -6,6 +6,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,15 +19,18 @@ import org.slf4j.LoggerFactory;
 final class ActiveSegment implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ActiveSegment.class);
 
+  private final FileSystem fileSystem;
   private final Path logPath;
   private final long firstIndex;
   private final FileHandle log;
   private final FileHandle offsetFile;
+  private final List<Long> skippedIndexes = new ArrayList<>();
   private RecordOffsets offsets = new RecordOffsets();
   private volatile int syncedCount;
 
   private ActiveSegment(FileSystem fileSystem, Path directory, long firstIndex) throws IOException {
     this.logPath = SegmentFormat.getLogPath(directory, firstIndex);
+    this.fileSystem = fileSystem;
     this.firstIndex = firstIndex;
     this.log = fileSystem.openForWriting(logPath);
     try {
@@ -41,11 +47,11 @@ final class ActiveSegment implements Closeable {
    * @param endIndex records from this index on are dropped, whether intact or not
    */
   static ActiveSegment open(
-      FileSystem fileSystem, Path directory, long firstIndex, long endIndex, boolean truncateDamage)
+      FileSystem fileSystem, Path directory, long firstIndex, long endIndex, DamagePolicy policy)
       throws IOException {
     ActiveSegment segment = new ActiveSegment(fileSystem, directory, firstIndex);
     try {
-      segment.recover(endIndex - firstIndex, truncateDamage);
+      segment.recover(endIndex - firstIndex, policy);
       fileSystem.syncDirectory(directory);
       return segment;
     } catch (IOException | RuntimeException e) {
@@ -54,18 +60,29 @@ final class ActiveSegment implements Closeable {
     }
   }
 
-  private void recover(long maxCount, boolean truncateDamage) throws IOException {
-    offsets = SegmentFormat.scanRecords(log, firstIndex);
-    offsets.truncate((int) Math.min(maxCount, Integer.MAX_VALUE));
-    long entryCount = Math.max(0, offsetFile.getSize() - FILE_HEADER_BYTES) / Long.BYTES;
-    int count = offsets.getCount();
+  private void recover(long maxCount, DamagePolicy policy) throws IOException {
     checkVersion();
+    offsets = SegmentFormat.scanRecords(log, firstIndex);
+    long entryCount = Math.max(0, offsetFile.getSize() - FILE_HEADER_BYTES) / Long.BYTES;
+    if (policy == DamagePolicy.SKIP) {
+      skipDamagedRecords(entryCount);
+    }
+    offsets.truncate((int) Math.min(maxCount, Integer.MAX_VALUE));
+    int count = offsets.getCount();
     if (count < Math.min(entryCount, maxCount)) {
       DamagedLogException damage = new DamagedLogException(logPath, firstIndex + count);
-      if (!truncateDamage) {
+      if (policy == DamagePolicy.FAIL) {
         throw damage;
       }
-      LOGGER.warn("{}; dropping it and all later records", damage.getMessage());
+      Path copy = DisplacedFiles.saveCopy(fileSystem, logPath);
+      LOGGER.warn(
+          "{}; dropping it and all later records, which {} keeps", damage.getMessage(), copy);
+    } else if (count < maxCount && isIntact(count + 1L, findOffsetAfterNextRecord())) {
+      // A power loss can have taken the entries that would show these records as synced.
+      LOGGER.warn(
+          "{} has intact records in its torn tail, which {} keeps",
+          logPath,
+          DisplacedFiles.saveCopy(fileSystem, logPath));
     }
     if (entryCount > count) {
       // The entries go first: after a crash, a surplus entry would read as damage.
@@ -78,6 +95,44 @@ final class ActiveSegment implements Closeable {
     log.sync();
     offsetFile.write(0, SegmentFormat.encodeFileHeader(SegmentFormat.OFFSETS_MAGIC));
     publishSyncedRecords(count);
+  }
+
+  /** Finds the intact records after damaged ones through their entries, or the damaged length. */
+  private void skipDamagedRecords(long entryCount) throws IOException {
+    for (long number = offsets.getCount() + 1L;
+        number < Math.max(entryCount, offsets.getCount() + 2L);
+        number++) {
+      long offset = number < entryCount ? readEntry(number) : findOffsetAfterNextRecord();
+      if (isIntact(number, offset)) {
+        LOGGER.warn(
+            "{} is damaged: records {} to {} fail their checksums",
+            logPath,
+            getNextIndex(),
+            firstIndex + number - 1);
+        LongStream.range(getNextIndex(), firstIndex + number).forEach(skippedIndexes::add);
+        offsets.addDamagedRecords((int) number, offset);
+        SegmentFormat.scanFurtherRecords(log, firstIndex, offsets);
+        number = offsets.getCount();
+      }
+    }
+  }
+
+  private long readEntry(long recordNumber) throws IOException {
+    long position = SegmentFormat.getEntryPosition(recordNumber);
+    return ByteBuffer.wrap(offsetFile.readBytes(position, Long.BYTES)).getLong();
+  }
+
+  /** Returns where the record after the known ones ends, if its length field is intact. */
+  private long findOffsetAfterNextRecord() throws IOException {
+    long payloadOffset = offsets.getEndOffset() + SegmentFormat.RECORD_HEADER_BYTES;
+    return payloadOffset > log.getSize()
+        ? payloadOffset
+        : payloadOffset
+            + ByteBuffer.wrap(log.readBytes(offsets.getEndOffset(), Integer.BYTES)).getInt();
+  }
+
+  private boolean isIntact(long recordNumber, long offset) throws IOException {
+    return SegmentFormat.readRecord(log, log.getSize(), offset, firstIndex + recordNumber) != null;
   }
 
   /**
@@ -101,6 +156,10 @@ final class ActiveSegment implements Closeable {
     if (header.getInt(0) == SegmentFormat.LOG_MAGIC) {
       DamagedFileException.checkVersion(logPath, header.getInt(4), SegmentFormat.VERSION);
     }
+  }
+
+  List<Long> listSkippedIndexes() {
+    return List.copyOf(skippedIndexes);
   }
 
   long getFirstIndex() {

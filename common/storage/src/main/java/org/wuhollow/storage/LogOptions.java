@@ -7,10 +7,8 @@ import java.util.Locale;
  *
  * @param initialIndex the index of the first record, if the directory holds no log yet
  * @param segmentBytes a segment is sealed once it has at least this size
- * @param truncateDamagedTail whether opening drops a damaged synced record of the last segment and
- *     all records after it, instead of throwing. For callers that can fetch those records again.
  */
-public record LogOptions(long initialIndex, long segmentBytes, boolean truncateDamagedTail) {
+public record LogOptions(long initialIndex, long segmentBytes, DamagePolicy damagePolicy) {
   public static final long DEFAULT_SEGMENT_BYTES = 64L << 20;
 
   public LogOptions {
@@ -25,14 +23,18 @@ public record LogOptions(long initialIndex, long segmentBytes, boolean truncateD
   }
 
   public static LogOptions startingAt(long initialIndex) {
-    return new LogOptions(initialIndex, DEFAULT_SEGMENT_BYTES, false);
+    return new LogOptions(initialIndex, DEFAULT_SEGMENT_BYTES, DamagePolicy.FAIL);
   }
 
   public LogOptions withSegmentBytes(long newSegmentBytes) {
-    return new LogOptions(initialIndex, newSegmentBytes, truncateDamagedTail);
+    return new LogOptions(initialIndex, newSegmentBytes, damagePolicy);
   }
 
   public LogOptions withDamagedTailTruncation() {
-    return new LogOptions(initialIndex, segmentBytes, true);
+    return new LogOptions(initialIndex, segmentBytes, DamagePolicy.TRUNCATE);
+  }
+
+  public LogOptions withDamagedRecordSkipping() {
+    return new LogOptions(initialIndex, segmentBytes, DamagePolicy.SKIP);
   }
 }

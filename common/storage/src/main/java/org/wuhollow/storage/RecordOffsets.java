@@ -18,6 +18,14 @@ final class RecordOffsets {
     count++;
   }
 
+  /** Adds records up to {@code newCount}, whose boundaries below {@code endOffset} are unknown. */
+  synchronized void addDamagedRecords(int newCount, long endOffset) {
+    while (count < newCount) {
+      addRecord(0);
+      offsets[count] = endOffset;
+    }
+  }
+
   synchronized int getCount() {
     return count;
   }

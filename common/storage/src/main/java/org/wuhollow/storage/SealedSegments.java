@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * in memory. An offset file is only a hint, because a record's checksum covers its index.
  */
 final class SealedSegments {
-  private static final int COPY_BUFFER_BYTES = 256 * 1024;
-  private static final String DISPLACED_SUFFIX = ".displaced";
 
   private final FileSystem fileSystem;
   private final Path directory;
@@ -178,13 +176,13 @@ final class SealedSegments {
   void displace(long firstIndex) throws IOException {
     Path file = SegmentFormat.getLogPath(directory, firstIndex);
     deleteOffsets(firstIndex);
-    fileSystem.rename(file, file.resolveSibling(file.getFileName() + DISPLACED_SUFFIX));
+    fileSystem.rename(file, file.resolveSibling(file.getFileName() + DisplacedFiles.SUFFIX));
     fileSystem.syncDirectory(directory);
   }
 
   void deleteDisplaced() throws IOException {
     for (String name : fileSystem.listNames(directory)) {
-      if (name.endsWith(DISPLACED_SUFFIX)) {
+      if (name.endsWith(DisplacedFiles.SUFFIX)) {
         fileSystem.deleteIfExists(directory.resolve(name));
       }
     }
@@ -201,9 +199,11 @@ final class SealedSegments {
     Path offsetsPath = SegmentFormat.getOffsetsPath(directory, firstIndex);
     // Without its offset file, one damaged record would hide all later ones.
     if (fileSystem.exists(offsetsPath)) {
-      copyFile(offsetsPath, SegmentFormat.getOffsetsPath(targetDirectory, firstIndex));
+      FileCopier.copyFile(
+          fileSystem, offsetsPath, SegmentFormat.getOffsetsPath(targetDirectory, firstIndex));
     }
-    copyFile(
+    FileCopier.copyFile(
+        fileSystem,
         SegmentFormat.getLogPath(directory, firstIndex),
         SegmentFormat.getLogPath(targetDirectory, firstIndex));
     fileSystem.syncDirectory(targetDirectory);
@@ -212,27 +212,11 @@ final class SealedSegments {
   /** Copies a segment back from the archive, unless it is here. */
   void copyFromArchive(long firstIndex) throws IOException {
     if (!locate(firstIndex).equals(directory)) {
-      copyFile(
+      FileCopier.copyFile(
+          fileSystem,
           SegmentFormat.getLogPath(archiveDirectory, firstIndex),
           SegmentFormat.getLogPath(directory, firstIndex));
     }
-  }
-
-  private void copyFile(Path source, Path target) throws IOException {
-    Path temporaryFile = target.resolveSibling(target.getFileName() + ".tmp");
-    try (FileHandle input = fileSystem.openForReading(source);
-        FileHandle output = fileSystem.openForWriting(temporaryFile)) {
-      output.truncate(0);
-      long sizeBytes = input.getSize();
-      ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(COPY_BUFFER_BYTES, sizeBytes));
-      for (long offset = 0; offset < sizeBytes; offset += buffer.limit()) {
-        buffer.clear().limit((int) Math.min(buffer.capacity(), sizeBytes - offset));
-        input.readFully(offset, buffer);
-        output.write(offset, buffer.flip());
-      }
-      output.sync();
-    }
-    fileSystem.rename(temporaryFile, target);
   }
 
   /** Returns -1 if the offset file has no entry for the index. */

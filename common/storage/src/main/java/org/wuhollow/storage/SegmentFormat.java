@@ -77,6 +77,13 @@ final class SegmentFormat {
   /** Returns the offsets of the intact records at the start of a segment. */
   static RecordOffsets scanRecords(FileHandle log, long firstIndex) throws IOException {
     RecordOffsets offsets = new RecordOffsets();
+    scanFurtherRecords(log, firstIndex, offsets);
+    return offsets;
+  }
+
+  /** Adds the intact records that follow the end of {@code offsets}. */
+  static void scanFurtherRecords(FileHandle log, long firstIndex, RecordOffsets offsets)
+      throws IOException {
     long sizeBytes = log.getSize();
     byte[] payload;
     while ((payload =
@@ -84,7 +91,6 @@ final class SegmentFormat {
         != null) {
       offsets.addRecord(payload.length);
     }
-    return offsets;
   }
 
   private static int computeChecksum(long index, ByteBuffer payload) {

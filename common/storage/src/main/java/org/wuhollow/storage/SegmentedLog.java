@@ -62,18 +62,14 @@ public final class SegmentedLog implements AutoCloseable {
     firstIndex = firstIndexes.first();
     activeSegment =
         ActiveSegment.open(
-            fileSystem,
-            directory,
-            firstIndexes.last(),
-            Long.MAX_VALUE,
-            options.truncateDamagedTail());
+            fileSystem, directory, firstIndexes.last(), Long.MAX_VALUE, options.damagePolicy());
   }
 
   /**
    * Opens or creates a log and drops a torn tail. All records of the returned log are durable.
    *
-   * @throws DamagedLogException if a synced record of the last segment is damaged, unless {@link
-   *     LogOptions#truncateDamagedTail} is set. Earlier segments are checked when read.
+   * @throws DamagedLogException if a synced record of the last segment is damaged, under {@link
+   *     DamagePolicy#FAIL}. Earlier segments are checked when read.
    */
   public static SegmentedLog open(FileSystem fileSystem, Path directory, LogOptions options) {
     return openWithArchive(fileSystem, directory, directory, options);
@@ -109,6 +105,11 @@ public final class SegmentedLog implements AutoCloseable {
   /** Returns the first index of the segment that appends go to. */
   public long getActiveSegmentFirstIndex() {
     return activeSegment.getFirstIndex();
+  }
+
+  /** Returns the damaged records that {@link DamagePolicy#SKIP} found in the last segment. */
+  public List<Long> listSkippedIndexes() {
+    return activeSegment.listSkippedIndexes();
   }
 
   /** Returns the first index of each segment in ascending order; the last one is not sealed. */
@@ -203,7 +204,21 @@ public final class SegmentedLog implements AutoCloseable {
             sealedSegments.delete(firstIndexes.removeLast());
           }
           activeSegment =
-              ActiveSegment.open(fileSystem, directory, firstIndexes.last(), nextIndex, true);
+              ActiveSegment.open(
+                  fileSystem, directory, firstIndexes.last(), nextIndex, DamagePolicy.TRUNCATE);
+        });
+  }
+
+  /** Saves displaced copies of the segments with records from {@code index} on. */
+  public void saveSuffixCopy(long index) {
+    changeSegments(
+        () -> {
+          long startIndex = Math.max(index, firstIndex);
+          if (startIndex < getNextIndex()) {
+            for (long segment : firstIndexes.tailSet(firstIndexes.floor(startIndex))) {
+              DisplacedFiles.saveCopy(fileSystem, SegmentFormat.getLogPath(directory, segment));
+            }
+          }
         });
   }
 
@@ -407,7 +422,7 @@ public final class SegmentedLog implements AutoCloseable {
   }
 
   private void createSegment(long index) throws IOException {
-    activeSegment = ActiveSegment.open(fileSystem, directory, index, index, true);
+    activeSegment = ActiveSegment.open(fileSystem, directory, index, index, DamagePolicy.TRUNCATE);
     firstIndexes.add(index);
   }
 

@@ -54,6 +54,13 @@ public final class SimulatedPeers {
     markersByPeer.remove(peerId);
   }
 
+  public boolean hasMarker(int peerId, int ordererId) {
+    return markersByPeer
+        .getOrDefault(peerId, Map.of())
+        .getOrDefault(ordererId, OptionalMarker.getDefaultInstance())
+        .hasMarker();
+  }
+
   /** Gives every peer a final block, unless they hold one at {@code height}. */
   public void addBlock(long height, Block block) {
     blocks.putIfAbsent(height, block);

@@ -138,6 +138,7 @@ public final class Orderer implements AutoCloseable {
   public void start() {
     listener.onConfiguration(getConfiguration());
     startEpoch();
+    store.reportDamagedBlocks();
     tick();
   }
 

@@ -94,7 +94,9 @@ final class RejoinGuard {
 
   @Nullable OrdererWait findWait() {
     return markers.getState() == MarkerState.BLOCKED
-        ? new OrdererWait(Reason.MARKER_WRITES, markers.listHolderPeerIds())
+        ? new OrdererWait(
+            Reason.MARKER_WRITES,
+            MarkerProtocol.listHolderPeerIds(context.getConfiguration(), context.getSelfId()))
         : wait;
   }
 

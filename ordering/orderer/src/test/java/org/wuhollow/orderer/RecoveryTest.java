@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.orderer.consensus.DecisionProgress;
 import org.wuhollow.orderer.runtime.OrdererSettings;
 import org.wuhollow.orderer.store.BlockSource;
 import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.replication.BatchDescriptor;
+import org.wuhollow.protocol.replication.OrdererMessage;
+import org.wuhollow.protocol.replication.PayloadRequest;
+import org.wuhollow.storage.FileHandle;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 class RecoveryTest {
@@ -156,6 +162,24 @@ class RecoveryTest {
   }
 
   @Test
+  void undecidedBatchesDoNotFillTheDisk() {
+    SimulatedCluster cluster = startWithSmallSegments("bft", 4, 1);
+    cluster.orderBlocks(1, 1, 0);
+    cluster.agreement.isProposing = false;
+    for (int index = 0; index < 20; index++) {
+      cluster.submit(1, 1, 2 * BUNDLE_BYTES);
+      cluster.events.runFor(30);
+    }
+    List<Long> usedBytes = new ArrayList<>();
+    for (int round = 0; round < 4; round++) {
+      reportPeerHeights(cluster, 3);
+      cluster.events.runFor(10_000);
+      usedBytes.add(cluster.disks.get(2).getUsedBytes());
+    }
+    assertThat(usedBytes).containsOnly(usedBytes.getFirst());
+  }
+
+  @Test
   void emptyDiskCatchesUpAcrossPrunedBlocksAndConfigurations() {
     SimulatedCluster cluster = startWithSmallSegments("bft", 4, 1);
     for (int timeoutMs : List.of(10, 11)) {
@@ -212,9 +236,137 @@ class RecoveryTest {
     cluster.disks.get(2).flipBit(listSegments(cluster, logName).getLast(), 100);
     cluster.agreement.prunedSequence = 30;
     cluster.start(2);
-    assertThat(cluster.getHeight(2)).isLessThan(30);
+    assertThat(listUnreadableHeights(cluster)).isNotEmpty();
     cluster.assertAllAcceptedBundlesOrdered();
     assertServesRetainedBlocks(cluster, 2);
+
+    List.of(1, 2, 3, 4).forEach(cluster::crash);
+    cluster.start(2);
+    assertThat(listUnreadableHeights(cluster)).as("without the other orderers").isEmpty();
+  }
+
+  @Test
+  void damagedPayloadCostsOnlyItsOwnBlock() throws IOException {
+    SimulatedCluster cluster = orderBlocksAroundUpdateAndStop();
+    cluster.disks.get(2).flipBit(listSegments(cluster, "payloads").getLast(), 100);
+
+    cluster.start(2);
+
+    assertThat(listUnreadableHeights(cluster)).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"headers, false", "configurations, false", "configurations, true", "payloads, true"})
+  void recoveryKeepsACopyOfTheHeadersThatItDrops(String logName, boolean isAbsent)
+      throws IOException {
+    SimulatedCluster cluster = orderBlocksAroundUpdateAndStop();
+    InMemoryFileSystem disk = cluster.disks.get(2);
+    Path headerSegment = listSegments(cluster, "headers").getLast();
+    long sizeBytes = getFileSize(disk, headerSegment);
+    if (isAbsent) {
+      disk.deleteRecursively(SimulatedCluster.DATA_DIRECTORY.resolve(logName));
+    } else {
+      disk.flipBit(listSegments(cluster, logName).getLast(), 100);
+    }
+
+    cluster.start(2);
+
+    Path copy = Path.of(headerSegment + ".displaced");
+    assertThat(disk.exists(copy)).isTrue();
+    assertThat(getFileSize(disk, copy)).isEqualTo(sizeBytes);
+    List.of(1, 3, 4).forEach(cluster::start);
+    cluster.assertAllAcceptedBundlesOrdered();
+    assertThat(listUnreadableHeights(cluster))
+        .allMatch(height -> height < cluster.orderers.get(2).getBlockSource().getFirstHeight());
+  }
+
+  @Test
+  void startWithoutHeadersLoadsOnlyTheBudgetOfEachLane() throws IOException {
+    SimulatedCluster cluster = new SimulatedCluster("bft", 4, 1, limits -> limits);
+    cluster.settings = new OrdererSettings(40_000, 4_000, 8_000, 2);
+    List<BatchDescriptor> batches = new ArrayList<>();
+    cluster.filter =
+        (_, recipientId, message) ->
+            recipientId != 2 || !message.hasBatch() || batches.add(message.getBatch().getBatch());
+    cluster.startAll().orderBlocks(1, 200, BUNDLE_BYTES);
+    cluster.events.runFor(2_000);
+    List.of(1, 2, 3, 4).forEach(cluster::crash);
+    cluster.disks.get(2).deleteRecursively(SimulatedCluster.DATA_DIRECTORY.resolve("headers"));
+    List<BatchDescriptor> loadedBatches = new ArrayList<>();
+    cluster.filter =
+        (_, _, message) ->
+            !message.hasPayloadResponse()
+                || loadedBatches.add(message.getPayloadResponse().getBatch());
+
+    cluster.start(2);
+
+    for (BatchDescriptor batch : batches) {
+      cluster
+          .orderers
+          .get(2)
+          .handleMessage(
+              1,
+              OrdererMessage.newBuilder()
+                  .setPayloadRequest(PayloadRequest.newBuilder().setBatch(batch))
+                  .build());
+    }
+    assertThat(loadedBatches).hasSizeBetween(50, 61).contains(batches.getLast());
+  }
+
+  @Test
+  void catchUpLeavesASourceThatRepeatsAnOldBlock() {
+    SimulatedCluster cluster = startWithLaggingOrderer();
+    cluster.filter =
+        (senderId, recipientId, message) -> {
+          if (!message.hasBlockResponse()) {
+            return !message.hasPayloadResponse();
+          }
+          OrdererMessage.Builder sent = message.toBuilder();
+          if (senderId == 2) {
+            sent.getBlockResponseBuilder()
+                .clearBlocks()
+                .addAllBlocks(
+                    Collections.nCopies(
+                        message.getBlockResponse().getRequest().getMaxBlockCount(),
+                        cluster.chain.get(1L)));
+          }
+          cluster.events.schedule(
+              senderId == 2 ? 1 : 300,
+              () -> cluster.orderers.get(recipientId).handleMessage(senderId, sent.build()));
+          return false;
+        };
+
+    cluster.start(5);
+
+    cluster.waitUntil(() -> cluster.getHeight(5) > 600);
+  }
+
+  private static SimulatedCluster orderBlocksAroundUpdateAndStop() {
+    SimulatedCluster cluster = SimulatedCluster.startByzantine();
+    cluster.orderBlocks(1, 5, BUNDLE_BYTES);
+    cluster
+        .orderers
+        .get(1)
+        .submitConfigurationUpdate(
+            1, TestNetworks.createUpdate(cluster.genesis, next -> next), _ -> {});
+    cluster.assertConvergence();
+    cluster.orderBlocks(1, 5, BUNDLE_BYTES);
+    cluster.assertConvergence();
+    List.of(1, 2, 3, 4).forEach(cluster::crash);
+    return cluster;
+  }
+
+  private static long getFileSize(InMemoryFileSystem disk, Path file) throws IOException {
+    try (FileHandle handle = disk.openForReading(file)) {
+      return handle.getSize();
+    }
+  }
+
+  private static List<Long> listUnreadableHeights(SimulatedCluster cluster) {
+    BlockSource source = cluster.orderers.get(2).getBlockSource();
+    return cluster.chain.keySet().stream()
+        .filter(height -> source.readBlock(height) == null)
+        .toList();
   }
 
   private static List<Path> listSegments(SimulatedCluster cluster, String logName)

@@ -46,6 +46,7 @@ import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.orderer.node.OrdererNode;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockSource;
+import org.wuhollow.peer.marker.MarkerService;
 import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.peer.validate.InvalidBlockException;
 import org.wuhollow.protocol.NodeDefinition;
@@ -103,6 +104,9 @@ class MembershipPartitionTest {
                 .setOrderingPlugin(plugin));
     NetworkConfiguration genesis = cluster.loadGenesisConfiguration();
     NetworkConfiguration next = prepareReplacement(cluster, genesis);
+    for (NodeDefinition peer : genesis.getPeers()) {
+      startMarkerService(cluster.getNode(peer.getName()), peer.getOrganizationId());
+    }
     for (NodeDefinition orderer : genesis.getOrderers()) {
       startNode(cluster.getNode(orderer.getName()), oldSide);
     }
@@ -176,6 +180,15 @@ class MembershipPartitionTest {
     NetworkConfiguration next = genesis.applyUpdate(proposal.toSignedUpdate());
     var _ = new NetworkInstaller(member).installConfiguration(next);
     return next;
+  }
+
+  /** A new network waits for its marker peers. */
+  private void startMarkerService(NodeDirectory directory, int organizationId) throws IOException {
+    NodeContext context = NodeContext.open(directory, Clock.systemUTC(), fatalErrors::add);
+    resources.add(context);
+    var service = new MarkerService(context, organizationId);
+    resources.add(service);
+    resources.add(context.startServer(List.of(service)));
   }
 
   private void startNode(NodeDirectory directory, Set<Integer> oldSide) throws IOException {

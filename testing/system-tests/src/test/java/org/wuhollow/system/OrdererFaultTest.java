@@ -154,6 +154,48 @@ final class OrdererFaultTest {
     assertEveryDepositAppliedOnce();
   }
 
+  /** Only the peers keep the blocks: first all of them, and then all but one. */
+  @ParameterizedTest
+  @CsvSource({"raft, 3", "raft, 1"})
+  void orderersContinueFromThePeersBlocks(String plugin, int ordererCount) throws Exception {
+    startCluster(plugin, ordererCount);
+    cluster.getProcesses().killNodes(orderers);
+    for (String name : orderers) {
+      copyTree(getDataDirectory(name), directory.resolve("old-" + name));
+    }
+    startAndWaitUntilReady(orderers);
+    long height = depositCash("after-backup").path("height").asLong();
+    cluster.getProcesses().killNodes(orderers);
+    for (String name : orderers) {
+      LocalFileSystem.INSTANCE.deleteRecursively(getDataDirectory(name));
+      Files.move(directory.resolve("old-" + name), getDataDirectory(name));
+    }
+    startAndWaitUntilReady(orderers);
+    assertThat(cluster.getProcesses().fetchStatus(orderers))
+        .allSatisfy(report -> assertThat(report.height()).isGreaterThanOrEqualTo(height));
+    depositCash("after-restore");
+
+    List<String> absentPeers = List.of("shipper1-peer1");
+    cluster.getProcesses().killNodes(absentPeers);
+    cluster.getProcesses().killNodes(orderers);
+    for (String name : orderers) {
+      LocalFileSystem.INSTANCE.deleteRecursively(getDataDirectory(name));
+    }
+    cluster.getProcesses().startNodes(orderers);
+    for (String name : orderers) {
+      waitForReport(
+          name,
+          "an old disk",
+          report -> report.details().path("wait_reason").asText().equals("old_disk"));
+      runVouch(name).assertFailure("refused the vouch", "--continue-from-peers");
+    }
+    orderers.forEach(name -> runVouch(name, "--continue-from-peers").assertSuccess());
+    cluster.getProcesses().waitUntilReady(orderers, TestCluster.TIMEOUT, _ -> {});
+    depositCash("after-loss");
+    startAndWaitUntilReady(absentPeers);
+    assertEveryDepositAppliedOnce();
+  }
+
   @ParameterizedTest
   @CsvSource({"raft, 3", "bft, 4"})
   void vouchEndsTheWaitForAnAbsentOrderer(String plugin, int ordererCount) throws Exception {
@@ -272,9 +314,10 @@ final class OrdererFaultTest {
     cluster.assertConsistent();
   }
 
-  private CommandResult runVouch(String name) {
+  private CommandResult runVouch(String name, String... options) {
+    String path = cluster.getDirectory().getNode(name).path().toString();
     return CommandResult.runCommand(
-        List.of("vouch", "--dir", cluster.getDirectory().getNode(name).path().toString()));
+        Stream.concat(Stream.of("vouch", "--dir", path), Stream.of(options)).toList());
   }
 
   private void waitUntilWaitingFor(String name, List<String> expectedNames) throws Exception {

@@ -42,7 +42,8 @@ final class Chain {
   /** Delivers the logged decisions that the application lost in a restart. */
   void replayDecisions() {
     Decision decision;
-    while ((decision = store.getDecisionLog().findDecision(getDecidedSequence() + 1)) != null) {
+    while ((decision = store.getDecisionLog().findDecision(getDecidedSequence() + 1)) != null
+        && decision.entry().parentId().equals(decidedId)) {
       deliver(decision.entry());
       if (decision.hasCommit()) {
         addCommit(decision.commit());
@@ -126,7 +127,7 @@ final class Chain {
   void skipTo(DecisionPosition position) {
     if (position.sequence() > getDecidedSequence()) {
       decidedId = toEntryId(position);
-      store.continueAfter(position.sequence());
+      replayDecisions();
     }
   }
 

@@ -146,6 +146,9 @@ final class ViewState {
     // Votes stay for one more window, so that a late conflicting vote still yields a proof.
     long retainedSequence =
         environment.chain().getDecidedSequence() - environment.settings().windowSize();
+    if (voter != null && !voter.isAwaitingNewView()) {
+      retainedSequence = Math.min(retainedSequence, getTipId().sequence());
+    }
     prepares.removeBelow(retainedSequence);
     commits.removeBelow(retainedSequence);
     if (voter != null) {

@@ -50,7 +50,8 @@ final class RatisDirectory {
     voteFile.restoreRatisMetadata();
     // This copy of the epoch's membership has no checksum, and would override the configuration.
     fileSystem.deleteIfExists(segmentDirectory.resolve("raft-meta.conf"));
-    SegmentRepair.repairLog(fileSystem, segmentDirectory, baseIndex);
+    SegmentRepair.repairLog(
+        fileSystem, segmentDirectory, baseIndex, root.resolveSibling("displaced"));
   }
 
   /** Makes the directories durable that a starting server has created. */

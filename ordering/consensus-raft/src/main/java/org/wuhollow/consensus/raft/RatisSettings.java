@@ -1,5 +1,6 @@
 package org.wuhollow.consensus.raft;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -21,9 +22,18 @@ final class RatisSettings {
   private RatisSettings() {}
 
   static RaftProperties createProperties(Path storageDirectory, int retainedEntryCount) {
-    RaftProperties properties = new RaftProperties();
+    RaftProperties properties =
+        new RaftProperties() {
+          // Ratis would split the text of this setting at commas, and expand variables in it.
+          @Override
+          public List<File> getFiles(String name, List<File> defaultValue) {
+            return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+                ? List.of(storageDirectory.toFile())
+                : super.getFiles(name, defaultValue);
+          }
+        };
     RaftConfigKeys.Rpc.setType(properties, new TunnelRpcType());
-    RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
+
     RaftServerConfigKeys.Rpc.setTimeoutMin(properties, NEVER);
     RaftServerConfigKeys.Rpc.setTimeoutMax(properties, NEVER.add(TimeDuration.ONE_SECOND));
     // By default, Ratis shuts down after the process was paused for a minute.

@@ -13,6 +13,7 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.util.SizeInBytes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.storage.DisplacedFiles;
 import org.wuhollow.storage.FileHandle;
 import org.wuhollow.storage.FileSystem;
 
@@ -34,8 +35,13 @@ final class SegmentRepair {
 
   private SegmentRepair() {}
 
-  /** Keeps the intact segments that continue without a gap from {@code baseIndex}. */
-  static void repairLog(FileSystem fileSystem, Path directory, long baseIndex) throws IOException {
+  /**
+   * Keeps the intact segments that continue without a gap from {@code baseIndex}. The later ones go
+   * to {@code displacedDirectory}.
+   */
+  static void repairLog(
+      FileSystem fileSystem, Path directory, long baseIndex, Path displacedDirectory)
+      throws IOException {
     List<Segment> segments = listSegments(fileSystem, directory);
     int purgedCount =
         (int) segments.stream().takeWhile(segment -> segment.lastIndex <= baseIndex).count();
@@ -51,6 +57,7 @@ final class SegmentRepair {
         break;
       }
       if (segment.isOpen()) {
+        saveCopyIfDamaged(fileSystem, segment, displacedDirectory);
         rewriteFile(fileSystem, segment.file);
       }
       endIndex++;
@@ -60,7 +67,9 @@ final class SegmentRepair {
     }
     for (Segment segment : segments.subList(endIndex, segments.size())) {
       LOGGER.warn(
-          "Deleting {}, which is damaged or follows a damaged or missing segment", segment.file);
+          "{} is damaged or follows a damaged or missing segment; it is now {}",
+          segment.file,
+          DisplacedFiles.saveCopy(fileSystem, segment.file, displacedDirectory));
       fileSystem.deleteIfExists(segment.file);
     }
     fileSystem.syncDirectory(directory);
@@ -85,22 +94,38 @@ final class SegmentRepair {
 
   private static boolean hasEntriesThrough(FileSystem fileSystem, Segment segment, long lastIndex)
       throws IOException {
-    // Ratis reports a file that it cannot open as empty, which must not cause a deletion.
-    fileSystem.openForReading(segment.file).close();
+    // Ratis reports a file that it cannot open or read as a short one, which is not damage.
+    try (FileHandle handle = fileSystem.openForReading(segment.file)) {
+      var _ = handle.readBytes(0, Math.toIntExact(handle.getSize()));
+    }
     try {
-      int entryCount =
-          LogSegment.readSegmentFile(
-              segment.file.toFile(),
-              LogSegmentPath.matchLogSegment(segment.file).getStartEnd(),
-              SizeInBytes.valueOf(RatisSettings.MAX_ENTRY_BYTES),
-              CorruptionPolicy.WARN_AND_RETURN,
-              null,
-              _ -> {});
-      return segment.firstIndex + entryCount > lastIndex;
+      return segment.firstIndex + countEntries(segment, CorruptionPolicy.WARN_AND_RETURN)
+          > lastIndex;
     } catch (IllegalStateException | IndexOutOfBoundsException | NegativeArraySizeException e) {
       LOGGER.warn("Cannot read {}: {}", segment.file, e.toString());
       return false;
     }
+  }
+
+  /** Ratis cuts the open segment at a damaged entry, although later ones can be intact. */
+  private static void saveCopyIfDamaged(
+      FileSystem fileSystem, Segment segment, Path displacedDirectory) throws IOException {
+    try {
+      var _ = countEntries(segment, CorruptionPolicy.EXCEPTION);
+    } catch (IOException e) {
+      Path copy = DisplacedFiles.saveCopy(fileSystem, segment.file, displacedDirectory);
+      LOGGER.warn("{} is damaged ({}); {} keeps its content", segment.file, e.getMessage(), copy);
+    }
+  }
+
+  private static int countEntries(Segment segment, CorruptionPolicy policy) throws IOException {
+    return LogSegment.readSegmentFile(
+        segment.file.toFile(),
+        LogSegmentPath.matchLogSegment(segment.file).getStartEnd(),
+        SizeInBytes.valueOf(RatisSettings.MAX_ENTRY_BYTES),
+        policy,
+        null,
+        _ -> {});
   }
 
   /**

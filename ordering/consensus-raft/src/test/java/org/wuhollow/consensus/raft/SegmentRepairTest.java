@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.testsupport.ByteMutator;
 
@@ -22,6 +23,7 @@ final class SegmentRepairTest {
   private static final List<String> NAMES = List.of("log_0-2", "log_3-5", "log_inprogress_6");
 
   @TempDir private Path directory;
+  @TempDir private Path displacedDirectory;
 
   @ParameterizedTest
   @CsvSource({
@@ -58,8 +60,23 @@ final class SegmentRepairTest {
             });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"log_3-5", "log_inprogress_6"})
+  void entriesAfterADamagedOneAreKept(String damagedName) throws IOException {
+    writeSegments();
+    byte[] content = Files.readAllBytes(directory.resolve(damagedName));
+    content[10] ^= 1;
+    Files.write(directory.resolve(damagedName), content);
+    byte[] lastSegment = Files.readAllBytes(directory.resolve(NAMES.getLast()));
+
+    repairLog(-1);
+
+    assertThat(displacedDirectory.resolve(NAMES.getLast() + ".displaced"))
+        .hasBinaryContent(lastSegment);
+  }
+
   private List<String> repairLog(long baseIndex) throws IOException {
-    SegmentRepair.repairLog(LocalFileSystem.INSTANCE, directory, baseIndex);
+    SegmentRepair.repairLog(LocalFileSystem.INSTANCE, directory, baseIndex, displacedDirectory);
     return LocalFileSystem.INSTANCE.listNames(directory);
   }
 

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.consensus.raft.RaftConsensusFactory;
@@ -196,6 +197,62 @@ final class RaftConformanceTest extends ConformanceSuite {
 
     cluster.decideValues(presentIds, 3);
     assertThat(cluster.getOrderer(2).getAppliedValues()).containsAll(values);
+  }
+
+  @Test
+  void markerOfACatchUpNamesOnlyWhatTheDiskHolds() {
+    List<Integer> allIds = startCluster(3);
+    cluster.decideValues(allIds, 1);
+    cluster.stopOrderers(List.of(3));
+    cluster.decideValues(List.of(1, 2), 10);
+    long missedSequence = cluster.getOrderer(1).getDecisions().getLast().position().sequence();
+
+    cluster.startOrderers(List.of(3));
+
+    cluster.waitUntilRejoined(allIds);
+    assertThat(cluster.getOrderer(3).getFirstMarker().getPositionSequence())
+        .isLessThan(missedSequence);
+  }
+
+  @Test
+  void vouchedOrdererCompletesItsRejoinOnlyWithEveryEarlierDecision() {
+    List<Integer> allIds = startCluster(3);
+    List<Integer> vouchedIds = getIdsFromLeader(1);
+    List<Integer> otherIds = cluster.getIdsExcept(vouchedIds);
+    cluster.decideValues(allIds, 1);
+    cluster.stopOrderers(vouchedIds);
+    cluster.decideValues(otherIds, 1);
+    List<Decision> fetchedDecisions = cluster.getOrderer(otherIds.getFirst()).getDecisions();
+    cluster.decideValues(otherIds, 5);
+    int decisionCount = cluster.getOrderer(otherIds.getFirst()).getDecisions().size();
+    cluster.stopOrderers(otherIds);
+    cluster.startOrderers(vouchedIds);
+    TestOrderer vouched = cluster.getOrderer(vouchedIds.getFirst());
+
+    vouched.vouchForDisk();
+    vouched.installBlocks(fetchedDecisions);
+    cluster.waitUntil(
+        "the vouch applies",
+        () ->
+            vouched.fetchProgress().deliveredSequence()
+                >= fetchedDecisions.getLast().position().sequence());
+    cluster.startOrderers(otherIds.subList(0, 1));
+    cluster.getOrderer(otherIds.getFirst()).vouchForDisk();
+
+    cluster.waitUntilRejoined(vouchedIds);
+    assertThat(vouched.getDecisionCountAtRejoin()).isGreaterThanOrEqualTo(decisionCount);
+  }
+
+  @Test
+  void startsBelowADirectoryWithAComma(@TempDir Path parent) {
+    List<Integer> allIds = startCluster(1);
+    cluster.stopOrderers(allIds);
+    cluster.replaceDisk(
+        1, new TestCluster.Disk(parent.resolve("Birch, Inc ${user.name}"), List.of()));
+
+    cluster.startOrderers(allIds);
+
+    assertThat(cluster.decideValues(allIds, 1)).isSubsetOf(cluster.getDecidedValues());
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.wuhollow.orderer.consensus.Consensus;
@@ -16,7 +17,9 @@ import org.wuhollow.orderer.consensus.ConsensusFactory;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionPosition;
 import org.wuhollow.orderer.consensus.DecisionProgress;
+import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.orderer.consensus.ProposalVerdict;
+import org.wuhollow.protocol.replication.VoteMarker;
 import org.wuhollow.storage.FileSystem;
 
 /**
@@ -40,6 +43,8 @@ final class TestOrderer implements ConsensusApplication {
   private volatile boolean hasFetchedBlocks;
   private volatile boolean isCensoring;
   private volatile int slowLeaderId;
+  private volatile VoteMarker firstMarker;
+  private volatile int decisionCountAtRejoin = -1;
   private int lastLeaderId;
   private long leaderChangeMs = Long.MIN_VALUE;
   private int countAtLastCheck;
@@ -233,7 +238,29 @@ final class TestOrderer implements ConsensusApplication {
   }
 
   @Override
+  public DiskAttestor getDiskAttestor() {
+    return new DiskAttestor() {
+      @Override
+      public void runWhenRecorded(VoteMarker state, VoteMarker requiredMarker, Runnable action) {
+        firstMarker = Objects.requireNonNullElse(firstMarker, state);
+        action.run();
+      }
+    };
+  }
+
+  VoteMarker getFirstMarker() {
+    return firstMarker;
+  }
+
+  int getDecisionCountAtRejoin() {
+    return decisionCountAtRejoin;
+  }
+
+  @Override
   public void onStatusChanged() {
+    if (decisionCountAtRejoin < 0 && consensus.getStatus().isRejoinComplete()) {
+      decisionCountAtRejoin = decisions.size();
+    }
     int leaderId = consensus.getStatus().leaderId();
     if (leaderId != lastLeaderId) {
       lastLeaderId = leaderId;

@@ -13,7 +13,9 @@ import org.wuhollow.consensus.bft.message.Phase;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.Orderer;
 import org.wuhollow.orderer.OrdererListener;
+import org.wuhollow.orderer.OrdererStatus;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
+import org.wuhollow.orderer.marker.MarkerProtocol;
 import org.wuhollow.orderer.marker.MarkerState;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.runtime.OrdererMetrics;
@@ -222,6 +224,26 @@ final class Machine implements OrdererListener {
 
   boolean hasDiskLostMarker() {
     return disk.exists(Path.of("/data/consensus/epoch-" + getEpoch(), "disk_lost"));
+  }
+
+  /**
+   * Returns whether the disk is correct and original, and no peer that needs its marker lacks it.
+   */
+  boolean canConfirmDisk() {
+    NetworkConfiguration configuration = world.topology().configurations().get((int) getEpoch());
+    return !isByzantine()
+        && !isDiskReplaced
+        && !configuration.getPeers(ordererId).isEmpty()
+        && MarkerProtocol.listHolderPeerIds(configuration, ordererId).stream()
+            .allMatch(peerId -> world.peers().hasMarker(peerId, ordererId));
+  }
+
+  InMemoryFileSystem getDisk() {
+    return disk;
+  }
+
+  OrdererStatus getStatus() {
+    return orderer.getStatus();
   }
 
   void vouchIfDiskIsOriginal() {

@@ -194,11 +194,17 @@ final class Simulation {
 
   /**
    * Plays the operator in the one stall that the rejoin rule cannot end: more than f orderers have
-   * no state of the epoch, because they lost it or had not yet joined.
+   * no state of the epoch, and no markers could show that they never had any. An intact orderer
+   * that merely missed an update does not count.
    */
   private void vouchIfTooManyLackState() {
     List<Machine> statelessMachines = machines.stream().filter(Machine::hasDiskLostMarker).toList();
-    if (statelessMachines.stream().map(Machine::getOrdererId).distinct().count() > maxFaultyCount) {
+    if (statelessMachines.stream()
+            .filter(machine -> !machine.canConfirmDisk())
+            .map(Machine::getOrdererId)
+            .distinct()
+            .count()
+        > maxFaultyCount) {
       isVouched = true;
       statelessMachines.forEach(Machine::vouchIfDiskIsOriginal);
     }

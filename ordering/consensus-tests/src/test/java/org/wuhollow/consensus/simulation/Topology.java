@@ -25,7 +25,8 @@ record Topology(
     TWO_LIMIT_UPDATES,
     ADD_ORDERER,
     /** The orderer with the highest ID gives way to a new one. */
-    REPLACE_ORDERER
+    REPLACE_ORDERER,
+    REPLACE_PEERS
   }
 
   private record Key(int ordererCount, Change change) {}
@@ -66,6 +67,11 @@ record Topology(
           next.getLimitsBuilder().setBlockTimeoutMs(blockTimeoutMs);
           topology.addUpdate(next.build());
         }
+      }
+      case REPLACE_PEERS -> {
+        SimulatedMembers.addPeer(next, 1);
+        next.removePeers(0).removePeers(0);
+        topology.addUpdate(next.build());
       }
       case ADD_ORDERER, REPLACE_ORDERER -> {
         if (key.change() == Change.REPLACE_ORDERER) {

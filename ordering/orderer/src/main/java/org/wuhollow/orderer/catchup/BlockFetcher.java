@@ -93,6 +93,7 @@ public final class BlockFetcher {
   private final TreeSet<Long> damagedHeights = new TreeSet<>();
   private final NavigableMap<Long, Answer> earlyAnswersByHeight = new TreeMap<>();
   private int rangeBlockCount = BlockServer.MAX_RESPONSE_BLOCKS / 4;
+  private int repairRequestCount;
   private long progressTimeMs;
   private long lastSeenHeight;
 
@@ -237,16 +238,18 @@ public final class BlockFetcher {
 
   private void requestDamagedBlock(List<Source> available) {
     damagedHeights.headSet(store.getFirstHeight()).clear();
-    Long height = damagedHeights.pollFirst();
-    if (height != null) {
-      available.stream()
-          .filter(source -> source.firstHeight <= height && height <= source.height)
-          .findFirst()
-          .ifPresent(
-              source ->
-                  sendRequest(
-                      source,
-                      BlockRequest.newBuilder().setStartHeight(height).setIsRepair(true).build()));
+    for (Source source : available) {
+      // The heights take turns, since no orderer may have an intact copy of the lowest.
+      List<Long> heights =
+          damagedHeights.stream()
+              .filter(each -> source.firstHeight <= each && each <= source.height)
+              .toList();
+      if (!heights.isEmpty()) {
+        long height = heights.get(Math.floorMod(repairRequestCount++, heights.size()));
+        sendRequest(
+            source, BlockRequest.newBuilder().setStartHeight(height).setIsRepair(true).build());
+        return;
+      }
     }
   }
 
@@ -359,6 +362,7 @@ public final class BlockFetcher {
       return false;
     }
     environment.metrics().countEvent("block_repaired");
+    damagedHeights.remove(header.height());
     store.addRepairedBlock(header.height(), response.getBlocks(0));
     return true;
   }

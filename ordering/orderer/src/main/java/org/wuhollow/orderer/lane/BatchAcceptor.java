@@ -26,8 +26,6 @@ import org.wuhollow.protocol.replication.StorageAck;
 
 /** Stores the lanes' batches within their budgets, and acknowledges one digest per position. */
 public final class BatchAcceptor {
-  /** A budget covers the owner's window, this orderer's lag, and what crashes of the owner left. */
-  private static final int WINDOWS_PER_BUDGET = 3;
 
   private static final long ACTIVITY_TIMEOUT_MS = 200;
 
@@ -218,6 +216,6 @@ public final class BatchAcceptor {
     return Math.max(
             (double) usage.batchCount() / OwnLane.MAX_BATCHES_IN_FLIGHT,
             (double) usage.sizeBytes() / context.getEnvironment().settings().laneWindowBytes())
-        / WINDOWS_PER_BUDGET;
+        / PayloadStore.WINDOWS_PER_BUDGET;
   }
 }

@@ -2,6 +2,7 @@ package org.wuhollow.orderer.marker;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.orderer.runtime.EpochContext;
 import org.wuhollow.protocol.replication.VoteMarker;
@@ -36,8 +37,8 @@ public final class MarkerProtocol implements DiskAttestor {
     return gate.getMarkerState();
   }
 
-  public List<Integer> listHolderPeerIds() {
-    return quorums.listPeerIds();
+  public static List<Integer> listHolderPeerIds(NetworkConfiguration configuration, int ordererId) {
+    return MarkerQuorums.of(configuration, ordererId).listPeerIds();
   }
 
   /** Lets a blocked orderer vote, on its operator's responsibility. */

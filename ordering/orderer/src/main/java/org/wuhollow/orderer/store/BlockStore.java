@@ -3,6 +3,8 @@ package org.wuhollow.orderer.store;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,6 @@ public final class BlockStore implements BlockSource, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BlockStore.class);
   private static final long FLUSH_DELAY_MS = 100;
   private static final int HEADER_SEGMENT_DIVISOR = 16;
-  private static final int MAX_REPAIRED_BLOCKS = 16;
 
   /** Notifications, all on the event loop. */
   public interface Listener {
@@ -53,7 +54,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
   private final SegmentedLog headerLog;
   private final CoalescingTimer flushTimer;
   private final ConcurrentNavigableMap<Long, Block> cache = new ConcurrentSkipListMap<>();
-  private final ConcurrentNavigableMap<Long, Block> repairedBlocks = new ConcurrentSkipListMap<>();
+  private final RepairedBlocks repairedBlocks;
 
   /** A record is written only after the payloads that it points to are durable. */
   private final Deque<UnwrittenRecord> unwrittenRecords = new ArrayDeque<>();
@@ -69,6 +70,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
     this.listener = listener;
     flushTimer = new CoalescingTimer(environment.scheduler(), this::startFlush);
     head = new Head(ChainTip.ofGenesis(environment.genesisConfiguration()), null);
+    repairedBlocks = new RepairedBlocks(environment);
     payloads = new PayloadStore(environment);
     configurations = new ConfigurationChain(environment);
     headerLog =
@@ -121,6 +123,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
       return record;
     }
     LOG.warn("The blocks above height {} are damaged and will be fetched again", height);
+    headerLog.saveSuffixCopy(height + 1);
     headerLog.truncateSuffix(height + 1);
     return truncateToLastIntactRecord();
   }
@@ -137,6 +140,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
 
   private void restartAtLastConfiguration() {
     head = new Head(ChainTip.ofGenesis(environment.genesisConfiguration()), null);
+    headerLog.saveSuffixCopy(1);
     resetHeaderLog(1);
     Block block = configurations.findLastBlock();
     payloads.recoverLiveBatches(
@@ -144,6 +148,20 @@ public final class BlockStore implements BlockSource, AutoCloseable {
     if (block != null) {
       addBlock(block);
       flushNow();
+    }
+  }
+
+  /** Reports the blocks whose payloads were found damaged at the start. */
+  public void reportDamagedBlocks() {
+    NavigableSet<Long> indexes = new TreeSet<>(payloads.getLog().listSkippedIndexes());
+    for (long height = getHeight(); height >= firstHeight && !indexes.isEmpty(); height--) {
+      HeaderRecord record = findRecord(height);
+      if (record != null) {
+        indexes.tailSet(record.getSyncedPayloadIndex()).clear();
+        if (record.getPayloadIndexesList().stream().anyMatch(indexes::contains)) {
+          var _ = readBlock(height);
+        }
+      }
     }
   }
 
@@ -271,6 +289,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
       long retainedIndex = segments.get(firstRetainedSegment);
       long retainedHeight = findFirstHeightFrom(retainedIndex);
       firstHeight = retainedHeight;
+      repairedBlocks.deleteBlocksBelow(retainedHeight);
       environment
           .scheduler()
           .executeBlocking(
@@ -309,10 +328,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
 
   /** Serves a verified copy in place of a damaged block, until pruning removes the damage. */
   public void addRepairedBlock(long height, Block block) {
-    if (repairedBlocks.size() >= MAX_REPAIRED_BLOCKS) {
-      repairedBlocks.pollFirstEntry();
-    }
-    repairedBlocks.put(height, block);
+    repairedBlocks.addBlock(height, block);
   }
 
   @Override
@@ -332,8 +348,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
 
   @Override
   public @Nullable Block findCachedBlock(long height) {
-    Block block = cache.get(height);
-    return block != null ? block : repairedBlocks.get(height);
+    return cache.get(height);
   }
 
   @Override
@@ -356,6 +371,10 @@ public final class BlockStore implements BlockSource, AutoCloseable {
   }
 
   private Block readStoredBlock(long height) {
+    Block repaired = repairedBlocks.findBlock(height);
+    if (repaired != null) {
+      return repaired;
+    }
     HeaderRecord record = headerLog.read(height, HeaderRecord::parseFrom);
     Block.Builder builder = Block.newBuilder().setSignedHeader(record.getSignedHeader());
     record

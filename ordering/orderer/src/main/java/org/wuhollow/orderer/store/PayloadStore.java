@@ -32,6 +32,9 @@ public final class PayloadStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PayloadStore.class);
   private static final int MAX_RECENT_COUNT = 128;
 
+  /** A lane's budget covers its owner's window, this orderer's lag, and what crashes left. */
+  public static final int WINDOWS_PER_BUDGET = 3;
+
   /** A batch that is not in a final block yet. */
   private record LiveBatch(BatchDescriptor descriptor, ByteString payload, long logIndex) {}
 
@@ -54,7 +57,9 @@ public final class PayloadStore implements AutoCloseable {
   private final OrdererMetrics metrics;
   private final SequencedMap<BatchDescriptor, ByteString> recentPayloads = new LinkedHashMap<>();
   private final long maxRecentBytes;
+  private final long laneBudgetBytes;
   private long recentBytes;
+  private long relocationEndIndex;
   private final NavigableMap<BatchKey, LiveBatch> liveBatches = new TreeMap<>(BatchKey.ORDER);
   private List<Runnable> syncWaiters = new ArrayList<>();
   private List<Runnable> runningSyncWaiters = new ArrayList<>();
@@ -67,24 +72,34 @@ public final class PayloadStore implements AutoCloseable {
     scheduler = environment.scheduler();
     metrics = environment.metrics();
     maxRecentBytes = environment.settings().laneWindowBytes();
+    laneBudgetBytes = WINDOWS_PER_BUDGET * environment.settings().laneWindowBytes();
     log =
         SegmentedLog.open(
             environment.fileSystem(),
             environment.dataDirectory().resolve("payloads"),
             LogOptions.startingAt(0)
                 .withSegmentBytes(environment.settings().segmentBytes())
-                .withDamagedTailTruncation());
+                .withDamagedRecordSkipping());
   }
 
-  /** Indexes the batches from {@code startIndex} on that {@code cursors} have not passed. */
+  /**
+   * Indexes the batches from {@code startIndex} on that {@code cursors} have not passed. Without a
+   * recent header that is every retained batch, so it keeps only each lane's latest within its
+   * budget.
+   */
   void recoverLiveBatches(long startIndex, LaneCursors cursors) {
-    for (long index = Math.max(startIndex, log.getFirstIndex());
-        index < log.getNextIndex();
-        index++) {
+    Map<Integer, Long> sizeBytesByLane = new HashMap<>();
+    for (long index = log.getNextIndex() - 1;
+        index >= Math.max(startIndex, log.getFirstIndex());
+        index--) {
       try {
         BatchPayload record = log.read(index, BatchPayload::parseFrom);
         BatchId id = BatchId.of(record.getBatch());
-        if (record.hasBatch() && !cursors.hasPassed(id)) {
+        if (record.hasBatch()
+            && !cursors.hasPassed(id)
+            && !liveBatches.containsKey(BatchKey.of(record.getBatch()))
+            && sizeBytesByLane.getOrDefault(id.laneId(), 0L) <= laneBudgetBytes) {
+          sizeBytesByLane.merge(id.laneId(), (long) record.getPayload().size(), Long::sum);
           liveBatches.put(
               BatchKey.of(record.getBatch()),
               new LiveBatch(record.getBatch(), record.getPayload(), index));
@@ -232,10 +247,18 @@ public final class PayloadStore implements AutoCloseable {
 
   /** Appends the live batches below {@code index} again, so that they do not block pruning. */
   void relocateLiveBatches(long index) {
+    // Otherwise copies that fill several segments would be old at once, and be copied without end.
+    if (index < relocationEndIndex) {
+      return;
+    }
+    long startIndex = log.getNextIndex();
     liveBatches.values().stream()
         .filter(batch -> batch.logIndex() < index)
         .toList()
         .forEach(batch -> storeBatch(batch.descriptor(), batch.payload()));
+    if (log.getNextIndex() > startIndex) {
+      relocationEndIndex = log.getNextIndex();
+    }
   }
 
   /** Thread-safe. */

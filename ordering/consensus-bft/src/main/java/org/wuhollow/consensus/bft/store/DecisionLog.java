@@ -52,15 +52,18 @@ public final class DecisionLog {
   }
 
   void append(Decision decision) {
+    if (decision.entry().getSequence() < log.getNextIndex()) {
+      return;
+    }
     ByteWriter writer = new ByteWriter(decision.entry().value().size() + 512);
     decision.entry().encode(writer);
     decision.commit().encode(writer);
     log.append(writer.asByteBuffer());
   }
 
-  /** Discards the log unless its next sequence number is {@code nextSequence}. */
+  /** Discards a log that ends before {@code nextSequence}, since final blocks replace it. */
   void continueAt(long nextSequence) {
-    if (log.getNextIndex() != nextSequence) {
+    if (log.getNextIndex() < nextSequence) {
       log.reset(nextSequence);
     }
   }

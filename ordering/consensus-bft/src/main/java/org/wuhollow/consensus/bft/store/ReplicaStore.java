@@ -64,7 +64,9 @@ public final class ReplicaStore implements AutoCloseable {
 
   private boolean isClosed;
 
-  /** Opens or creates the logs. Damaged records are dropped, which equals having an older disk. */
+  /**
+   * Opens or creates the logs. Damaged records are skipped, which at worst equals an older disk.
+   */
   public ReplicaStore(
       FileSystem fileSystem,
       Path directory,
@@ -72,7 +74,7 @@ public final class ReplicaStore implements AutoCloseable {
       long segmentBytes,
       int checkpointIntervalRecords) {
     LogOptions options =
-        LogOptions.startingAt(1).withSegmentBytes(segmentBytes).withDamagedTailTruncation();
+        LogOptions.startingAt(1).withSegmentBytes(segmentBytes).withDamagedRecordSkipping();
     this.writeAheadLog = SegmentedLog.open(fileSystem, directory.resolve("wal"), options);
     this.decisionLog =
         new DecisionLog(SegmentedLog.open(fileSystem, directory.resolve("decisions"), options));
@@ -83,6 +85,9 @@ public final class ReplicaStore implements AutoCloseable {
         index < writeAheadLog.getNextIndex();
         index++) {
       replayRecord(index);
+    }
+    if (lock.getView() > getView()) {
+      viewCertificate = lock; // The record of that view is damaged.
     }
   }
 

@@ -1,0 +1,332 @@
+package org.wuhollow.consensus.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.consensus.bft.BftSettings;
+import org.wuhollow.orderer.Orderer;
+import org.wuhollow.orderer.OrdererWait;
+import org.wuhollow.orderer.OrdererWait.Reason;
+import org.wuhollow.orderer.runtime.OrdererSettings;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.replication.VouchRequest;
+import org.wuhollow.simulation.SimulatedPeers;
+import org.wuhollow.testsupport.EventQueue;
+import org.wuhollow.testsupport.InMemoryFileSystem;
+
+/** Scripted restarts and restores. The invariants fail a test at any second block. */
+class RestartScenarioTest {
+  private static final long FOREVER_MS = 10_000_000;
+  private static final long TIMEOUT_MS = 40_000;
+
+  private final EventQueue events = new EventQueue();
+  private final SimulatedPeers peers = new SimulatedPeers(events);
+  private final List<Machine> machines = new ArrayList<>();
+  private Topology topology;
+  private Workload workload;
+
+  @ParameterizedTest
+  @CsvSource({"1, NONE", "4, NONE", "1, TWO_LIMIT_UPDATES", "4, TWO_LIMIT_UPDATES"})
+  void restoredOrderersContinueFromThePeers(int ordererCount, Topology.Change change) {
+    startNetwork(ordererCount, change);
+    machines.forEach(Machine::takeBackup);
+    topology.updates().forEach(_ -> orderUpdate());
+    orderBlocks(40);
+    stopOrderers(machines);
+    machines.forEach(Machine::restoreBackup);
+
+    machines.forEach(Machine::start);
+    if (ordererCount > 1 && !topology.updates().isEmpty()) {
+      // No orderer has any state of the last epoch, which equals the loss of all disks.
+      assertWaiting(Reason.OLD_DISK, List.of());
+      continueFromPeers();
+    }
+
+    orderBlocks(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void restoredOrderersWaitForTheOnlyPeerWithTheirBlocks(int ordererCount) {
+    startNetwork(ordererCount, Topology.Change.NONE);
+    int holderId = listPeerIds().getLast();
+    listPeerIds().stream().filter(id -> id != holderId).forEach(id -> peers.setMaxHeight(id, 1));
+    restoreAllAfterFurtherBlocks();
+    peers.stopPeer(holderId, FOREVER_MS);
+
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.OLD_DISK, List.of(holderId));
+    machines.getFirst().call(orderer -> assertThat(orderer.vouchForDisk()).isFalse());
+    peers.startAllPeers();
+    orderBlocks(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void emptyDisksStartNoNewNetworkWithoutThePeers(int ordererCount) {
+    startNetwork(ordererCount, Topology.Change.NONE);
+    orderBlocks(40);
+    stopOrderers(machines);
+    machines.forEach(Machine::eraseDisk);
+    listPeerIds().forEach(id -> peers.stopPeer(id, FOREVER_MS));
+
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.MARKER_PEERS, listPeerIds());
+    peers.startAllPeers();
+    peers.stopPeer(listPeerIds().getLast(), FOREVER_MS);
+    assertWaiting(Reason.OLD_DISK, List.of(listPeerIds().getLast()));
+    continueFromPeers();
+    orderBlocks(3);
+  }
+
+  @Test
+  void vouchedOrderersWithoutMarkersFirstFetchThePeersBlocks() {
+    startNetwork(4, Topology.Change.NONE);
+    restoreAllAfterFurtherBlocks();
+    listPeerIds().forEach(peers::eraseMarker);
+
+    startOrderers(1, 2, 3);
+    machines.forEach(machine -> machine.call(Orderer::vouchForDisk));
+
+    orderBlocks(3);
+  }
+
+  @Test
+  void peerThatAnswersLateStillPreventsASecondBlock() {
+    startNetwork(1, Topology.Change.NONE);
+    restoreAllAfterFurtherBlocks();
+    listPeerIds().forEach(peers::eraseMarker);
+    peers.setMaxHeight(listPeerIds().getFirst(), 1);
+    peers.stopPeer(listPeerIds().getLast(), FOREVER_MS);
+    startOrderers(1);
+    machines.getFirst().call(Orderer::vouchForDisk);
+    waitUntil(machines.getFirst()::isCurrent);
+
+    peers.startAllPeers();
+
+    waitUntil(() -> machines.getFirst().getHeight() == workload.getFinalHeight());
+    events.runFor(1_000);
+    orderBlocks(3);
+  }
+
+  @Test
+  void intactDisksRebuildBlocksThatThePeersWithhold() throws IOException {
+    startNetwork(4, Topology.Change.NONE);
+    stopOrderers(machines);
+    for (Machine machine : machines) {
+      machine.getDisk().deleteRecursively(Path.of("/data/headers"));
+      machine.getDisk().deleteRecursively(Path.of("/data/consensus/epoch-0/decisions"));
+    }
+    peers.setWithholdsBlocks(true);
+
+    machines.forEach(Machine::start);
+
+    orderBlocks(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"configurations", "payloads", "headers", "consensus/epoch-1/wal"})
+  void singleOrdererContinuesAfterAFlippedBit(String logName) throws IOException {
+    startNetwork(1, Topology.Change.TWO_LIMIT_UPDATES);
+    orderUpdate();
+    orderBlocks(40);
+    stopOrderers(machines);
+    startOrderers(1);
+    stopOrderers(machines);
+    InMemoryFileSystem disk = machines.getFirst().getDisk();
+    Path directory = Path.of("/data", logName);
+    disk.flipBit(directory.resolve(disk.listNames(directory).getFirst()), 60);
+
+    startOrderers(1);
+
+    orderBlocks(3);
+  }
+
+  @Test
+  void selfVouchedOrdererEntersAnEpochWithANewPeer() {
+    startNetwork(4, Topology.Change.REPLACE_PEERS);
+    stopOrderers(selectMachines(1, 4));
+    startOrderers(1);
+    orderBlocks(1);
+
+    orderUpdate();
+
+    orderBlocks(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void quorumResumesWithAnOrdererThatMissedAnUpdate(int startCountWithoutPeers) {
+    startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
+    stopOrderers(selectMachines(4));
+    orderUpdate();
+    orderBlocks(1);
+    listPeerIds().forEach(id -> peers.stopPeer(id, FOREVER_MS));
+    for (int count = 0; count < startCountWithoutPeers; count++) {
+      stopOrderers(machines);
+      startOrderers(1, 2, 4);
+      events.runFor(5_000);
+    }
+
+    peers.startAllPeers();
+
+    orderBlocks(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void quorumResumesAfterASuspension(boolean hasSuspensionEnded) {
+    startNetwork(4, Topology.Change.NONE);
+    stopOwnPeers(2);
+    orderBlocks(3);
+    stopOrderers(selectMachines(4));
+    if (hasSuspensionEnded) {
+      peers.startAllPeers();
+      orderBlocks(1);
+    }
+    stopOrderers(machines);
+    peers.startAllPeers();
+
+    startOrderers(1, 2, 4);
+
+    orderBlocks(3);
+  }
+
+  @Test
+  void missedUpdateDuringASuspensionAndALostDiskNeedNoOperator() {
+    startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
+    stopOwnPeers(4);
+    orderBlocks(3);
+    stopOrderers(selectMachines(4));
+    orderUpdate();
+    orderBlocks(1);
+    stopOrderers(selectMachines(1));
+    machines.getFirst().eraseDisk();
+    peers.startAllPeers();
+
+    startOrderers(1, 4);
+
+    orderBlocks(3);
+  }
+
+  @Test
+  void otherOrderersExposeADiskThatLacksTheVotesWithoutAnyPeer() {
+    startNetwork(4, Topology.Change.NONE);
+    listPeerIds().forEach(id -> peers.stopPeer(id, FOREVER_MS));
+    listPeerIds().forEach(id -> peers.setMaxHeight(id, 1));
+    orderBlocks(3);
+    machines.getFirst().takeBackup();
+    orderBlocks(3);
+    stopOrderers(machines);
+    machines.getFirst().restoreBackup();
+    peers.startAllPeers();
+
+    startOrderers(1, 2, 3);
+
+    assertWaiting(Reason.OLD_DISK, List.of());
+  }
+
+  private void startNetwork(int ordererCount, Topology.Change change) {
+    var random = new SplittableRandom(1);
+    topology = Topology.get(ordererCount, change);
+    workload = new Workload(random.split(), topology);
+    var network = new SimulatedNetwork(events, random.split(), machines);
+    network.clearFaults();
+    var world =
+        new World(
+            events,
+            random.split(),
+            network,
+            peers,
+            new Adversary(random.split(), topology),
+            topology,
+            OrdererSettings.DEFAULT,
+            BftSettings.DEFAULT,
+            List.of(new DecisionAgreement(), new BlockAgreement(), workload));
+    for (int id : topology.listOrdererIds()) {
+      machines.add(new Machine(world, machines.size(), id, Machine.Kind.CORRECT));
+    }
+    machines.forEach(Machine::start);
+    orderBlocks(1);
+  }
+
+  private void continueFromPeers() {
+    VouchRequest request = VouchRequest.newBuilder().setContinuesFromPeers(true).build();
+    machines.forEach(machine -> machine.call(orderer -> orderer.acceptVouch(request)));
+  }
+
+  private void restoreAllAfterFurtherBlocks() {
+    machines.forEach(Machine::takeBackup);
+    orderBlocks(5);
+    stopOrderers(machines);
+    machines.forEach(Machine::restoreBackup);
+  }
+
+  /** Orders through orderer 1, and then lets every holder receive its markers. */
+  private void orderBlocks(int blockCount) {
+    Machine machine = machines.getFirst();
+    for (int count = 0; count < blockCount; count++) {
+      waitUntil(machine::isCurrent);
+      long height = workload.getFinalHeight();
+      workload.submitBundle(machine, () -> {});
+      waitUntil(() -> machine.getHeight() > height);
+    }
+    events.runFor(3_000);
+  }
+
+  private void orderUpdate() {
+    Machine machine = machines.getFirst();
+    waitUntil(machine::isCurrent);
+    long epoch = machine.getEpoch();
+    workload.submitUpdate(machine);
+    waitUntil(() -> machine.getEpoch() > epoch);
+  }
+
+  private void assertWaiting(Reason expectedReason, List<Integer> expectedPeerIds) {
+    events.runFor(TIMEOUT_MS);
+    assertThat(machines).noneMatch(Machine::isCurrent);
+    assertThat(machines.getFirst().getStatus().currentWait())
+        .isEqualTo(new OrdererWait(expectedReason, expectedPeerIds));
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    assertThat(events.runUntil(condition, TIMEOUT_MS))
+        .as(() -> "timeout at " + machines.stream().map(Machine::describeState).toList())
+        .isTrue();
+  }
+
+  private void startOrderers(int... ordererIds) {
+    selectMachines(ordererIds).forEach(Machine::start);
+  }
+
+  private static void stopOrderers(List<Machine> stopped) {
+    stopped.forEach(machine -> machine.crash(FOREVER_MS));
+  }
+
+  private List<Machine> selectMachines(int... ordererIds) {
+    return IntStream.of(ordererIds).mapToObj(id -> machines.get(id - 1)).toList();
+  }
+
+  private void stopOwnPeers(int ordererId) {
+    topology
+        .getGenesis()
+        .getPeers(ordererId)
+        .forEach(peer -> peers.stopPeer(peer.getId(), FOREVER_MS));
+  }
+
+  private List<Integer> listPeerIds() {
+    return topology.getGenesis().getPeers().stream().map(NodeDefinition::getId).toList();
+  }
+}
