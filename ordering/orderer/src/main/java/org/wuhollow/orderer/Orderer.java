@@ -126,7 +126,7 @@ public final class Orderer implements AutoCloseable {
     updateSubmissions = new UpdateSubmissions(environment.scheduler(), store.getConfigurations());
     equivocations = new EquivocationArchive(environment);
     markers = new MarkerExchange(environment, store.getConfigurations(), markerClient);
-    survey = new PeerHeadSurvey(environment, store, ledgerClient);
+    survey = new PeerHeadSurvey(environment, store, ledgerClient, this::learnConfiguration);
     peerFetcher =
         new PeerBlockFetcher(
             environment.scheduler(), store, ledgerClient, survey, fetcher::applyBlock);
@@ -158,6 +158,15 @@ public final class Orderer implements AutoCloseable {
   /** Lets an orderer catch up although all orderers of its stored chain have been replaced. */
   public void setLatestKnownConfiguration(NetworkConfiguration configuration) {
     latestKnownConfiguration = configuration;
+  }
+
+  /** The TLS roots and addresses of a later configuration may be needed to fetch its blocks. */
+  private void learnConfiguration(NetworkConfiguration configuration) {
+    if (configuration.getNumber()
+        > Math.max(latestKnownConfiguration.getNumber(), getConfiguration().getNumber())) {
+      latestKnownConfiguration = configuration;
+      listener.onConfiguration(configuration);
+    }
   }
 
   public OrdererStatus getStatus() {

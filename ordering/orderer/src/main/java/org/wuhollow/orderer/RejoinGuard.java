@@ -35,6 +35,9 @@ final class RejoinGuard {
    */
   private static final long BLOCK_TIMEOUT_MS = 15_000;
 
+  /** The peers can receive further blocks while this orderer waits. */
+  private static final long SURVEY_INTERVAL_MS = 30_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private enum Vouch {
@@ -55,6 +58,7 @@ final class RejoinGuard {
   private long durableHeight;
 
   private long progressTimeMs;
+  private long surveyTimeMs;
   private boolean isEstablished;
   private boolean isSelfVouched;
   private @Nullable OrdererWait wait;
@@ -69,6 +73,7 @@ final class RejoinGuard {
     this.survey = survey;
     this.consensus = consensus;
     startTimeMs = context.getTimeMs();
+    surveyTimeMs = startTimeMs;
   }
 
   void start() {
@@ -126,11 +131,15 @@ final class RejoinGuard {
       return;
     }
     context.getScheduler().schedule(TICK_MS, this::runTick);
-    survey.sendQuestions(context.getConfiguration());
     DiskVerdict verdict = markers.checkDisk();
     if (verdict != null) {
       applyVerdict(verdict);
     }
+    if (context.getTimeMs() - surveyTimeMs >= SURVEY_INTERVAL_MS) {
+      surveyTimeMs = context.getTimeMs();
+      survey.restartSurvey();
+    }
+    survey.sendQuestions(context.getConfiguration());
   }
 
   private void applyVerdict(DiskVerdict verdict) {

@@ -36,6 +36,8 @@ final class LeaderMonitor {
   /** Recent views in which a timeout expired. More than f show that the timeouts are too short. */
   private int timedOutViewCount;
 
+  private int doublingCount;
+  private long viewStartSequence;
   private long healthyMs;
   private boolean hasTimedOut;
   private boolean isViewSkipped;
@@ -50,6 +52,13 @@ final class LeaderMonitor {
   }
 
   void onViewEntered(int previousLeaderId, int leaderId) {
+    long decidedSequence = environment.chain().getDecidedSequence();
+    if (hasTimedOut
+        && decidedSequence == viewStartSequence
+        && getBackoffFactor() >= Timeouts.MAX_BACKOFF_FACTOR) {
+      doublingCount = Math.min(doublingCount + 1, Timeouts.MAX_DOUBLING_COUNT);
+    }
+    viewStartSequence = decidedSequence;
     if (hasTimedOut) {
       timedOutViewCount++;
       timedOutLeaders.addLeader(previousLeaderId);
@@ -86,12 +95,19 @@ final class LeaderMonitor {
         (_, slownessMs) -> Math.max(0, slownessMs - Timeouts.TICK_MS / SLOWNESS_DECAY_DIVISOR));
     Suspicion suspicion = isFarBehind() ? null : findExpiredTimeout(viewState);
     hasTimedOut |= suspicion != null;
-    healthyMs = suspicion == null ? healthyMs + Timeouts.TICK_MS : 0;
+    healthyMs =
+        suspicion == null && !needsDoubledTimeout(viewState) ? healthyMs + Timeouts.TICK_MS : 0;
     if (healthyMs >= Timeouts.STABLE_VIEW_MS) {
       timedOutViewCount = 0;
+      doublingCount = 0;
       hasTimedOut = false;
     }
     return suspicion;
+  }
+
+  private boolean needsDoubledTimeout(ViewState viewState) {
+    long waitMs = Math.max(undecidedMs, environment.application().getOldestPendingAgeMs());
+    return doublingCount > 0 && (!viewState.isOpen() || waitMs > Timeouts.PROGRESS_TIMEOUT_MS);
   }
 
   /** A replica that is catching up cannot judge the leader. */
@@ -146,6 +162,6 @@ final class LeaderMonitor {
 
   private int getBackoffFactor() {
     int excessCount = timedOutViewCount - environment.membership().getMaxFaultyCount();
-    return Math.clamp(1L + excessCount, 1, Timeouts.MAX_BACKOFF_FACTOR);
+    return Math.clamp(1L + excessCount, 1, Timeouts.MAX_BACKOFF_FACTOR) << doublingCount;
   }
 }

@@ -21,6 +21,9 @@ final class Timeouts {
 
   static final int MAX_BACKOFF_FACTOR = 4;
 
+  /** Beyond that factor, each view that times out without a decision doubles it this often. */
+  static final int MAX_DOUBLING_COUNT = 4;
+
   /** A view that gives no cause for suspicion for this long resets the backoff. */
   static final long STABLE_VIEW_MS = 10_000;
 

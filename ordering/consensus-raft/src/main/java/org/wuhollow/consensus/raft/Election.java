@@ -33,8 +33,7 @@ final class Election {
   private static final long LEADER_LIVENESS_MS = 400;
   // Longer than a pre-vote plus the delay of a vote request, between sites 60 ms apart.
   private static final long RANK_STEP_MS = 150;
-  private static final long RETRY_INTERVAL_MS = 300;
-  private static final int MAX_RETRY_MULTIPLIER = 8;
+  private static final long RETRY_INTERVAL_MS = ElectionBackoff.RETRY_INTERVAL_MS;
   private static final long SLOWNESS_REPORT_VALIDITY_MS = 1000;
 
   private final Membership membership;
@@ -44,17 +43,21 @@ final class Election {
   private final Messenger messenger;
   private final RandomGenerator random;
   private final long processNonce;
+  private final ElectionBackoff backoff = new ElectionBackoff();
   private final Map<Integer, Long> slownessReportTimesMs = new HashMap<>();
   private final Set<Integer> preVoterIds = new HashSet<>();
 
   private long observedTerm = -1;
   private long deadlineMs;
-  private int lostElectionCount;
+
   private int lastLeaderId;
   private long lastLeaderTerm = -1;
   private long lastLeaderContactMs;
   private long suspectedTerm = -1;
   private boolean hasResigned;
+
+  /** Whether the deadline ends a wait for a leader or for votes, which a stall can explain. */
+  private boolean isAwaitingOthers;
 
   Election(
       LongSupplier clockMs,
@@ -87,10 +90,11 @@ final class Election {
     observedTerm = term;
     lastLeaderId = leaderId;
     lastLeaderTerm = term;
-    lostElectionCount = 0;
+    backoff.onLeaderContact();
     if (term != suspectedTerm) {
       preVoterIds.clear();
       lastLeaderContactMs = clockMs.getAsLong();
+      isAwaitingOthers = true;
       deadlineMs = lastLeaderContactMs + LEADER_TIMEOUT_MS + getRankDelayMs();
     }
   }
@@ -100,6 +104,7 @@ final class Election {
     if (isSuspected && suspectedTerm != term && lastLeaderTerm == term && term == state.getTerm()) {
       long nowMs = clockMs.getAsLong();
       lastLeaderContactMs = nowMs - LEADER_LIVENESS_MS;
+      isAwaitingOthers = false;
       deadlineMs = Math.min(deadlineMs, nowMs + getRankDelayMs());
     }
     suspectedTerm = isSuspected ? term : -1;
@@ -141,6 +146,7 @@ final class Election {
   void onResignation(int leaderId, long term) {
     if (term == state.getTerm() && getLeaderId(term) == leaderId) {
       lastLeaderTerm = -1;
+      isAwaitingOthers = false;
       deadlineMs = clockMs.getAsLong() + getRankDelayMs() - RANK_STEP_MS;
     }
   }
@@ -161,15 +167,28 @@ final class Election {
         deadlineMs = nowMs + getRankDelayMs();
       }
       observedTerm = term;
+      isAwaitingOthers = false;
       preVoterIds.clear();
     }
     if (!gate.isEstablished() || state.isLeader()) {
       return Long.MAX_VALUE;
     }
-    if (nowMs >= deadlineMs) {
+    if (nowMs >= getExtendedDeadlineMs()) {
       startPreVote(term);
     }
-    return deadlineMs;
+    return getExtendedDeadlineMs();
+  }
+
+  void recordStall(long delayMs) {
+    backoff.recordStall(delayMs, clockMs.getAsLong());
+  }
+
+  long getStallMs() {
+    return backoff.getStallMs(clockMs.getAsLong());
+  }
+
+  private long getExtendedDeadlineMs() {
+    return deadlineMs + (isAwaitingOthers ? 2 * getStallMs() : 0);
   }
 
   void onPreVoteRequest(int candidateId, PreVoteRequest request) throws IOException {
@@ -229,6 +248,7 @@ final class Election {
       state.becomeFollower(term);
     }
     deadlineMs = clockMs.getAsLong() + RETRY_INTERVAL_MS + random.nextLong(RETRY_INTERVAL_MS);
+    isAwaitingOthers = false;
     // Grants to an earlier request of this term stay valid, so a slow network still elects.
     preVoterIds.add(membership.selfId());
     messenger.sendMessage(
@@ -247,8 +267,8 @@ final class Election {
   private void awaitElection(long term) {
     observedTerm = term;
     preVoterIds.clear();
-    lostElectionCount = Math.min(lostElectionCount + 1, MAX_RETRY_MULTIPLIER);
-    long intervalMs = RETRY_INTERVAL_MS * lostElectionCount;
+    long intervalMs = backoff.startElection();
+    isAwaitingOthers = true;
     deadlineMs = clockMs.getAsLong() + intervalMs + random.nextLong(intervalMs);
   }
 

@@ -193,7 +193,8 @@ final class RaftConsensus implements Consensus {
       thread.executeTask(() -> getReplica().reportSlowLeader(term));
     }
     boolean isOverdue =
-        pendingAgeMs > MAX_PENDING_AGE_MS || (term == slowTerm && nowMs < suspicionEndMs);
+        pendingAgeMs > Math.max(MAX_PENDING_AGE_MS, slownessBackoff.getGracePeriodMs())
+            || (term == slowTerm && nowMs < suspicionEndMs);
     if (isOverdue || isLeaderSuspected) {
       isLeaderSuspected = isOverdue;
       thread.executeTask(() -> getReplica().setLeaderSuspected(term, isOverdue));

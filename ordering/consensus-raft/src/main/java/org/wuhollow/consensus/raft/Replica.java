@@ -140,6 +140,7 @@ final class Replica {
     if (!attestor.checksPeers()) {
       gate.onPeersChecked();
     }
+    nextTickMs = context.scheduler().getMonotonicTimeMs();
     onTick();
   }
 
@@ -233,6 +234,7 @@ final class Replica {
     replication.sendPending();
     messenger.recordState();
     deliverDecisions();
+    election.recordStall(context.scheduler().getMonotonicTimeMs() - nextTickMs);
     long electionDeadlineMs = election.checkDeadline();
     if (electionDeadlineMs < nextTickMs && electionDeadlineMs != scheduledElectionCheckMs) {
       scheduledElectionCheckMs = electionDeadlineMs;
@@ -266,6 +268,7 @@ final class Replica {
   }
 
   private void onTick() throws IOException {
+    election.recordStall(context.scheduler().getMonotonicTimeMs() - nextTickMs);
     nextTickMs = context.scheduler().getMonotonicTimeMs() + TICK_INTERVAL_MS;
     thread.scheduleTask(TICK_INTERVAL_MS, this::onTick);
     if (!state.getServer().getInfo().isAlive()) {
@@ -273,7 +276,7 @@ final class Replica {
           "The Ratis server has stopped; its earlier log messages give the cause");
     }
     gate.onTick();
-    replication.checkQuorum();
+    replication.checkQuorum(election.getStallMs());
     if (decisionReader.isBehindLog()) {
       listener.onCatchUpRequired();
     }

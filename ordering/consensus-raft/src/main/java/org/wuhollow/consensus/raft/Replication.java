@@ -47,13 +47,14 @@ final class Replication {
   }
 
   /** Ends the leadership of a replica that has lost its quorum, so that its status is truthful. */
-  void checkQuorum() throws IOException {
+  void checkQuorum(long stallMs) throws IOException {
     long nowMs = clockMs.getAsLong();
     long silentCount =
         appendersByFollowerId.values().stream()
             .filter(
                 appender ->
-                    appender.isRunning() && nowMs - appender.getLastReplyMs() > QUORUM_TIMEOUT_MS)
+                    appender.isRunning()
+                        && nowMs - appender.getLastReplyMs() > QUORUM_TIMEOUT_MS + 2 * stallMs)
             .count();
     if (membership.ordererIds().size() - silentCount < membership.getQuorumSize()) {
       LOGGER.info(

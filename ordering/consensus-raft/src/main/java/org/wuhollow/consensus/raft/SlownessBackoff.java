@@ -19,6 +19,10 @@ final class SlownessBackoff {
   private int reportedTermCount;
   private long lastReportedTerm = -1;
 
+  long getGracePeriodMs() {
+    return gracePeriodMs;
+  }
+
   /** Must be called regularly while this replica follows a leader of {@code term}. */
   boolean shouldReport(long term, boolean isSlow, long nowMs) {
     if (term != observedTerm) {

@@ -55,6 +55,7 @@ final class Machine implements OrdererListener {
   private Orderer orderer;
 
   private int crashCount;
+  private long transportConfigurationNumber;
   private Runnable commitVoteAction;
   private boolean isDiskFailing;
   private boolean isDiskReplaced;
@@ -269,7 +270,13 @@ final class Machine implements OrdererListener {
   }
 
   @Override
-  public void onConfiguration(NetworkConfiguration configuration) {}
+  public void onConfiguration(NetworkConfiguration configuration) {
+    transportConfigurationNumber = configuration.getNumber();
+  }
+
+  long getTransportConfigurationNumber() {
+    return transportConfigurationNumber;
+  }
 
   @Override
   public String toString() {

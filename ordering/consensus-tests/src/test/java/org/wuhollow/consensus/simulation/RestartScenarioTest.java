@@ -22,6 +22,7 @@ import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.replication.VouchRequest;
 import org.wuhollow.simulation.SimulatedPeers;
 import org.wuhollow.testsupport.EventQueue;
+import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 /** Scripted restarts and restores. The invariants fail a test at any second block. */
@@ -236,6 +237,57 @@ class RestartScenarioTest {
     startOrderers(1, 2, 3);
 
     assertWaiting(Reason.OLD_DISK, List.of());
+  }
+
+  @Test
+  void ordererThatReachesOnlyPeersLearnsTheLatestConfiguration() {
+    startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
+    stopOrderers(selectMachines(4));
+    topology.updates().forEach(_ -> orderUpdate());
+    orderBlocks(1);
+    stopOrderers(machines);
+
+    startOrderers(4);
+
+    waitUntil(() -> machines.getLast().getTransportConfigurationNumber() == 2);
+  }
+
+  @Test
+  @ExpectedFailure("new peers hold no marker of an orderer that was down when they were added")
+  void quorumResumesWithAnOrdererThatMissedTheReplacementOfItsPeers() {
+    startNetwork(4, Topology.Change.REPLACE_PEERS);
+    stopOrderers(selectMachines(1));
+    events.runFor(3_000);
+    workload.submitUpdate(machines.getLast());
+    events.runFor(3_000);
+    stopOrderers(selectMachines(4));
+
+    startOrderers(1);
+
+    orderBlocks(1);
+  }
+
+  @Test
+  @ExpectedFailure("a bare quorum casts no vote without its own peers and enough foreign peers")
+  void bareQuorumOrdersWithoutThePeersOfTwoMembers() {
+    startNetwork(4, Topology.Change.NONE);
+    stopOrderers(selectMachines(4));
+    stopOwnPeers(4);
+    stopOwnPeers(2);
+
+    orderBlocks(1);
+  }
+
+  @Test
+  void viewsOutlastSlowDisks() {
+    startNetwork(4, Topology.Change.NONE);
+    machines.forEach(machine -> machine.delayDisk(12_000, FOREVER_MS));
+    int leaderId = machines.getFirst().getLeaderId();
+    stopOrderers(selectMachines(leaderId));
+
+    workload.submitBundle(machines.get(leaderId % machines.size()), () -> {});
+
+    assertThat(events.runUntil(() -> workload.getFinalHeight() > 1, 400_000)).isTrue();
   }
 
   private void startNetwork(int ordererCount, Topology.Change change) {

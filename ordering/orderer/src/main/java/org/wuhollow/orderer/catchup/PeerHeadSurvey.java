@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,12 +36,19 @@ public final class PeerHeadSurvey {
   private final OrdererEnvironment environment;
   private final BlockStore store;
   private final PeerLedgerClient client;
+  private final Consumer<NetworkConfiguration> onConfiguration;
   private final NavigableMap<Integer, Long> heightsByPeer = new TreeMap<>();
   private final Set<Integer> answeredIds = new HashSet<>();
   private final Set<Integer> askedIds = new HashSet<>();
   private ChainTip highestHead;
 
-  public PeerHeadSurvey(OrdererEnvironment environment, BlockStore store, PeerLedgerClient client) {
+  /** {@code onConfiguration} gets the configuration under which a peer's head is final. */
+  public PeerHeadSurvey(
+      OrdererEnvironment environment,
+      BlockStore store,
+      PeerLedgerClient client,
+      Consumer<NetworkConfiguration> onConfiguration) {
+    this.onConfiguration = onConfiguration;
     this.environment = environment;
     this.store = store;
     this.client = client;
@@ -115,6 +123,7 @@ public final class PeerHeadSurvey {
         environment.signer().verifyFinalHeader(configuration, head);
         if (header.height() > highestHead.height()) {
           highestHead = ChainTip.ofHeader(head.getHeader());
+          onConfiguration.accept(configuration);
         }
         recordAnswer(peerId, header.height());
       }

@@ -106,12 +106,38 @@ record MarkerQuorums(
           (int) candidates.stream().filter(peer -> isInSameSite(peer, orderer)).count();
       absentCount = sameSiteCount < 2 ? absentCount : Math.min(absentCount, sameSiteCount - 1);
     }
+    if (!configuration.isByzantine() && candidates.size() == 2 * absentCount + 1) {
+      List<Integer> pairedIds = listPairedPeerIds(configuration, candidates);
+      // A vote then survives the loss of one more peer than those of absentCount organizations.
+      if (pairedIds.size() == 2 * candidates.size()) {
+        return HolderGroup.create(pairedIds, 2 * absentCount, 0);
+      }
+    }
     List<Integer> peerIds =
         candidates.stream()
             .limit(2L * absentCount + liarCount + 2)
             .map(NodeDefinition::getId)
             .toList();
     return HolderGroup.create(peerIds, absentCount, liarCount);
+  }
+
+  /**
+   * Returns each of {@code peers}, and a second peer of its organization and site if there is one.
+   */
+  private static List<Integer> listPairedPeerIds(
+      NetworkConfiguration configuration, List<NodeDefinition> peers) {
+    return peers.stream()
+        .flatMap(
+            peer ->
+                Stream.concat(
+                        Stream.of(peer),
+                        listEligiblePeers(configuration, peer.getOrganizationId()).stream())
+                    .filter(sibling -> isInSameSite(sibling, peer))
+                    .distinct()
+                    .limit(2))
+        .map(NodeDefinition::getId)
+        .distinct()
+        .toList();
   }
 
   /** Returns one peer of each other organization, by site and then in cyclic order of IDs. */

@@ -77,6 +77,22 @@ class MarkerQuorumsTest {
   }
 
   @Test
+  void smallRaftNetworkVotesWithoutOneMemberAndOneOtherPeer() {
+    Configuration.Builder builder =
+        TestNetworks.createGenesis("raft", 3, limits -> limits).getMessage().toBuilder();
+    builder.removePeers(4);
+    IntStream.rangeClosed(1, 4)
+        .forEach(id -> builder.addPeers(TestNetworks.createNode(150 + id, id)));
+
+    MarkerQuorums quorums = createQuorums(builder);
+
+    for (int peerId : List.of(102, 152, 104, 154)) {
+      assertThat(quorums.hasWriteQuorum(id -> !List.of(103, 153, peerId).contains(id))).isTrue();
+    }
+    assertThat(quorums.hasPeerReadQuorum(id -> !List.of(103, 153).contains(id))).isTrue();
+  }
+
+  @Test
   void raftWriteQuorumFitsIntoTheOrderersSite() {
     Configuration.Builder builder =
         TestNetworks.createGenesis("raft", 7, limits -> limits).getMessage().toBuilder();
