@@ -26,12 +26,14 @@ record ChainPosition(long height, BlockVerdict verdict, Epoch epoch, long horizo
     long height = record.readUvarint();
     ByteString blockHash = ByteString.copyFrom(record.readBytes());
     StoredBlock stored = StoredBlock.parseFrom(record.readBytes());
+    Configuration configuration = Configuration.parseFrom(record.readBytes());
+    ByteString configurationHash = ByteString.copyFrom(record.readBytes());
+    long membersVersion = configuration.getRulesVersion() > 2 ? record.readUvarint() : 0;
     return new ChainPosition(
         height,
         new BlockVerdict(
             blockHash, stored.getFlags(), stored.getFlagSubjectsList(), stored.getCommitHash()),
-        new Epoch(
-            Configuration.parseFrom(record.readBytes()), ByteString.copyFrom(record.readBytes())),
+        new Epoch(configuration, configurationHash, membersVersion),
         record.readUvarint());
   }
 
@@ -42,12 +44,16 @@ record ChainPosition(long height, BlockVerdict verdict, Epoch epoch, long horizo
             .addAllFlagSubjects(verdict.flagSubjects())
             .setCommitHash(verdict.commitHash())
             .build();
-    return new FieldWriter()
-        .writeUvarint(height)
-        .writeBytes(verdict.blockHash())
-        .writeBytes(stored.toByteArray())
-        .writeBytes(epoch.getConfiguration().toByteArray())
-        .writeBytes(epoch.getHash())
-        .writeUvarint(horizon);
+    FieldWriter record =
+        new FieldWriter()
+            .writeUvarint(height)
+            .writeBytes(verdict.blockHash())
+            .writeBytes(stored.toByteArray())
+            .writeBytes(epoch.getConfiguration().toByteArray())
+            .writeBytes(epoch.getHash());
+    if (epoch.getConfiguration().getRulesVersion() > 2) {
+      record.writeUvarint(epoch.getMembersVersion());
+    }
+    return record.writeUvarint(horizon);
   }
 }

@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.ConfigurationUpdate;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.Limits;
@@ -31,7 +33,8 @@ public final class NetworkConfiguration {
   private static final int CONTRACT_ID_COUNT = 256;
 
   /** The updates since the genesis, latest first. Successive configurations share the list. */
-  private record UpdateLink(SignedConfigurationUpdate update, @Nullable UpdateLink previous) {}
+  private record UpdateLink(
+      SignedConfigurationUpdate update, long membersVersion, @Nullable UpdateLink previous) {}
 
   private final Genesis genesis;
   private final @Nullable UpdateLink lastUpdate;
@@ -120,13 +123,16 @@ public final class NetworkConfiguration {
    */
   public NetworkConfiguration applyUpdate(SignedConfigurationUpdate update) {
     Configuration next = UpdateRules.check(this, update);
+    boolean changesMembers =
+        next.getRulesVersion() >= 3 && !next.getOrganizationsList().equals(getOrganizations());
     return new NetworkConfiguration(
         genesis,
         genesisBytes,
         networkId,
         Hash.compute(HashDomain.CONFIGURATION, update.getUpdate()),
         next,
-        new UpdateLink(update, lastUpdate));
+        new UpdateLink(
+            update, changesMembers ? next.getNumber() : getMembersVersion(), lastUpdate));
   }
 
   public NetworkConfiguration applyUpdates(List<SignedConfigurationUpdate> updates) {
@@ -135,6 +141,55 @@ public final class NetworkConfiguration {
       result = result.applyUpdate(update);
     }
     return result;
+  }
+
+  /**
+   * Returns the number of the last configuration of rules version 3 or later that added, removed or
+   * changed an organization, or 0.
+   */
+  public long getMembersVersion() {
+    return lastUpdate == null ? 0 : lastUpdate.membersVersion();
+  }
+
+  /** Returns the configuration with {@code number}, which is this one or precedes it. */
+  public NetworkConfiguration rewindTo(long number) {
+    if (number == getNumber()) {
+      return this;
+    }
+    UpdateLink link = lastUpdate;
+    for (long current = getNumber(); link != null && current > number; current--) {
+      link = link.previous();
+    }
+    if (link == null) {
+      return new NetworkConfiguration(
+          genesis, genesisBytes, networkId, networkId, genesis.getConfiguration(), null);
+    }
+    return new NetworkConfiguration(
+        genesis,
+        genesisBytes,
+        networkId,
+        Hash.compute(HashDomain.CONFIGURATION, link.update().getUpdate()),
+        parseConfiguration(link.update()),
+        link);
+  }
+
+  /** Returns the names of all present and former members. */
+  public List<String> listAllOrganizationNames() {
+    return Stream.concat(
+            Stream.of(genesis.getConfiguration()),
+            listUpdates().stream().map(NetworkConfiguration::parseConfiguration))
+        .flatMap(configuration -> configuration.getOrganizationsList().stream())
+        .map(Organization::getName)
+        .distinct()
+        .toList();
+  }
+
+  private static Configuration parseConfiguration(SignedConfigurationUpdate applied) {
+    try {
+      return ConfigurationUpdate.parseFrom(applied.getUpdate()).getConfiguration();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("an applied update is malformed", e);
+    }
   }
 
   /** Returns the updates that lead from the genesis to this configuration. */

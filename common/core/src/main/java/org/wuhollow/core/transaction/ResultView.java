@@ -1,6 +1,7 @@
 package org.wuhollow.core.transaction;
 
 import static org.wuhollow.core.transaction.TransactionResult.CANCELLATION_TRAILER;
+import static org.wuhollow.core.transaction.TransactionResult.MEMBERS_VERSION_BIT;
 import static org.wuhollow.core.transaction.TransactionResult.NOT_AFTER_BIT;
 import static org.wuhollow.core.transaction.TransactionResult.NOT_BEFORE_BIT;
 import static org.wuhollow.core.transaction.TransactionResult.NO_TRAILER;
@@ -29,6 +30,7 @@ public final class ResultView {
   private byte[] bytes = NO_BYTES;
   private int contractVersion;
   private long identityVersion;
+  private long membersVersion;
   private OrganizationSet requiredOrganizations = OrganizationSet.EMPTY;
   private List<RangeRead> ranges = List.of();
 
@@ -70,6 +72,10 @@ public final class ResultView {
 
   public long identityVersion() {
     return identityVersion;
+  }
+
+  public long membersVersion() {
+    return membersVersion;
   }
 
   public OrganizationSet requiredOrganizations() {
@@ -126,9 +132,14 @@ public final class ResultView {
     int trailer =
         rulesVersion == 1 || reader.getRemaining() == 0
             ? NO_TRAILER
-            : reader.readInt("trailer", 1, CANCELLATION_TRAILER);
-    kind = decodeKind(trailer);
+            : reader.readInt(
+                "trailer", 1, CANCELLATION_TRAILER | (rulesVersion == 2 ? 0 : MEMBERS_VERSION_BIT));
+    kind = decodeKind(trailer & ~MEMBERS_VERSION_BIT);
     timeBounds = decodeTimeBounds(trailer, reader);
+    membersVersion =
+        (trailer & MEMBERS_VERSION_BIT) == 0
+            ? 0
+            : reader.readInt("members_version", 1, Integer.MAX_VALUE);
     reader.requireEnd();
     if (kind != ResultKind.EXECUTION
         && (eventCount > 0 || !isRecordWellFormed(proposal, rulesVersion))) {
@@ -164,7 +175,8 @@ public final class ResultView {
         reader.readList(Event::decode),
         reader.readBytes(),
         kind,
-        timeBounds);
+        timeBounds,
+        membersVersion);
   }
 
   private void readKeys(ByteReader reader) {
@@ -181,6 +193,9 @@ public final class ResultView {
   }
 
   private static ResultKind decodeKind(int trailer) {
+    if (trailer > CANCELLATION_TRAILER) {
+      throw new MalformedDataException("unknown result trailer " + trailer);
+    }
     if (trailer == CANCELLATION_TRAILER) {
       return ResultKind.REFERENCE_CANCELLATION;
     }

@@ -12,6 +12,7 @@ import org.wuhollow.core.config.OrganizationSet;
  * What executing a proposal read and would change.
  *
  * @param keys strictly ascending by state key
+ * @param membersVersion that of the configuration under which the endorser ran
  */
 public record TransactionResult(
     int contractVersion,
@@ -22,12 +23,38 @@ public record TransactionResult(
     List<Event> events,
     ByteString returnValue,
     ResultKind kind,
-    TimeBounds timeBounds) {
+    TimeBounds timeBounds,
+    long membersVersion) {
   static final int NO_TRAILER = 0;
   static final int NOT_BEFORE_BIT = 1;
   static final int NOT_AFTER_BIT = 2;
   static final int REJECTION_TRAILER = 4;
   static final int CANCELLATION_TRAILER = 8;
+  static final int MEMBERS_VERSION_BIT = 16;
+
+  /** Creates a result for the members of the genesis. */
+  public TransactionResult(
+      int contractVersion,
+      long identityVersion,
+      OrganizationSet requiredOrganizations,
+      List<KeyEntry> keys,
+      List<RangeRead> ranges,
+      List<Event> events,
+      ByteString returnValue,
+      ResultKind kind,
+      TimeBounds timeBounds) {
+    this(
+        contractVersion,
+        identityVersion,
+        requiredOrganizations,
+        keys,
+        ranges,
+        events,
+        returnValue,
+        kind,
+        timeBounds,
+        0);
+  }
 
   /** Creates an execution without time bounds. */
   public TransactionResult(
@@ -80,6 +107,22 @@ public record TransactionResult(
         | (bounds.notAfterMs() == Long.MAX_VALUE ? 0 : NOT_AFTER_BIT);
   }
 
+  public TransactionResult withMembersVersion(long version) {
+    return version == membersVersion
+        ? this
+        : new TransactionResult(
+            contractVersion,
+            identityVersion,
+            requiredOrganizations,
+            keys,
+            ranges,
+            events,
+            returnValue,
+            kind,
+            timeBounds,
+            version);
+  }
+
   /** Encodes every value in full. */
   public ByteString encode() {
     return encode(List.of());
@@ -102,6 +145,7 @@ public record TransactionResult(
           case REJECTION -> REJECTION_TRAILER | computeBits(timeBounds);
           case REFERENCE_CANCELLATION -> CANCELLATION_TRAILER;
         };
+    trailer |= membersVersion == 0 ? 0 : MEMBERS_VERSION_BIT;
     if (trailer != NO_TRAILER) {
       writer.writeByte(trailer);
     }
@@ -110,6 +154,9 @@ public record TransactionResult(
     }
     if ((trailer & NOT_AFTER_BIT) != 0) {
       writer.writeUvarint(timeBounds.notAfterMs());
+    }
+    if (membersVersion != 0) {
+      writer.writeUvarint(membersVersion);
     }
     return writer.toByteString();
   }

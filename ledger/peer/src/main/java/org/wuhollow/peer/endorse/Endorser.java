@@ -211,7 +211,11 @@ public final class Endorser {
         Authenticator.checkConnection(proposal, organizationId, configuration);
         TransactionResult record =
             TransactionResult.createRecord(
-                ResultKind.REFERENCE_CANCELLATION, organizationId, creator.identityVersion(), "");
+                    ResultKind.REFERENCE_CANCELLATION,
+                    organizationId,
+                    creator.identityVersion(),
+                    "")
+                .withMembersVersion(configuration.getMembersVersion());
         return new EncodedResult(record, record.encode());
       }
       var state = ChargingStateReader.createForCall(call.snapshot(), proposal.contractId());

@@ -66,7 +66,8 @@ final class ResultConverter {
         events,
         unsafeWrap(simulation.returnValue()),
         ResultKind.EXECUTION,
-        convertTimeBounds(simulation));
+        convertTimeBounds(simulation),
+        configuration.getMembersVersion());
   }
 
   /** Leaves out the keys that are neither read nor changed. */

@@ -201,6 +201,10 @@ final class StatelessValidator {
         && result.contractVersion() != configuration.getNumber()) {
       return ValidityFlag.CONFIGURATION_CHANGED;
     }
+    if (result.kind() != ResultKind.REJECTION
+        && result.membersVersion() != configuration.getMembersVersion()) {
+      return ValidityFlag.CONFIGURATION_CHANGED;
+    }
     if (!result.timeBounds().contains(timeMs)) {
       return ValidityFlag.OUTSIDE_TIME_BOUNDS;
     }

@@ -374,6 +374,25 @@ class ValidityRulesTest {
   }
 
   @Test
+  void resultIsValidOnlyForTheMembersThatItsEndorsersKnew() throws Exception {
+    chain.appendUpdate(
+        next -> next.setOrganizations(0, next.getOrganizations(0).toBuilder().addRoles("auditor")));
+    chain.appendWindowUpdate(30);
+
+    assertThat(
+            ledger.commit(
+                createTransaction().setReference("r"),
+                createTransaction().setReference("r").setKind(ResultKind.REFERENCE_CANCELLATION),
+                createTransaction().setReference("r").setMembersVersion(2),
+                createTransaction().setReference("r").setMembersVersion(1)))
+        .containsExactly(
+            ValidityFlag.CONFIGURATION_CHANGED,
+            ValidityFlag.CONFIGURATION_CHANGED,
+            ValidityFlag.CONFIGURATION_CHANGED,
+            VALID);
+  }
+
+  @Test
   void recordWithAnEffectIsMalformed() throws Exception {
     ByteString withEvent =
         new TransactionResult(

@@ -20,7 +20,8 @@ public record Result(
     byte[] returnValue,
     Kind kind,
     long notBeforeMs,
-    long notAfterMs) {
+    long notAfterMs,
+    int membersVersion) {
   public static final long NOT_READ = -1;
 
   private static final int MAX_KEY_BYTES = 512;
@@ -72,10 +73,14 @@ public record Result(
     Kind kind = Kind.EXECUTION;
     long notBeforeMs = 0;
     long notAfterMs = Long.MAX_VALUE;
+    int membersVersion = 0;
     if (rulesVersion > 1 && decoder.hasRemaining()) {
       int trailer = decoder.readByte();
+      boolean hasMembersVersion = rulesVersion > 2 && trailer >= 16;
+      trailer -= hasMembersVersion ? 16 : 0;
       require(
-          (trailer >= 1 && trailer <= (rulesVersion == 2 ? 4 : 7)) || trailer == 8,
+          (trailer >= (hasMembersVersion ? 0 : 1) && trailer <= (rulesVersion == 2 ? 4 : 7))
+              || trailer == 8,
           "the trailer is unknown");
       if ((trailer & 1) != 0) {
         notBeforeMs = decoder.readUvarint();
@@ -84,6 +89,10 @@ public record Result(
       if ((trailer & 2) != 0) {
         notAfterMs = decoder.readUvarint();
         require(notAfterMs < Long.MAX_VALUE, "not_after_ms is 2^63-1");
+      }
+      if (hasMembersVersion) {
+        membersVersion = decoder.readInt();
+        require(membersVersion > 0, "members_version is 0");
       }
       if (trailer >= 4) {
         kind = trailer < 8 ? Kind.REJECTION : Kind.REFERENCE_CANCELLATION;
@@ -111,7 +120,8 @@ public record Result(
             returnValue,
             kind,
             notBeforeMs,
-            notAfterMs);
+            notAfterMs,
+            membersVersion);
     for (int i = 1; i < result.keys.size(); i++) {
       require(
           Arrays.compareUnsigned(result.keys.get(i - 1).key, result.keys.get(i).key) < 0,

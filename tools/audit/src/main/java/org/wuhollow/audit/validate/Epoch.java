@@ -27,12 +27,18 @@ public final class Epoch {
 
   private final Configuration configuration;
   private final ByteString hash;
+  private final long membersVersion;
   private final Map<Integer, Organization> organizations;
   private final Map<Integer, NodeDefinition> peers;
   private final Map<Integer, NodeDefinition> orderers;
   private final Map<Integer, ContractDefinition> contracts;
 
+  /** Creates the epoch of the genesis. */
   public Epoch(Configuration configuration, ByteString hash) {
+    this(configuration, hash, 0);
+  }
+
+  public Epoch(Configuration configuration, ByteString hash, long membersVersion) {
     BadDataException.require(
         configuration.getRulesVersion() >= 1 && configuration.getRulesVersion() <= RULES_VERSION,
         "the configuration has rules_version "
@@ -40,6 +46,7 @@ public final class Epoch {
             + ", which needs a newer audit");
     this.configuration = configuration;
     this.hash = hash;
+    this.membersVersion = membersVersion;
     organizations = indexById(configuration.getOrganizationsList(), Organization::getId);
     peers = indexById(configuration.getPeersList(), NodeDefinition::getId);
     orderers = indexById(configuration.getOrderersList(), NodeDefinition::getId);
@@ -48,6 +55,14 @@ public final class Epoch {
 
   public Configuration getConfiguration() {
     return configuration;
+  }
+
+  /**
+   * Returns the number of the last update from rules version 3 on that changed the organizations,
+   * or 0.
+   */
+  public long getMembersVersion() {
+    return membersVersion;
   }
 
   public ByteString getHash() {

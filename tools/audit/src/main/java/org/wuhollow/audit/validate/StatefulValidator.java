@@ -176,6 +176,9 @@ public final class StatefulValidator {
         && result.contractVersion() != block.epoch().getConfiguration().getNumber()) {
       return Verdict.of(ValidityFlag.CONFIGURATION_CHANGED);
     }
+    if (!isRejection && result.membersVersion() != block.epoch().getMembersVersion()) {
+      return Verdict.of(ValidityFlag.CONFIGURATION_CHANGED);
+    }
     long timeMs = block.header().timeMs();
     if (timeMs < result.notBeforeMs() || timeMs > result.notAfterMs()) {
       return Verdict.of(ValidityFlag.OUTSIDE_TIME_BOUNDS);

@@ -65,7 +65,14 @@ public final class UpdateChecker {
         "the update makes used IDs available again");
     UpdateChecker checker =
         new UpdateChecker(
-            current, new Epoch(after, Digest.compute(Digest.CONFIGURATION, signed.getUpdate())));
+            current,
+            new Epoch(
+                after,
+                Digest.compute(Digest.CONFIGURATION, signed.getUpdate()),
+                after.getRulesVersion() > 2
+                        && !after.getOrganizationsList().equals(before.getOrganizationsList())
+                    ? after.getNumber()
+                    : current.getMembersVersion()));
     signed.getApprovalsList().forEach(approval -> checker.addApproval(approval, verifier));
     checker.checkOrganizations();
     checker.checkNodes(before.getOrderersList(), after.getOrderersList());
