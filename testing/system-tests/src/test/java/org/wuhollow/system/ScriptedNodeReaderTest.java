@@ -2,6 +2,7 @@ package org.wuhollow.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
 import com.google.protobuf.ByteString;
 import io.grpc.BindableService;
@@ -19,6 +20,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,25 +33,36 @@ import org.wuhollow.client.reader.EventFilter;
 import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.NodeHead;
+import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.InspectionServiceGrpc;
+import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.ReferenceRequest;
 import org.wuhollow.protocol.ReferenceResponse;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.SessionServiceGrpc;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.transport.ReaderCredential;
+import org.wuhollow.transport.UpdatesFile;
 
 /** A reader of bank1 against in-process nodes with scripted answers. */
 final class ScriptedNodeReaderTest {
@@ -67,8 +80,8 @@ final class ScriptedNodeReaderTest {
         NetworkGenerator.generate(
             directory,
             new NetworkSpecification()
-                .setOrganizationCount(3)
-                .setPeersPerOrganization(1)
+                .setOrganizationCount(4)
+                .setPeersPerOrganization(2)
                 .setOrdererCount(1));
     reader = LedgerReader.open(cluster.getOrganizationPath("bank1"));
   }
@@ -85,7 +98,7 @@ final class ScriptedNodeReaderTest {
     startNode("trader1-peer1", createHeadService(ByteString.copyFrom(new byte[] {1})));
 
     assertThat(reader.fetchHeads())
-        .hasSize(4)
+        .hasSize(9)
         .filteredOn(head -> head.name().equals("trader1-peer1"))
         .extracting(NodeHead::state)
         .containsExactly(NodeHead.State.DOWN);
@@ -110,6 +123,67 @@ final class ScriptedNodeReaderTest {
         assertThat(stream.pollEvent(Duration.ofMillis(300))).isEmpty();
       }
       assertThat(stream.getCursor()).isEqualTo(new EventCursor(1, 0));
+    }
+  }
+
+  @Test
+  void pollWithoutATimeoutLeavesAPeerThatIsBehind() throws Exception {
+    startNode("bank1-peer1", createBlockService(List.of()));
+    startNode("bank1-peer2", createBlockService(List.of(createBlock(1))));
+
+    try (EventStream stream = reader.openEvents(EventCursor.atEndOfBlock(0), EventFilter.ALL)) {
+      waitUntil("an event arrives", () -> stream.pollEvent(Duration.ZERO).isPresent());
+    }
+  }
+
+  @Test
+  void failingPeerMakesAStreamFetchTheConfiguration() throws Exception {
+    startNode("bank1-peer1", createSessionService());
+
+    try (EventStream stream = reader.openEvents(EventCursor.atEndOfBlock(0), EventFilter.ALL)) {
+      waitUntil(
+          "the configuration is requested",
+          () -> stream.pollEvent(Duration.ZERO).isEmpty() && isConfigurationRequested);
+    }
+  }
+
+  @Test
+  void filterMatchesAMemberThatWasRemovedLater() throws IOException {
+    NetworkConfiguration genesis = reader.getConfiguration();
+    int leaverId = genesis.findOrganization("shipper1").getId();
+    Configuration next =
+        genesis.getMessage().toBuilder()
+            .clearOrganizations()
+            .addAllOrganizations(
+                genesis.getOrganizations().stream()
+                    .filter(member -> member.getId() != leaverId)
+                    .toList())
+            .clearPeers()
+            .addAllPeers(
+                genesis.getPeers().stream()
+                    .filter(peer -> peer.getOrganizationId() != leaverId)
+                    .toList())
+            .build();
+    var update =
+        SignedConfigurationUpdate.newBuilder()
+            .setUpdate(UpdateRules.createUpdate(genesis, next).toByteString());
+    for (Organization member : genesis.getOrganizations()) {
+      update.addApprovals(
+          UpdateRules.createApproval(
+              genesis.getNetworkId(),
+              update.getUpdate(),
+              member.getId(),
+              cluster.loadOrganization(member.getName()).loadAdminKey()));
+    }
+    UpdatesFile.writeUpdates(
+        cluster.getOrganizationPath("bank1"), genesis.applyUpdate(update.build()));
+    startNode(
+        "bank1-peer1", createBlockService(List.of(createBlock(leaverId))), createSessionService());
+    var filter = new EventFilter(Set.of(), Set.of(), Set.of("shipper1"), Set.of(), Set.of());
+
+    try (LedgerReader laterReader = LedgerReader.open(cluster.getOrganizationPath("bank1"));
+        EventStream stream = laterReader.openEvents(EventCursor.atEndOfBlock(0), filter)) {
+      assertThat(stream.pollEvent(TestCluster.TIMEOUT)).isPresent();
     }
   }
 
@@ -193,6 +267,42 @@ final class ScriptedNodeReaderTest {
                 .setIsCurrent(true)
                 .setHead(SignedHeader.newBuilder().setHeader(header))
                 .build());
+        responses.onCompleted();
+      }
+    };
+  }
+
+  private static StoredBlock createBlock(int creatorId) {
+    var entry =
+        new BundleEntry.Transaction(
+            ByteString.copyFrom(new byte[16]),
+            new Proposal(creatorId, "admin", 0, 0, List.of(), ByteString.EMPTY, 0, 1).encode(),
+            ByteString.copyFrom(new byte[64]),
+            ByteString.EMPTY);
+    var block =
+        StoredBlock.newBuilder()
+            .setFlags(ByteString.copyFrom(new byte[] {ValidityFlag.VALID_VALUE}));
+    block
+        .getBlockBuilder()
+        .addPayloads(Batches.encode(List.of(new Bundle(List.of(entry), List.of()).encode())))
+        .getSignedHeaderBuilder()
+        .setHeader(encodeHeader(1));
+    return block.build();
+  }
+
+  /** Keeps each stream open after {@code blocks}. */
+  private static BindableService createBlockService(List<StoredBlock> blocks) {
+    return new DeliveryServiceGrpc.DeliveryServiceImplBase() {
+      @Override
+      public void deliverCommitted(DeliverRequest request, StreamObserver<StoredBlock> responses) {
+        blocks.forEach(responses::onNext);
+      }
+
+      @Override
+      public void getHead(HeadRequest request, StreamObserver<HeadResponse> responses) {
+        var head = HeadResponse.newBuilder().setIsCurrent(true);
+        blocks.forEach(block -> head.setHead(block.getBlock().getSignedHeader()));
+        responses.onNext(head.build());
         responses.onCompleted();
       }
     };

@@ -57,10 +57,9 @@ public record EventFilter(
             .filter(function -> !function.getIsQuery())
             .map(FunctionDefinition::getName)
             .toList());
-    checkNames(
-        "organization",
-        organizations,
-        configuration.getOrganizations().stream().map(member -> member.getName()).toList());
+    if (!organizations.isEmpty()) {
+      checkNames("organization", organizations, configuration.listAllOrganizationNames());
+    }
   }
 
   private static void checkNames(String kind, Set<String> names, List<String> knownNames) {

@@ -36,7 +36,7 @@ public final class EventStream implements AutoCloseable {
   private int pendingEventCount;
   private int peerIndex;
   private int failureCount;
-  private long idleNanos;
+  private long idleStartNanos = System.nanoTime();
   private String lastFailure = "";
   private @Nullable BlockSubscription subscription;
   private boolean isClosed;
@@ -102,7 +102,8 @@ public final class EventStream implements AutoCloseable {
       BlockSubscription current = openSubscription();
       long waitNanos =
           Math.min(
-              timeout.toNanos() - (System.nanoTime() - startNanos), STALL_CHECK_NANOS - idleNanos);
+              timeout.toNanos() - (System.nanoTime() - startNanos),
+              STALL_CHECK_NANOS - (System.nanoTime() - idleStartNanos));
       switch (current.pollMessage(waitNanos)) {
         case BlockSubscription.Message.OfBlock message -> {
           if (acceptBlock(current, message.block())) {
@@ -114,7 +115,7 @@ public final class EventStream implements AutoCloseable {
           closeSubscription();
           PeerCaller.sleepBeforeRetry();
         }
-        case null -> handleIdle(current.getPeer(), Math.max(0, waitNanos));
+        case null -> handleIdle(current.getPeer());
       }
     } while (System.nanoTime() - startNanos < timeout.toNanos());
   }
@@ -131,19 +132,17 @@ public final class EventStream implements AutoCloseable {
     }
     NetworkConfiguration configuration;
     try {
-      configuration = caller.getConfiguration(header.configurationNumber());
+      configuration = caller.getBlockConfiguration(header);
     } catch (LedgerException e) {
       handleEnd(peer, Status.UNAVAILABLE.withDescription(e.getMessage()));
       return false;
     }
-    if (configuration.getNumber() < header.configurationNumber()) {
-      handleEnd(
-          peer,
-          Status.UNAVAILABLE.withDescription(
-              "configuration " + header.configurationNumber() + " is not available yet"));
-      return false;
-    }
+
     caller.recordHeight(header.height());
+    if (header.kind() == BlockHeader.Kind.CONFIGURATION) {
+      // The update can remove this peer, which then sends no further block.
+      caller.refreshInBackground();
+    }
     int startIndex = header.height() == receivedCursor.height() ? receivedCursor.index() + 1 : 0;
     List<Supplier<LedgerEvent>> events = new ArrayList<>();
     for (StoredTransaction stored :
@@ -170,7 +169,7 @@ public final class EventStream implements AutoCloseable {
     }
     denialCount = 0;
     failureCount = 0;
-    idleNanos = 0;
+    idleStartNanos = System.nanoTime();
     return true;
   }
 
@@ -199,15 +198,14 @@ public final class EventStream implements AutoCloseable {
   }
 
   /** A peer that is cut off from the orderers keeps its stream open, but others get ahead. */
-  private void handleIdle(NodeDefinition currentPeer, long waitedNanos) {
-    idleNanos += waitedNanos;
-    if (idleNanos < STALL_CHECK_NANOS) {
+  private void handleIdle(NodeDefinition currentPeer) {
+    if (System.nanoTime() - idleStartNanos < STALL_CHECK_NANOS) {
       return;
     }
-    idleNanos = 0;
     failureCount = 0;
     List<NodeDefinition> peers = caller.listPeers(caller.getOrganizationId());
     List<Optional<HeadResponse>> heads = requestHeads(peers);
+    idleStartNanos = System.nanoTime();
     checkCursor(heads.subList(peers.size(), heads.size()));
     for (int i = 0; i < peers.size(); i++) {
       if (peers.get(i).getId() != currentPeer.getId()
@@ -283,6 +281,7 @@ public final class EventStream implements AutoCloseable {
     }
     if (subscription == null) {
       List<NodeDefinition> peers = caller.listPeers(caller.getOrganizationId());
+      idleStartNanos = System.nanoTime();
       peerIndex %= peers.size();
       NodeDefinition peer = peers.get(peerIndex);
       subscription = new BlockSubscription(caller, peer, receivedCursor.getNextHeight());

@@ -312,7 +312,7 @@ public final class LedgerReader implements AutoCloseable {
   private BlockView fetchBlock(long height) {
     StoredBlock block = fetchBlocks(height, height, Function.identity()).getFirst();
     BlockHeader header = BlockHeader.decode(block.getBlock().getSignedHeader().getHeader());
-    return BlockView.decode(caller.getConfiguration(header.configurationNumber()), block);
+    return BlockView.decode(caller.getBlockConfiguration(header), block);
   }
 
   /** Maps each block as it arrives, so that the range need not fit in memory. */

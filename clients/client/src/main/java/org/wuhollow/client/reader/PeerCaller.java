@@ -56,6 +56,7 @@ final class PeerCaller {
 
   private final AtomicBoolean isClosed;
   private final AtomicBoolean isRefreshing;
+  private volatile @Nullable NetworkConfiguration lastBlockConfiguration;
   private final @Nullable CredentialSource credential;
 
   PeerCaller(LedgerClient client, Transport transport) {
@@ -133,6 +134,22 @@ final class PeerCaller {
   NetworkConfiguration getConfiguration(long minNumber) {
     NetworkConfiguration known = client.getConfiguration();
     return known.getNumber() >= minNumber ? known : refreshConfiguration();
+  }
+
+  /** Returns the configuration in force at a block. A later one can lack its members. */
+  NetworkConfiguration getBlockConfiguration(BlockHeader header) {
+    long number = header.configurationNumber();
+    NetworkConfiguration configuration = lastBlockConfiguration;
+    if (configuration == null || configuration.getNumber() != number) {
+      NetworkConfiguration known = getConfiguration(number);
+      if (known.getNumber() < number) {
+        throw new LedgerException(
+            ErrorCode.UNAVAILABLE, "configuration " + number + " is not available yet");
+      }
+      configuration = known.rewindTo(number);
+      lastBlockConfiguration = configuration;
+    }
+    return configuration;
   }
 
   NetworkConfiguration refreshConfiguration() {
