@@ -68,6 +68,12 @@ class AuditCheckpointTest {
       if (round == 2) {
         chain.appendUpdate(next -> next.setRulesVersion(2));
       }
+      if (round == 6) {
+        chain.appendUpdate(
+            next ->
+                next.setRulesVersion(3)
+                    .setOrganizations(0, next.getOrganizations(0).toBuilder().addRoles("auditor")));
+      }
       generator.appendBlocks(10, ledger);
 
       AuditReport report = Auditor.audit(createOptions().withMaxPassHeapBytes(maxPassHeapBytes));

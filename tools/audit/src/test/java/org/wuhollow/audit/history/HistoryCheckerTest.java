@@ -449,7 +449,8 @@ class HistoryCheckerTest {
             new byte[0],
             org.wuhollow.audit.format.Result.Kind.EXECUTION,
             0,
-            Long.MAX_VALUE);
+            Long.MAX_VALUE,
+            0);
     ledger.add(
         new ValidatedTransaction(
             LEDGER_HEIGHT,
