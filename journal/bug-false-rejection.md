@@ -16,11 +16,13 @@ configuration's number. Both validators check them, and the SDK executes a refus
   record could still be false when it is ordered.
 - Ordering a barrier, executing again, and reporting the height of that execution. It takes two commits, and the reported height
   would differ from that of the reference's holder.
+- Checking the record only at its position. A recorded history then showed an overdraft rejected at a height at which the account
+  had the funds, from a deposit later in the same block. Rejections and crossed bounds are now checked again after the block.
 - Versions alone. An overdraft of an account that is credited in every block would never be rejected. After one conflict the record
   therefore holds the bounds under which the debit fails.
 
 **Cost.** A network upgrade. A rejection takes a commit's latency, an ordering quorum and ledger space, and shows its arguments
-to all members. A rejection whose reads exceed a transaction's limits is now `INVALID_REQUEST`. A later transaction of the same block
-can still remove the reason, as it can for a crossed bound.
+to all members. A rejection whose reads exceed a transaction's limits is now `INVALID_REQUEST`. From a block's first rejection on,
+the peer buffers that block's decisions before it indexes them.
 
 **Tests.** `RejectionRecordTest`, `ReferenceTest.rejectionWithoutAReferenceIsAboveAnotherMembersCommit`, `PipelineEquivalenceTest`.

@@ -39,8 +39,7 @@ public sealed interface Outcome {
 
   /**
    * Never applied: a rule of the contract or the bound of a delta forbade it at {@code height}, or
-   * its reference was cancelled. That block records it, and the reason holds at the record's
-   * position.
+   * its reference was cancelled. That block records it.
    */
   record Rejected(String message, long height, boolean isCancellation, int orderedAttemptCount)
       implements Settled {}

@@ -2,7 +2,6 @@ package org.wuhollow.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
 import com.google.protobuf.ByteString;
 import io.grpc.BindableService;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,7 +132,7 @@ final class ScriptedNodeReaderTest {
     startNode("bank1-peer2", createBlockService(List.of(createBlock(1))));
 
     try (EventStream stream = reader.openEvents(EventCursor.atEndOfBlock(0), EventFilter.ALL)) {
-      waitUntil("an event arrives", () -> stream.pollEvent(Duration.ZERO).isPresent());
+      pollUntil(() -> stream.pollEvent(Duration.ZERO).isPresent());
     }
   }
 
@@ -141,9 +141,7 @@ final class ScriptedNodeReaderTest {
     startNode("bank1-peer1", createSessionService());
 
     try (EventStream stream = reader.openEvents(EventCursor.atEndOfBlock(0), EventFilter.ALL)) {
-      waitUntil(
-          "the configuration is requested",
-          () -> stream.pollEvent(Duration.ZERO).isEmpty() && isConfigurationRequested);
+      pollUntil(() -> stream.pollEvent(Duration.ZERO).isEmpty() && isConfigurationRequested);
     }
   }
 
@@ -270,6 +268,13 @@ final class ScriptedNodeReaderTest {
         responses.onCompleted();
       }
     };
+  }
+
+  private static void pollUntil(BooleanSupplier condition) throws InterruptedException {
+    for (int pollCount = 0; !condition.getAsBoolean(); pollCount++) {
+      assertThat(pollCount).isLessThan(600);
+      Thread.sleep(100);
+    }
   }
 
   private static StoredBlock createBlock(int creatorId) {

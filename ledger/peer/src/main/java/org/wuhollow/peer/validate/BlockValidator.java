@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -25,18 +27,27 @@ import org.wuhollow.protocol.ValidityFlag;
 
 /** Runs stage 2 over consecutive blocks, and collects their flags, changes and commit hashes. */
 final class BlockValidator {
+  /** {@code listIndex} is the index among the block's committed transactions. */
+  private record ProvisionalRejection(
+      Candidate candidate, Slice slice, Verdict verdict, int listIndex) {}
+
   private final StateOverlay overlay = new StateOverlay();
   private final DuplicateIndex duplicateIndex;
 
   /** The current block's changes, as its commit hash covers them. */
   private final ByteWriter encodedChanges = new ByteWriter();
 
+  /** Those of the current block. */
+  private final List<ProvisionalRejection> rejections = new ArrayList<>();
+
+  private BlockDecisions decisions;
   private Hash commitHash;
 
   /** {@code commitHash} is the one before the first block. */
   BlockValidator(Hash commitHash, DuplicateIndex duplicateIndex) {
     this.commitHash = commitHash;
     this.duplicateIndex = duplicateIndex;
+    decisions = new BlockDecisions(duplicateIndex);
   }
 
   /**
@@ -49,7 +60,9 @@ final class BlockValidator {
       VerifiedBlock block, List<Slice> slices, StateSnapshot snapshot, long floorHeight) {
     overlay.raiseFloor(floorHeight);
     encodedChanges.clear();
-    var validator = new StatefulValidator(overlay, snapshot, block, duplicateIndex);
+    decisions = new BlockDecisions(duplicateIndex);
+    var validator = new StatefulValidator(overlay, snapshot, block, decisions);
+    SortedMap<Integer, Integer> subjectsByIndex = new TreeMap<>();
     byte[] flags = new byte[slices.stream().mapToInt(Slice::size).sum()];
     List<CommittedTransaction> transactions = new ArrayList<>(flags.length);
     StoredBlock.Builder stored = StoredBlock.newBuilder().setBlock(block.block());
@@ -66,14 +79,36 @@ final class BlockValidator {
                 ? commitCandidate(
                     candidate, slice, validator, Versions.of(block.height(), index), transactions)
                 : candidate.failure;
-        if (ValidityFlags.hasSubject(verdict.flag())) {
-          stored.addFlagSubjects(
-              FlagSubject.newBuilder().setTransactionIndex(index).setSubject(verdict.subject()));
-        }
-        flags[index++] = (byte) verdict.flag().getNumber();
+        recordVerdict(index++, verdict, flags, subjectsByIndex);
       }
       slice.getRootSignerIds().forEach(rootSignerIds::add);
     }
+    for (ProvisionalRejection rejection : rejections) {
+      Verdict verdict =
+          validator.recheckRejection(rejection.candidate(), rejection.slice(), rejection.verdict());
+      if (!verdict.equals(rejection.verdict())) {
+        CommittedTransaction transaction = transactions.get(rejection.listIndex());
+        transactions.set(
+            rejection.listIndex(),
+            new CommittedTransaction(
+                transaction.id(),
+                transaction.index(),
+                verdict.flag(),
+                verdict.subject(),
+                transaction.proposalView(),
+                transaction.encodedResult()));
+        decisions.reviseDecision(transaction.id(), verdict);
+        recordVerdict(transaction.index(), verdict, flags, subjectsByIndex);
+      }
+    }
+    rejections.clear();
+    decisions.finishBlock();
+    subjectsByIndex.forEach(
+        (transactionIndex, subject) ->
+            stored.addFlagSubjects(
+                FlagSubject.newBuilder()
+                    .setTransactionIndex(transactionIndex)
+                    .setSubject(subject)));
     commitHash =
         new Hasher(HashDomain.COMMIT)
             .update(commitHash)
@@ -94,6 +129,14 @@ final class BlockValidator {
     return new ValidatedBlock(block, committed, commitHash, overlay.finishBlock(block.height()));
   }
 
+  private static void recordVerdict(
+      int index, Verdict verdict, byte[] flags, SortedMap<Integer, Integer> subjectsByIndex) {
+    flags[index] = (byte) verdict.flag().getNumber();
+    if (ValidityFlags.hasSubject(verdict.flag())) {
+      subjectsByIndex.put(index, verdict.subject());
+    }
+  }
+
   private Verdict commitCandidate(
       Candidate candidate,
       Slice slice,
@@ -110,10 +153,14 @@ final class BlockValidator {
                   && ValidityFlags.takesReference(flag, NetworkConfiguration.RULES_VERSION)
               ? candidate.createReferenceId()
               : null;
-      duplicateIndex.add(
+      decisions.addDecision(
           new Decision(
               id, Versions.getHeight(version), index, flag, verdict.subject(), takenReference),
-          candidate.expiryHeight);
+          candidate.expiryHeight,
+          validator.isProvisional(flag));
+    }
+    if (validator.isProvisional(flag)) {
+      rejections.add(new ProvisionalRejection(candidate, slice, verdict, transactions.size()));
     }
     if (flag == ValidityFlag.VALID) {
       applyChanges(candidate, slice, version);

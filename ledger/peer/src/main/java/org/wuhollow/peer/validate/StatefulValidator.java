@@ -20,22 +20,22 @@ import org.wuhollow.protocol.ValidityFlag;
 final class StatefulValidator {
   private final StateOverlay overlay;
   private final StateSnapshot snapshot;
-  private final DuplicateIndex duplicateIndex;
+  private final BlockDecisions decisions;
   private final Limits limits;
   private final boolean isVersion1;
+  private final boolean rechecksRejections;
+  private final Map<Integer, ReadBudget> recheckBudgetByOrganizationId = new HashMap<>();
   private final Map<Integer, ReadBudget> budgetByOrganizationId = new HashMap<>();
   private int lastOrganizationId;
   private @Nullable ReadBudget lastBudget;
 
   /** {@code snapshot} must be at or above the overlay's floor. */
   StatefulValidator(
-      StateOverlay overlay,
-      StateSnapshot snapshot,
-      VerifiedBlock block,
-      DuplicateIndex duplicateIndex) {
+      StateOverlay overlay, StateSnapshot snapshot, VerifiedBlock block, BlockDecisions decisions) {
     this.overlay = overlay;
     this.snapshot = snapshot;
-    this.duplicateIndex = duplicateIndex;
+    this.decisions = decisions;
+    rechecksRejections = block.configuration().getRulesVersion() >= 3;
     limits = block.configuration().getLimits();
     isVersion1 = block.configuration().getRulesVersion() == 1;
   }
@@ -45,7 +45,7 @@ final class StatefulValidator {
    * with deltas their sums.
    */
   Verdict validateTransaction(Candidate candidate, Slice slice) {
-    if (duplicateIndex.find(slice.getId(candidate), candidate.expiryHeight) != null) {
+    if (decisions.containsId(slice.getId(candidate), candidate.expiryHeight)) {
       return Verdict.of(ValidityFlag.DUPLICATE);
     }
     if (candidate.isCancellation()) {
@@ -82,12 +82,43 @@ final class StatefulValidator {
     return failure != null ? failure : Verdict.VALID;
   }
 
+  /** Returns whether {@code flag} stands only if {@link #recheckRejection} confirms it. */
+  boolean isProvisional(ValidityFlag flag) {
+    return rechecksRejections
+        && (flag == ValidityFlag.REJECTED
+            || flag == ValidityFlag.DELTA_OUT_OF_BOUNDS
+            || flag == ValidityFlag.DELTA_NOT_INTEGER);
+  }
+
+  /**
+   * Returns {@code provisional} if its reason holds at the end of the block, or else a conflict.
+   */
+  Verdict recheckRejection(Candidate candidate, Slice slice, Verdict provisional) {
+    readKeys(slice, candidate.firstKeyIndex, candidate.getIdentityKeyIndex() + 1);
+    if (provisional.flag() != ValidityFlag.REJECTED) {
+      return provisional.equals(sumKeyDeltas(candidate, slice, provisional.subject(), false))
+          ? provisional
+          : new Verdict(ValidityFlag.READ_CONFLICT, provisional.subject());
+    }
+    Verdict failure = checkReads(candidate, slice);
+    if (failure == null && candidate.rangeListIndex != Candidate.NO_RANGES) {
+      ReadBudget budget =
+          recheckBudgetByOrganizationId.computeIfAbsent(
+              candidate.organizationId, _ -> ReadBudget.forBlock(limits));
+      failure = checkRanges(candidate, slice, budget);
+      failure = budget.isExceeded() ? Verdict.of(ValidityFlag.READ_LIMIT_EXCEEDED) : failure;
+    }
+    return failure != null ? failure : decideRejection(candidate, slice);
+  }
+
   /** The deltas of a rejection are conditions, and are never applied. */
   private static Verdict decideRejection(Candidate candidate, Slice slice) {
-    Verdict failure = sumDeltas(candidate, slice);
-    return failure == null
-        ? Verdict.of(ValidityFlag.REJECTED)
-        : new Verdict(ValidityFlag.READ_CONFLICT, failure.subject());
+    for (int i = 0; i < candidate.keyCount; i++) {
+      if (sumKeyDeltas(candidate, slice, i, false) != null) {
+        return new Verdict(ValidityFlag.READ_CONFLICT, i);
+      }
+    }
+    return Verdict.of(ValidityFlag.REJECTED);
   }
 
   private ReadBudget selectBudget(int organizationId) {
@@ -112,7 +143,7 @@ final class StatefulValidator {
       return Verdict.of(ValidityFlag.IDENTITY_CHANGED);
     }
     if (candidate.hasReferenceId()
-        ? duplicateIndex.isTakenAbove(candidate.createReferenceId(), candidate.checkedHeight)
+        ? decisions.isTakenAbove(candidate.createReferenceId(), candidate.checkedHeight)
         : candidate.hasReferenceKey && keys.getVersion(identityIndex + 1) != Versions.ABSENT) {
       return Verdict.of(ValidityFlag.REFERENCE_USED);
     }
@@ -167,24 +198,35 @@ final class StatefulValidator {
 
   /** Replaces the integer of each key with deltas by its sum. No other transaction reads it. */
   private static @Nullable Verdict sumDeltas(Candidate candidate, Slice slice) {
+    for (int i = 0; i < candidate.keyCount; i++) {
+      Verdict failure = sumKeyDeltas(candidate, slice, i, true);
+      if (failure != null) {
+        return failure;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Verdict sumKeyDeltas(
+      Candidate candidate, Slice slice, int tableIndex, boolean storesSum) {
     ProbeBatch keys = slice.getKeys();
     KeyOperations operations = slice.getOperations();
-    for (int i = 0; i < candidate.keyCount; i++) {
-      int keyIndex = candidate.firstKeyIndex + i;
-      if (!operations.hasDeltas(keyIndex)) {
-        continue;
+    int keyIndex = candidate.firstKeyIndex + tableIndex;
+    if (!operations.hasDeltas(keyIndex)) {
+      return null;
+    }
+    if (!keys.isInteger(keyIndex)) {
+      return new Verdict(ValidityFlag.DELTA_NOT_INTEGER, tableIndex);
+    }
+    long sum = keys.getInteger(keyIndex);
+    for (int deltaIndex = 0; deltaIndex < operations.getDeltaCount(keyIndex); deltaIndex++) {
+      Delta delta = operations.getDelta(keyIndex, deltaIndex);
+      if (!delta.isWithinBounds(sum)) {
+        return new Verdict(ValidityFlag.DELTA_OUT_OF_BOUNDS, tableIndex);
       }
-      if (!keys.isInteger(keyIndex)) {
-        return new Verdict(ValidityFlag.DELTA_NOT_INTEGER, i);
-      }
-      long sum = keys.getInteger(keyIndex);
-      for (int deltaIndex = 0; deltaIndex < operations.getDeltaCount(keyIndex); deltaIndex++) {
-        Delta delta = operations.getDelta(keyIndex, deltaIndex);
-        if (!delta.isWithinBounds(sum)) {
-          return new Verdict(ValidityFlag.DELTA_OUT_OF_BOUNDS, i);
-        }
-        sum += delta.amount();
-      }
+      sum += delta.amount();
+    }
+    if (storesSum) {
       keys.setPresent(
           keyIndex, keys.getVersion(keyIndex), keys.getGuards(keyIndex), Long.BYTES, sum);
     }

@@ -7,6 +7,7 @@ import static org.wuhollow.protocol.ValidityFlag.VALID;
 
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -105,19 +106,57 @@ class RejectionRecordTest {
 
     assertThat(
             ledger.commit(
-                createTransaction().addDelta("open/balance", 4),
-                endorseRejection(false, debit),
-                endorseRejection(true, debit),
-                createTransaction().addDelta("open/balance", 1),
-                endorseRejection(true, debit)))
-        .containsExactly(VALID, READ_CONFLICT, REJECTED, VALID, READ_CONFLICT);
+                createDelta(4), endorseRejection(false, debit), endorseRejection(true, debit)))
+        .containsExactly(VALID, READ_CONFLICT, REJECTED);
+    assertThat(ledger.commit(createDelta(1), endorseRejection(true, debit)))
+        .containsExactly(VALID, READ_CONFLICT);
+    assertThat(ledger.commit(createDelta(-6), endorseRejection(true, credit)))
+        .containsExactly(VALID, REJECTED);
+    assertThat(ledger.commit(createDelta(-1), endorseRejection(true, credit)))
+        .containsExactly(VALID, READ_CONFLICT);
+  }
+
+  @Test
+  void rejectionStandsOnlyIfItHoldsAtTheEndOfItsBlock() throws Exception {
+    TestTransaction read = endorseRejection(false, context -> context.get("open/balance"));
+
     assertThat(
             ledger.commit(
-                createTransaction().addDelta("open/balance", -6),
-                endorseRejection(true, credit),
-                createTransaction().addDelta("open/balance", -1),
-                endorseRejection(true, credit)))
-        .containsExactly(VALID, REJECTED, VALID, READ_CONFLICT);
+                read,
+                read,
+                createTransaction().setReference("r1"),
+                endorseRejection(false, context -> context.scan("", "", 5)),
+                endorseRejection(true, context -> context.add("open/balance", -10, 0, 100)),
+                createDelta(-10),
+                endorseRejection(true, context -> context.add("open/balance", -11, 0, 100)),
+                createDelta(-11),
+                createDelta(5)))
+        .containsExactly(
+            READ_CONFLICT,
+            ValidityFlag.DUPLICATE,
+            ValidityFlag.REFERENCE_USED,
+            ValidityFlag.RANGE_CONFLICT,
+            READ_CONFLICT,
+            READ_CONFLICT,
+            REJECTED,
+            ValidityFlag.DELTA_OUT_OF_BOUNDS,
+            VALID);
+    assertThat(ledger.getStatus(read).getFlag()).isEqualTo(READ_CONFLICT);
+    assertThat(ledger.commit(createTransaction().setReference("r1"))).containsExactly(VALID);
+  }
+
+  @Test
+  void secondCheckOfRangesHasABudget() throws Exception {
+    List<TestTransaction> transactions = new ArrayList<>();
+    TestTransaction insertion = createTransaction();
+    for (int index = 0; index < 220; index++) {
+      transactions.add(endorseRejection(false, context -> context.scan("open/x", "", 100)));
+      insertion.addWrite("open/x" + index, 0);
+    }
+    transactions.add(insertion);
+
+    assertThat(ledger.commit(transactions.toArray(TestTransaction[]::new)))
+        .containsOnly(ValidityFlag.RANGE_CONFLICT, ValidityFlag.READ_LIMIT_EXCEEDED, VALID);
   }
 
   @Test
@@ -165,6 +204,10 @@ class RejectionRecordTest {
 
   private TestTransaction createTransaction() {
     return new TestTransaction(transactionCount++, chain.getHeight() + 10).setContractVersion(2);
+  }
+
+  private TestTransaction createDelta(long amount) {
+    return createTransaction().addDelta("open/balance", amount);
   }
 
   private void commitValid(TestTransaction transaction) throws Exception {

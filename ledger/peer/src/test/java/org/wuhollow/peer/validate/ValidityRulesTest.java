@@ -173,12 +173,14 @@ class ValidityRulesTest {
             ledger.commit(
                 createTransaction().addWrite("open/a", 0),
                 createTransaction().addDelta("open/a", 0),
-                createTransaction().addDelta("open/a", -1),
+                createTransaction().addDelta("open/a", -1)))
+        .containsExactly(VALID, VALID, DELTA_OUT_OF_BOUNDS);
+    assertThat(
+            ledger.commit(
                 createTransaction().addDelta("open/a", 1L << 31),
                 createTransaction().addDelta("open/a", Long.MAX_VALUE),
                 createTransaction().addDelta("open/a", Long.MIN_VALUE)))
-        .containsExactly(
-            VALID, VALID, DELTA_OUT_OF_BOUNDS, VALID, DELTA_OUT_OF_BOUNDS, DELTA_OUT_OF_BOUNDS);
+        .containsExactly(VALID, DELTA_OUT_OF_BOUNDS, DELTA_OUT_OF_BOUNDS);
     assertThat(ledger.readInteger("open/a")).isEqualTo(1L << 31);
   }
 

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,10 @@ public final class StatefulValidator {
 
   /** The read cost of each organization's transactions so far in the current block. */
   private final Map<Integer, Long> readUnitsByOrganizationId = new HashMap<>();
+
+  /** Those that rejections of the current block take unless their second check fails. */
+  private final Set<ByteString> provisionalReferences =
+      new TreeSet<>(ByteString.unsignedLexicographicalComparator());
 
   private ByteString commitHash;
 
@@ -89,20 +95,47 @@ public final class StatefulValidator {
         state.locateKey(IDENTITY_CONTRACT_ID, buildIdentityKey(proposal), false), keys);
   }
 
-  /** Validates the next block. {@code listener} sees the state right after each transaction. */
+  /**
+   * Validates the next block. {@code listener} sees the state right after each transaction, but
+   * from rules version 3 gets rejections last.
+   */
   public BlockVerdict commitBlock(
       BlockContext block,
       List<LocatedCandidate> candidates,
       Consumer<ValidatedTransaction> listener) {
     Header header = block.header();
     readUnitsByOrganizationId.clear();
+    provisionalReferences.clear();
     usedIds.removeThrough(header.height() - 1);
     takenReferences.removeThrough(block.horizon());
     List<ValidatedTransaction> transactions = new ArrayList<>(candidates.size());
     byte[] flags = new byte[candidates.size()];
     List<FlagSubject> subjects = new ArrayList<>();
     for (int index = 0; index < candidates.size(); index++) {
-      ValidatedTransaction transaction = commitTransaction(block, index, candidates.get(index));
+      transactions.add(commitTransaction(block, index, candidates.get(index)));
+      if (!isProvisional(block, transactions.getLast().verdict())) {
+        listener.accept(transactions.getLast());
+      }
+    }
+    // The second check of ranges has a read budget of its own.
+    readUnitsByOrganizationId.clear();
+    for (int index = 0; index < candidates.size(); index++) {
+      ValidatedTransaction transaction = transactions.get(index);
+      if (isProvisional(block, transaction.verdict())) {
+        transaction =
+            new ValidatedTransaction(
+                header.height(),
+                index,
+                recheckRejection(block, candidates.get(index), transaction.verdict()),
+                transaction.transaction(),
+                transaction.identity(),
+                List.of());
+        Proposal proposal = Objects.requireNonNull(transaction.transaction()).proposal();
+        if (!proposal.reference().isEmpty() && transaction.verdict().isOutcome()) {
+          takenReferences.put(buildReferenceKey(proposal), header.height());
+        }
+        listener.accept(transaction);
+      }
       Verdict verdict = transaction.verdict();
       flags[index] = (byte) verdict.flag().getNumber();
       if (verdict.subject() != Verdict.NO_SUBJECT) {
@@ -112,8 +145,6 @@ public final class StatefulValidator {
                 .setSubject(verdict.subject())
                 .build());
       }
-      transactions.add(transaction);
-      listener.accept(transaction);
     }
     commitHash = computeCommitHash(header, flags, transactions);
     return new BlockVerdict(
@@ -137,13 +168,65 @@ public final class StatefulValidator {
       usedIds.put(transaction.id(), proposal.expiryHeight());
     }
     if (block.getRulesVersion() > 1 && !proposal.reference().isEmpty() && verdict.isOutcome()) {
-      takenReferences.put(buildReferenceKey(proposal), height);
+      if (isProvisional(block, verdict)) {
+        provisionalReferences.add(buildReferenceKey(proposal));
+      } else {
+        takenReferences.put(buildReferenceKey(proposal), height);
+      }
     }
     List<AppliedChange> changes =
         verdict.isValid()
             ? applyChanges(block, index, transaction, Objects.requireNonNull(located.locations))
             : List.of();
     return new ValidatedTransaction(height, index, verdict, transaction, identity, changes);
+  }
+
+  private static boolean isProvisional(BlockContext block, Verdict verdict) {
+    return block.getRulesVersion() > 2
+        && verdict.isOutcome()
+        && !verdict.isValid()
+        && verdict.flag() != ValidityFlag.REFERENCE_CANCELLED;
+  }
+
+  /** Judges a rejection again, on the state after its block. */
+  private Verdict recheckRejection(
+      BlockContext block, LocatedCandidate located, Verdict provisional) {
+    Transaction transaction = Objects.requireNonNull(located.candidate.transaction());
+    Proposal proposal = transaction.proposal();
+    Result result = Objects.requireNonNull(transaction.result());
+    List<@Nullable StateValue> values = new ArrayList<>();
+    Objects.requireNonNull(located.locations)
+        .keys
+        .forEach(location -> values.add(location.getValue()));
+    if (provisional.flag() != ValidityFlag.REJECTED) {
+      return checkKeyDeltas(result, values, provisional.subject()).equals(provisional)
+          ? provisional
+          : new Verdict(ValidityFlag.READ_CONFLICT, provisional.subject());
+    }
+    if (checkVersions(result, values).isValid()) {
+      for (Result.RangeRead range : result.ranges()) {
+        int organizationId = proposal.organizationId();
+        if (readUnitsByOrganizationId.getOrDefault(organizationId, 0L) > computeBudgetUnits(block)
+            || readUnitsByOrganizationId.merge(
+                    organizationId, countRangeUnits(proposal.contractId(), range), Long::sum)
+                > computeBudgetUnits(block)) {
+          return Verdict.of(ValidityFlag.READ_LIMIT_EXCEEDED);
+        }
+      }
+    }
+    Verdict reads = checkReads(proposal.contractId(), result, values);
+    return reads.isValid() ? decideRejection(result, values) : reads;
+  }
+
+  private static Verdict decideRejection(Result result, List<@Nullable StateValue> values) {
+    Verdict deltas = checkDeltas(result, values);
+    return deltas.isValid()
+        ? Verdict.of(ValidityFlag.REJECTED)
+        : new Verdict(ValidityFlag.READ_CONFLICT, deltas.subject());
+  }
+
+  private static long computeBudgetUnits(BlockContext block) {
+    return block.getLimits().getMaxBlockBytes() / 128L + block.getLimits().getMaxRangeRows();
   }
 
   private Verdict computeVerdict(
@@ -167,9 +250,7 @@ public final class StatefulValidator {
     if (!proposal.reference().isEmpty() && isReferenceUsed(block, proposal)) {
       return Verdict.of(ValidityFlag.REFERENCE_USED);
     }
-    if (result.kind() == Result.Kind.REFERENCE_CANCELLATION) {
-      return Verdict.of(ValidityFlag.REFERENCE_CANCELLED);
-    }
+
     boolean isRejection = result.kind() == Result.Kind.REJECTION;
     if (isRejection
         && block.getRulesVersion() > 2
@@ -179,6 +260,9 @@ public final class StatefulValidator {
     if (!isRejection && result.membersVersion() != block.epoch().getMembersVersion()) {
       return Verdict.of(ValidityFlag.CONFIGURATION_CHANGED);
     }
+    if (result.kind() == Result.Kind.REFERENCE_CANCELLATION) {
+      return Verdict.of(ValidityFlag.REFERENCE_CANCELLED);
+    }
     long timeMs = block.header().timeMs();
     if (timeMs < result.notBeforeMs() || timeMs > result.notAfterMs()) {
       return Verdict.of(ValidityFlag.OUTSIDE_TIME_BOUNDS);
@@ -187,10 +271,7 @@ public final class StatefulValidator {
     locations.keys.forEach(location -> values.add(location.getValue()));
     verdict = checkReads(proposal.contractId(), result, values);
     if (isRejection && verdict.isValid()) {
-      Verdict bounds = checkDeltas(result, values);
-      return bounds.isValid()
-          ? Verdict.of(ValidityFlag.REJECTED)
-          : new Verdict(ValidityFlag.READ_CONFLICT, bounds.subject());
+      return decideRejection(result, values);
     }
     verdict =
         verdict.isValid()
@@ -201,8 +282,7 @@ public final class StatefulValidator {
 
   private Verdict chargeReads(
       BlockContext block, Proposal proposal, Result result, Locations locations) {
-    long budgetUnits =
-        block.getLimits().getMaxBlockBytes() / 128L + block.getLimits().getMaxRangeRows();
+    long budgetUnits = computeBudgetUnits(block);
     long earlierUnits = readUnitsByOrganizationId.getOrDefault(proposal.organizationId(), 0L);
     if (earlierUnits >= budgetUnits) {
       return Verdict.of(ValidityFlag.READ_BUDGET_EXCEEDED);
@@ -223,17 +303,28 @@ public final class StatefulValidator {
 
   private boolean isReferenceUsed(BlockContext block, Proposal proposal) {
     ByteString key = buildReferenceKey(proposal);
+    if (provisionalReferences.contains(key)) {
+      return block.header().height() > proposal.checkedHeight();
+    }
     return block.getRulesVersion() == 1
         ? state.get(IDENTITY_CONTRACT_ID, key.toByteArray()) != null
         : takenReferences.getHeight(key) > proposal.checkedHeight();
   }
 
-  private Verdict checkReads(int contractId, Result result, List<@Nullable StateValue> values) {
+  private static Verdict checkVersions(Result result, List<@Nullable StateValue> values) {
     for (int i = 0; i < values.size(); i++) {
       long readVersion = result.keys().get(i).readVersion();
       if (readVersion != Result.NOT_READ && readVersion != getVersion(values.get(i))) {
         return new Verdict(ValidityFlag.READ_CONFLICT, i);
       }
+    }
+    return Verdict.VALID;
+  }
+
+  private Verdict checkReads(int contractId, Result result, List<@Nullable StateValue> values) {
+    Verdict versions = checkVersions(result, values);
+    if (!versions.isValid()) {
+      return versions;
     }
     for (int i = 0; i < result.ranges().size(); i++) {
       Result.RangeRead range = result.ranges().get(i);
@@ -298,14 +389,23 @@ public final class StatefulValidator {
 
   private static Verdict checkDeltas(Result result, List<@Nullable StateValue> values) {
     for (int i = 0; i < values.size(); i++) {
-      if (result.keys().get(i).change() instanceof Result.Add add) {
-        StateValue value = values.get(i);
-        if (value == null || value.value().length != Long.BYTES) {
-          return new Verdict(ValidityFlag.DELTA_NOT_INTEGER, i);
-        }
-        if (addDeltas(value, add).isEmpty()) {
-          return new Verdict(ValidityFlag.DELTA_OUT_OF_BOUNDS, i);
-        }
+      Verdict verdict = checkKeyDeltas(result, values, i);
+      if (!verdict.isValid()) {
+        return verdict;
+      }
+    }
+    return Verdict.VALID;
+  }
+
+  private static Verdict checkKeyDeltas(
+      Result result, List<@Nullable StateValue> values, int index) {
+    if (result.keys().get(index).change() instanceof Result.Add add) {
+      StateValue value = values.get(index);
+      if (value == null || value.value().length != Long.BYTES) {
+        return new Verdict(ValidityFlag.DELTA_NOT_INTEGER, index);
+      }
+      if (addDeltas(value, add).isEmpty()) {
+        return new Verdict(ValidityFlag.DELTA_OUT_OF_BOUNDS, index);
       }
     }
     return Verdict.VALID;
