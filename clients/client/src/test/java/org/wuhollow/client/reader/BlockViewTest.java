@@ -83,7 +83,7 @@ class BlockViewTest {
     assertThat(transactions.get(2).explanation()).contains("changed key counter/a");
     assertThat(transactions.get(2).content().orElseThrow().arguments())
         .isEqualTo(Map.of("key", "a"));
-    assertThat(transactions.get(3).explanation()).contains("cancelled");
+    assertThat(transactions.get(3).explanation()).contains("withdrew");
   }
 
   @Test
