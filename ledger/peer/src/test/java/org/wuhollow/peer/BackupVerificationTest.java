@@ -154,4 +154,14 @@ class BackupVerificationTest extends PeerNetworkTestBase {
 
     createBackup();
   }
+
+  @Test
+  void backupKeysAndSettingsSufficeForARestore() throws Exception {
+    createBackup();
+    wipePeer(leaf);
+    Files.delete(peer.path().resolve("genesis.bin"));
+    Files.delete(peer.getGenesisApprovalFile());
+
+    restoreAndStartPeer();
+  }
 }

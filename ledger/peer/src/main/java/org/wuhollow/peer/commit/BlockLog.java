@@ -127,6 +127,22 @@ public final class BlockLog implements AutoCloseable {
     }
   }
 
+  /** An archive can outlive its log, and so belong to a chain that the members have discarded. */
+  void requireLinkedArchive() throws IOException {
+    List<Long> segments = log.listSegmentFirstIndexes();
+    for (int i = segments.size() - 1; i > 0; i--) {
+      if (log.isArchived(segments.get(i - 1))) {
+        long height = segments.get(i) - 1;
+        Optional<StoredBlock> archived = findBlock(height);
+        Optional<StoredBlock> next = findBlock(height + 1);
+        if (archived.isPresent() && next.isPresent()) {
+          BlockLinks.requireLink(height, archived.get(), next.get());
+        }
+        return;
+      }
+    }
+  }
+
   /** Estimates the bytes of the blocks above {@code height}, those below the first height too. */
   public long estimateBytesAbove(long height) {
     List<Long> segments = log.listSegmentFirstIndexes();

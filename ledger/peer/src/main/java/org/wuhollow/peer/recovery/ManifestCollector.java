@@ -24,6 +24,7 @@ import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.PrepareSnapshotRequest;
 import org.wuhollow.protocol.PrepareSnapshotResponse;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.SnapshotRange;
 import org.wuhollow.transport.TransportLimits;
@@ -34,7 +35,10 @@ final class ManifestCollector {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
 
-  /** Each lying organization makes this peer hold one manifest of its own. */
+  /**
+   * Each lying organization makes this peer hold one manifest of its own. The limit excludes the
+   * known configuration updates.
+   */
   static final int MAX_MANIFEST_BYTES =
       Math.clamp(
           Runtime.getRuntime().maxMemory() / 128, 4 << 20, TransportLimits.MAX_RESPONSE_BYTES);
@@ -51,6 +55,7 @@ final class ManifestCollector {
   private final @Nullable SigningKey adminKey;
   private final SnapshotRange range;
   private final long height;
+  private final int maxResponseBytes;
   private final Map<NodeDefinition, Activity> activityByPeer = new HashMap<>();
   private final Map<ByteString, List<NodeDefinition>> signersByManifest = new HashMap<>();
 
@@ -69,6 +74,12 @@ final class ManifestCollector {
     this.adminKey = adminKey;
     this.range = range;
     height = range.getHeight();
+    long updateBytes =
+        survey.getConfiguration().listUpdates().stream()
+            .mapToLong(SignedConfigurationUpdate::getSerializedSize)
+            .sum();
+    maxResponseBytes =
+        (int) Math.min(MAX_MANIFEST_BYTES + updateBytes, TransportLimits.MAX_RESPONSE_BYTES);
   }
 
   /** {@code onProgress} gets the median of the bytes that the unfinished peers have hashed. */
@@ -137,7 +148,7 @@ final class ManifestCollector {
         connections.callAll(
             listRemainingPeers(),
             CALL_TIMEOUT,
-            stub -> stub.withMaxInboundMessageSize(MAX_MANIFEST_BYTES).prepareSnapshot(request),
+            stub -> stub.withMaxInboundMessageSize(maxResponseBytes).prepareSnapshot(request),
             _ -> false);
     Map.copyOf(activityByPeer)
         .forEach((peer, activity) -> recordAnswer(peer, activity, answers.get(peer)));

@@ -31,8 +31,10 @@ import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.LogOptions;
 import org.wuhollow.storage.SegmentedLog;
+import org.wuhollow.transport.ApprovalFiles;
 import org.wuhollow.transport.TlsCredential;
 import org.wuhollow.transport.Transport;
+import org.wuhollow.transport.UpdatesFile;
 
 /**
  * Copies a running peer's ledger, and restores such a copy. A backup has the layout of a node
@@ -42,6 +44,8 @@ import org.wuhollow.transport.Transport;
 public final class PeerBackup {
   private static final FileSystem FILE_SYSTEM = LocalFileSystem.INSTANCE;
   private static final String GENESIS_NAME = "genesis.bin";
+  private static final List<String> NETWORK_FILE_NAMES =
+      List.of(GENESIS_NAME, ApprovalFiles.OWN_GENESIS_APPROVAL, UpdatesFile.FILE_NAME);
   private static final int MAX_SNAPSHOT_ATTEMPTS = 5;
 
   private static final int FORMAT_VERSION = 1;
@@ -80,7 +84,11 @@ public final class PeerBackup {
     var files = new BackupFiles(throttle);
     try (var _ = DirectoryLock.acquire(backupDirectory);
         BackupLog log = openLog(backup, peer, readCompleteHeight(backup))) {
-      files.copyFile(peer.path().resolve(GENESIS_NAME), backupDirectory.resolve(GENESIS_NAME));
+      for (String name : NETWORK_FILE_NAMES) {
+        if (Files.exists(peer.path().resolve(name))) {
+          files.copyFile(peer.path().resolve(name), backupDirectory.resolve(name));
+        }
+      }
       NetworkConfiguration configuration =
           readConfiguration(peer, backup.path().resolve("configurations"), files);
       // First, so that the index never describes blocks that the backup lacks.
@@ -112,7 +120,9 @@ public final class PeerBackup {
       throw new IOException(backupDirectory + " is not a complete backup: it lacks " + MARKER_NAME);
     }
     var backup = new NodeDirectory(backupDirectory);
-    requireSameNetwork(peer, backup);
+    if (Files.exists(peer.path().resolve(GENESIS_NAME))) {
+      requireSameNetwork(peer, backup);
+    }
     var files = new BackupFiles(new Throttle(1, Long.MAX_VALUE));
     Path referenceIndex = backup.getDataDirectory().resolve(BackupFiles.REFERENCE_INDEX_NAME);
     boolean isOwnBackup = isSameOrganization(peer, backup);
@@ -122,6 +132,14 @@ public final class PeerBackup {
         throw new IOException(backup.getDataDirectory() + " holds no blocks; attach its disk");
       }
       Path restoreMarker = startRestore(peer.getDataDirectory());
+      for (String name : NETWORK_FILE_NAMES) {
+        if (Files.exists(backup.path().resolve(name))
+            && !Files.exists(peer.path().resolve(name))
+            && (isOwnBackup || !name.equals(ApprovalFiles.OWN_GENESIS_APPROVAL))) {
+          files.copyFile(backup.path().resolve(name), peer.path().resolve(name));
+        }
+      }
+      var _ = peer.loadApprovedConfiguration(peer.loadGenesisConfiguration());
       files.copyInitialState(backup, peer);
       try (Stream<Path> paths =
           Files.walk(backup.getDataDirectory(), FileVisitOption.FOLLOW_LINKS)) {

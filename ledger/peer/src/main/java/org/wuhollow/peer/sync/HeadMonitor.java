@@ -194,6 +194,10 @@ final class HeadMonitor {
       plan = new HeadCheckPlan(peerId, latest.getOrderers(), latest.getPeers());
       readiness.setConfiguration(latest.getNumber(), latest.getOrdererQuorum());
     }
+    // A network of one organization has nobody else to hear from.
+    if (configuration.getActiveOrganizationIds().size() < 2) {
+      contact.recordContact();
+    }
     boolean hasContact = contact.updateProgress(committedHeight);
     peer.setReady(readiness.updateProgress(committedHeight, peer.getKnownHeight()) && hasContact);
   }

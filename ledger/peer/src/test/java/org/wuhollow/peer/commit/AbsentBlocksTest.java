@@ -12,6 +12,7 @@ import org.wuhollow.peer.fixture.InMemoryStateStoreFactory;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 /** Blocks that are absent or on a full disk cost no intact data. */
@@ -56,6 +57,24 @@ class AbsentBlocksTest {
 
         assertThat(log.readBlock(1).getBlock()).isEqualTo(chain.getBlock(1));
       }
+    }
+  }
+
+  @Test
+  void archiveOfAnotherChainIsRefused(@TempDir Path directory, @TempDir Path otherDirectory)
+      throws Exception {
+    try (TestLedger ledger = TestLedger.openOnDisk(chain, directory);
+        TestLedger other = TestLedger.openOnDisk(new TestChain(), otherDirectory)) {
+      other.commit(new TestTransaction(1, 1));
+      archiveSealedSegments(other);
+      ledger.commit(new TestTransaction(0, 1));
+      archiveSealedSegments(ledger);
+      ledger.commit(new TestTransaction(0, 2));
+      ledger.close();
+      LocalFileSystem.INSTANCE.deleteRecursively(directory.resolve("archive"));
+      Files.move(otherDirectory.resolve("archive"), directory.resolve("archive"));
+
+      assertThatThrownBy(ledger::reopen).hasMessageContaining("holds another chain");
     }
   }
 }

@@ -15,16 +15,20 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.peer.snapshot.PinnedSnapshot;
+import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.PrepareSnapshotRequest;
 import org.wuhollow.protocol.PrepareSnapshotResponse;
 import org.wuhollow.protocol.RecoveryServiceGrpc;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SnapshotManifest;
 
 /**
@@ -48,6 +52,8 @@ class ManifestCollectorTest {
   private final AtomicLong nowSeconds = new AtomicLong();
   @TempDir private Path directory;
   private NetworkConfiguration genesis;
+  private NetworkConfiguration latest;
+  private ClusterDirectory cluster;
   private List<NodeDefinition> peers;
   private PeerConnections connections;
 
@@ -111,6 +117,25 @@ class ManifestCollectorTest {
     assertThat(peers).filteredOn(connections::hasFailedRecently).isEqualTo(peers.subList(0, 2));
   }
 
+  @Test
+  void knownUpdatesDoNotCountAgainstTheManifestLimit() throws Exception {
+    startSigners(Behavior.SIGNS_OVERSIZED_MANIFEST);
+    Configuration.Builder next = genesis.getMessage().toBuilder();
+    next.getLimitsBuilder().setMaxRangeRows(100);
+    ByteString update = UpdateRules.createUpdate(genesis, next.build()).toByteString();
+    SigningKey adminKey =
+        cluster.loadOrganization(cluster.listOrganizationNames().getFirst()).loadAdminKey();
+    latest =
+        genesis.applyUpdate(
+            SignedConfigurationUpdate.newBuilder()
+                .setUpdate(update)
+                .addApprovals(
+                    UpdateRules.createApproval(genesis.getNetworkId(), update, 1, adminKey))
+                .build());
+
+    assertThat(collectManifest(0).signers()).isEqualTo(peers);
+  }
+
   private void assertAttemptFailsAt(long expectedSeconds) {
     assertThatThrownBy(() -> collectManifest(0)).isInstanceOf(SourcesUnavailableException.class);
     assertThat(nowSeconds).hasValue(expectedSeconds);
@@ -118,7 +143,7 @@ class ManifestCollectorTest {
 
   private ManifestCollector.SignedManifest collectManifest(int earlierTimeoutCount)
       throws Exception {
-    var survey = new PeerSurvey(peers.getFirst().getId(), () -> genesis, connections);
+    var survey = new PeerSurvey(peers.getFirst().getId(), () -> latest, connections);
     var deadline =
         new SigningDeadline(
             () -> TimeUnit.SECONDS.toNanos(nowSeconds.get()), STATE_BYTES, earlierTimeoutCount);
@@ -133,11 +158,12 @@ class ManifestCollectorTest {
   }
 
   private void startSigners(Behavior... behaviors) throws IOException {
-    ClusterDirectory cluster =
+    cluster =
         NetworkGenerator.generate(
             directory.resolve("cluster"),
             new NetworkSpecification().setOrganizationCount(behaviors.length).setOrdererCount(1));
     genesis = cluster.loadGenesisConfiguration();
+    latest = genesis;
     peers = genesis.getPeers();
     for (int i = 0; i < behaviors.length; i++) {
       NodeContext context = NodeContext.open(cluster.getNode(peers.get(i).getName()));
