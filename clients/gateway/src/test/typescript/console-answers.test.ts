@@ -45,7 +45,8 @@ async function commitCalls(
     results.filter(({ status }) => status !== 200),
     [],
   );
-  return synchronizeGateways();
+  await synchronizeGateways();
+  return String(Math.max(...results.map(({ body }) => Number(body.height))));
 }
 
 function registerSite(site: string, unit = "lb") {
@@ -95,6 +96,14 @@ async function runWhilePaused<Result>(namePattern: RegExp, action: () => Promise
     return await action();
   } finally {
     signalNodes(namePattern, "SIGCONT");
+  }
+}
+
+async function waitUntil(description: string, isSatisfied: () => Promise<boolean>) {
+  const deadlineMs = Date.now() + TIMEOUT_MS;
+  while (!(await isSatisfied())) {
+    assert.ok(Date.now() < deadlineMs, `timed out waiting until ${description}`);
+    await sleep(1_000);
   }
 }
 
@@ -176,14 +185,25 @@ test("a tab that reviewed a deposit before another committed it is told the outc
   await reviewDeposit(first, "reviewed", "70");
   await confirmForm(first);
   // A tab in another process receives changes of local storage asynchronously.
-  await findSubmissions(first).waitFor({ state: "hidden" });
-  const entryCount = await first.evaluate(() => localStorage.length);
-  while ((await second.evaluate(() => localStorage.length)) !== entryCount) {
-    await sleep(50);
-  }
+  await waitUntil("the second tab has the record", () =>
+    second.evaluate(() => localStorage.length > 0),
+  );
   await confirmForm(second);
   assert.equal(await fetchBalance("reviewed"), "70.00");
   assert.match(await second.locator(".confirmation").innerText(), /earlier submission was applied/);
+});
+
+test("the outcome in a hidden tab's form stays listed for a later tab", async () => {
+  const first = await openTellerConsole("hidden");
+  await reviewDeposit(first, "hidden", "8");
+  // Playwright keeps every page visible.
+  await first.evaluate(() => {
+    Object.defineProperty(document, "hidden", { value: true });
+  });
+  await clickButton(first, "Submit");
+  await first.getByText("Committed in block").waitFor();
+  const second = await openConsole("bank1", "Operations", first);
+  assert.match(await reviewDeposit(second, "hidden", "8"), /submitted this before/);
 });
 
 test("an unsettled deposit is recognized in another notation", async () => {
@@ -282,6 +302,34 @@ test("the review of a second adjustment shows its own difference", async () => {
   await saveScreenshot(page, "adjustment");
 });
 
+test("an open review follows the ledger, and says that it has changed", async () => {
+  await issueReceipts([12], { commodity: "rice" });
+  const page = await openConsole("warehouse1", "Stock");
+  await clickButton(page, "Adjust", "rice");
+  assert.match(await reviewForm(page, { measured: "55,000", reason: "Count" }), /by 1,000 to/);
+  await issueReceipts([13], { commodity: "rice" });
+  await page.getByText("The effects have changed").waitFor();
+  assert.match(await page.locator(".preview").innerText(), /Decreases by 57,000 to 55,000/);
+  await saveScreenshot(page, "changed-review");
+});
+
+test("a search continues after a page that ended early", async () => {
+  await issueReceipts([14]);
+  const page = await openConsole("trader1", "Operations");
+  const path = "/v1/contracts/grain/reports/search";
+  const params = { query: { text: "T14" } };
+  const lastPage = await expectSuccess(createGatewayClient("trader1").GET(path, { params }));
+  await page.route(`**${path}*`, (route) =>
+    route.fulfill({
+      json: route.request().url().includes("cursor=next")
+        ? lastPage
+        : { rows: [], next_cursor: "next" },
+    }),
+  );
+  await searchFor(page, "T14");
+  await waitForText(page, "Receipt warehouse1/14");
+});
+
 async function openSplitForm(serial: number) {
   await issueReceipts([serial]);
   const page = await openConsole("trader1", "Operations");
@@ -355,12 +403,9 @@ test("holdings follow a change beyond the visible rows", async () => {
     serial: "1100",
     bank: "bank1",
   });
-  const deadlineMs = Date.now() + TIMEOUT_MS;
-  while (!(await downloadFile(page, "Export CSV")).name.endsWith(`-${height}.csv`)) {
-    assert.ok(Date.now() < deadlineMs, `the export did not reach height ${height}`);
-    await sleep(1_000);
-  }
-  assert.match(await exportCsv(page), /warehouse1,1100,.*pledged/);
+  await waitUntil(`the export has the pledge of block ${height}`, async () =>
+    /warehouse1,1100,.*pledged/.test(await exportCsv(page)),
+  );
   await page.getByRole("button", { name: "Show more" }).click();
   assert.match(await findRow(page, "warehouse1/1100").innerText(), /pledged/);
 });

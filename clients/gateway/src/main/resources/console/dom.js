@@ -72,3 +72,8 @@ export function downloadFile(name, content) {
   createElement("a", { href: url, download: name }).click();
   URL.revokeObjectURL(url);
 }
+
+/** @param {Node[]} nodes */
+export function joinText(nodes) {
+  return nodes.map((node) => node.textContent).join("");
+}

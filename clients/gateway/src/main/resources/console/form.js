@@ -1,7 +1,7 @@
 import { postJson } from "./api.js";
 import { describeChanges } from "./changes.js";
 import { createConfirmationButton } from "./confirmation.js";
-import { createButton, createElement } from "./dom.js";
+import { createButton, createElement, joinText } from "./dom.js";
 import { createField, readFields } from "./fields.js";
 import { adaptGrainForm } from "./grain-forms.js";
 import { isGrainPath, normalizeGrainValues } from "./grain-values.js";
@@ -11,6 +11,7 @@ import { createActions, createAlert, createNotice } from "./widgets.js";
 
 /** @typedef {import("./submissions.js").Submission} Submission */
 
+const REVIEW_INTERVAL_MS = 3_000;
 /** The functions whose caller pays or lends for receipts. */
 const ACQUISITION_PATH =
   /\/grain\/transactions\/(settle_trade|open_loan|approve_collateral_change|decide_credit)$/;
@@ -154,15 +155,40 @@ export class TransactionForm {
     if (effects instanceof Error) {
       return this.#showRefusal(effects);
     }
+    this.#showEffects(effects, values, separateKeys, false);
+  }
+
+  /**
+   * @param {Node[]} effects @param {Record<string, string>} values @param {string[]} separateKeys
+   * @param {boolean} hasChanged
+   */
+  #showEffects(effects, values, separateKeys, hasChanged) {
     const similar = this.#operations.submissions.listSimilar(this.#path, this.#openedMs);
-    this.#showState(
+    const signal = this.#showState(
       [
         ...effects,
+        hasChanged && createNotice("The effects have changed since your review. Read them again."),
         similar.length > 0 &&
           createNotice("This is applied in addition to:", ...similar.map(describeRequest)),
       ],
       [createConfirmationButton("Submit", () => this.#submitValues(values, separateKeys))],
     );
+    const refreshEffects = async () => {
+      if (signal.aborted) {
+        return;
+      }
+      // The submission itself reports a rejection or an outage.
+      const current = await this.#fetchEffects(values).catch(() => effects);
+      if (joinText(current) === joinText(effects)) {
+        setTimeout(refreshEffects, REVIEW_INTERVAL_MS);
+      } else if (!signal.aborted) {
+        this.#showEffects(current, values, separateKeys, true);
+      }
+    };
+    // An offer's default expiry differs in each run, as can the keys of another contract.
+    if (this.#isGrain && (values.expires || !this.#path.endsWith("/offer_trade"))) {
+      setTimeout(refreshEffects, REVIEW_INTERVAL_MS);
+    }
   }
 
   /** @param {Record<string, string>} values */

@@ -1,4 +1,4 @@
-import { createButton, createElement } from "./dom.js";
+import { createButton, createElement, joinText } from "./dom.js";
 import { createAlert, createNotice } from "./widgets.js";
 
 /** Refreshing takes at most this share of the time, however large the page is. */
@@ -150,7 +150,7 @@ export class PageView {
    */
   #replaceContent(content) {
     const { main } = this;
-    const hasSameText = main.textContent === content.map((node) => node.textContent).join("");
+    const hasSameText = main.textContent === joinText(content);
     const scrollOffsets = [...main.querySelectorAll(".scroll")].map((area) => area.scrollLeft);
     const focusIndex = [...main.querySelectorAll(FOCUSABLE_SELECTOR)].findIndex((control) =>
       control.matches(":focus"),

@@ -4,6 +4,10 @@ import { formatNumber } from "./format.js";
 import { createStatusColumn, GOODS_COLUMNS } from "./titles.js";
 import { createCard, createHeader, createTable } from "./widgets.js";
 
+const SEARCH_PATH = "/v1/contracts/grain/reports/search";
+
+/** @typedef {{rows: Schemas["Receipt"][], next_cursor?: string}} ReceiptPage */
+
 /**
  * A number can be a serial, a ticket, a height and a reference at once, so all matches are listed.
  * @param {PageContext} context
@@ -19,14 +23,20 @@ export async function renderSearch(context) {
     return redirectTo("receipt", { warehouse, serial });
   }
   const height = /^[1-9][\d,]*$/.test(text) && text.replaceAll(",", "");
-  /** @type {[Match<{rows: Schemas["Receipt"][]}>, Match<Schemas["Block"]>, Match<Schemas["Transaction"]>, Match<Schemas["Commit"]>]} */
+  /** @type {[Match<ReceiptPage>, Match<Schemas["Block"]>, Match<Schemas["Transaction"]>, Match<Schemas["Commit"]>]} */
   const [receipts, block, transaction, reference] = await Promise.all([
-    findMatch("/v1/contracts/grain/reports/search", { text }, signal),
+    findMatch(SEARCH_PATH, { text }, signal),
     height ? findMatch(`/v1/blocks/${height}`, { limit: "1" }, signal) : {},
     /^[0-9a-f]{64}$/i.test(text) ? findMatch(`/v1/transactions/${text}`, {}, signal) : {},
     findMatch("/v1/references", { key: text }, signal),
   ]);
   const rows = receipts.value?.rows ?? [];
+  for (let cursor = receipts.value?.next_cursor; cursor;) {
+    /** @type {ReceiptPage} */
+    const page = await fetchJson(SEARCH_PATH, { text, cursor }, signal);
+    rows.push(...page.rows);
+    cursor = page.next_cursor;
+  }
   const transactionId = transaction.value ? text : reference.value?.transaction_id;
   const others = [
     block.value &&

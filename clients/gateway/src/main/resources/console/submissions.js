@@ -66,9 +66,8 @@ export class Submissions extends EventTarget {
     const tabStartMs = Number(sessionStorage.getItem(TAB_START_KEY));
     return this.#listStored().filter(
       (submission) =>
-        submission.acknowledgedMs === undefined ||
-        (submission.acknowledgedMs >= (isDelayed(submission) ? tabStartMs : sinceMs) &&
-          sessionStorage.getItem(this.#prefix + submission.key) === null),
+        sessionStorage.getItem(this.#prefix + submission.key) === null &&
+        (submission.acknowledgedMs ?? Infinity) >= (isDelayed(submission) ? tabStartMs : sinceMs),
     );
   }
 
