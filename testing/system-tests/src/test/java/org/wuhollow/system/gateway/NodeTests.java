@@ -5,8 +5,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,10 +52,18 @@ final class NodeTests {
                         cluster, "--governance --as " + gateway.getOrganization())));
     String readOnlyToken = TestGateway.createToken(cluster, "--read-only --as bank1");
     settings.putObject("auditor").put("url", bankUrl).put("token", readOnlyToken);
-    Files.writeString(
-        PACKAGE_DIRECTORY.resolve("target/openapi.json"),
-        Curl.sendRequest(bankUrl + "/openapi.json").assertSuccess().toString());
-    runProgram(PACKAGE_DIRECTORY, Map.of(), "npm", "run", "compile");
+    // Test classes in other JVMs compile to the same files.
+    try (FileChannel lockFile =
+            FileChannel.open(
+                PACKAGE_DIRECTORY.resolve("target/compile.lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+        var _ = lockFile.lock()) {
+      Files.writeString(
+          PACKAGE_DIRECTORY.resolve("target/openapi.json"),
+          Curl.sendRequest(bankUrl + "/openapi.json").assertSuccess().toString());
+      runProgram(PACKAGE_DIRECTORY, Map.of(), "npm", "run", "compile");
+    }
     Map<String, String> variables = new HashMap<>(environment);
     variables.put("WUHOLLOW_GATEWAYS", settings.toString());
     runProgram(PACKAGE_DIRECTORY, variables, "npm", "run", script);
