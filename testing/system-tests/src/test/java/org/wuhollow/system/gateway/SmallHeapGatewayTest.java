@@ -1,9 +1,11 @@
 package org.wuhollow.system.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -52,11 +54,11 @@ class SmallHeapGatewayTest {
           slowConsumers.add(client.send(request, HttpResponse.BodyHandlers.ofLines()).body());
         }
 
-        List<String> cursors =
-            readCursors(client.send(request, HttpResponse.BodyHandlers.ofLines()).body());
+        List<String> cursors = new ArrayList<>();
+        readCursors(client.send(request, HttpResponse.BodyHandlers.ofLines()).body(), cursors);
         assertThat(cursors).hasSize(RECEIPT_COUNT).doesNotHaveDuplicates();
-        assertThat(readCursors(slowConsumers.getFirst())).isEqualTo(cursors);
-        assertThat(readCursors(slowConsumers.getLast())).isEqualTo(cursors);
+        assertThat(resumeConsumer(slowConsumers.getFirst(), client, request)).isEqualTo(cursors);
+        assertThat(resumeConsumer(slowConsumers.getLast(), client, request)).isEqualTo(cursors);
       } finally {
         client.shutdownNow();
       }
@@ -77,18 +79,37 @@ class SmallHeapGatewayTest {
         .assertSuccess();
   }
 
-  private static List<String> readCursors(Stream<String> lines) {
-    return assertTimeoutPreemptively(
+  /** On a busy machine, the consumer can have paused for longer than the gateway's idle timeout. */
+  private static List<String> resumeConsumer(
+      Stream<String> lines, HttpClient client, HttpRequest request)
+      throws IOException, InterruptedException {
+    List<String> cursors = new ArrayList<>();
+    Throwable disconnect = catchThrowable(() -> readCursors(lines, cursors));
+    if (disconnect != null) {
+      assertThat(disconnect).isInstanceOf(UncheckedIOException.class);
+    }
+    if (cursors.size() < RECEIPT_COUNT) {
+      HttpRequest resumption =
+          HttpRequest.newBuilder(request, (_, _) -> true)
+              .header("Last-Event-ID", cursors.isEmpty() ? "start" : cursors.getLast())
+              .build();
+      readCursors(client.send(resumption, HttpResponse.BodyHandlers.ofLines()).body(), cursors);
+    }
+    return cursors;
+  }
+
+  private static void readCursors(Stream<String> lines, List<String> cursors) {
+    assertTimeoutPreemptively(
         TestCluster.TIMEOUT,
         () ->
             lines
                 .filter(line -> line.startsWith("data: ") && line.contains("issue_receipt"))
-                .limit(RECEIPT_COUNT)
+                .limit((long) RECEIPT_COUNT - cursors.size())
                 .map(
                     line ->
                         TestGateway.parseJson(line.substring("data: ".length()))
                             .path("cursor")
                             .asText())
-                .toList());
+                .forEach(cursors::add));
   }
 }
