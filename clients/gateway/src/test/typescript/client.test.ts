@@ -155,11 +155,16 @@ test("the items of a batch have their own tokens and outcomes", async () => {
     { ...opening, token: gateways.auditor.token },
     { ...query, token: gateways.auditor.token },
     { ...query, token: gateways.trader1.token },
-    { ...opening, idempotency_key: "" },
     { contract: "grain", transaction: "unknown" },
   ]);
   assert.deepEqual(
     results.map(({ status }) => status),
-    [200, 200, 403, 200, 401, 400, 400],
+    [200, 200, 403, 200, 401, 400],
   );
+  const { error } = await createGatewayClient("bank1").POST("/v1/batch", {
+    body: [opening, { ...opening, idempotency_key: "" }],
+    parseAs: "text",
+  });
+  assert.equal(error?.status, 400);
+  assert.match(error.detail, /item 1: Idempotency-Key/);
 });
