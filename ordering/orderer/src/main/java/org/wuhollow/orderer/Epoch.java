@@ -409,7 +409,8 @@ final class Epoch implements ConsensusApplication {
 
   @Override
   public void requestCatchUp() {
-    host.requestCatchUp();
+    // A fetched configuration block closes the plugin, which must not be inside this call then.
+    context.getScheduler().execute(host::requestCatchUp);
   }
 
   @Override

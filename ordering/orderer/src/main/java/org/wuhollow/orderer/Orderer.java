@@ -121,7 +121,8 @@ public final class Orderer implements AutoCloseable {
 
     clock = new NetworkClock(environment.selfId(), environment.scheduler());
     statusExchange = new StatusExchange(environment, store, admission.getLedgerQuota());
-    fetcher = new BlockFetcher(environment, store, this::commitBlock);
+    fetcher =
+        new BlockFetcher(environment, store, () -> latestKnownConfiguration, this::commitBlock);
     server = new BlockServer(environment, store);
     updateSubmissions = new UpdateSubmissions(environment.scheduler(), store.getConfigurations());
     equivocations = new EquivocationArchive(environment);

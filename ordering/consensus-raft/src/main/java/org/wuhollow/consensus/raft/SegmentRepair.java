@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
@@ -18,7 +19,7 @@ import org.wuhollow.storage.FileHandle;
 import org.wuhollow.storage.FileSystem;
 
 /**
- * Ends a stopped server's log before its first damaged or missing segment. Ratis cuts off only a
+ * Ends a stopped server's log before its first damaged or missing entry. Ratis cuts off only a
  * damaged open segment. The rejoin rule treats the shorter log like any old disk.
  */
 final class SegmentRepair {
@@ -36,7 +37,7 @@ final class SegmentRepair {
   private SegmentRepair() {}
 
   /**
-   * Keeps the intact segments that continue without a gap from {@code baseIndex}. The later ones go
+   * Keeps the intact entries that continue without a gap from {@code baseIndex}. The later ones go
    * to {@code displacedDirectory}.
    */
   static void repairLog(
@@ -46,21 +47,27 @@ final class SegmentRepair {
     int purgedCount =
         (int) segments.stream().takeWhile(segment -> segment.lastIndex <= baseIndex).count();
     int endIndex = purgedCount;
+    Segment shortSegment = null;
     for (Segment segment : segments.subList(purgedCount, segments.size())) {
       boolean isContiguous =
           endIndex == purgedCount
               ? segment.firstIndex <= baseIndex + 1
               : segment.firstIndex - 1 == segments.get(endIndex - 1).lastIndex;
-      if (!isContiguous
-          || !hasEntriesThrough(
-              fileSystem, segment, segment.isOpen() ? baseIndex : segment.lastIndex)) {
+      if (!isContiguous) {
         break;
       }
+      OptionalLong lastIndex = findLastIntactIndex(fileSystem, segment);
+      if (lastIndex.isEmpty() || lastIndex.getAsLong() < baseIndex) {
+        break;
+      }
+      endIndex++;
       if (segment.isOpen()) {
         saveCopyIfDamaged(fileSystem, segment, displacedDirectory);
         rewriteFile(fileSystem, segment.file);
+      } else if (lastIndex.getAsLong() < segment.lastIndex) {
+        shortSegment = segment;
+        break;
       }
-      endIndex++;
     }
     for (Segment segment : segments.subList(0, purgedCount)) {
       fileSystem.deleteIfExists(segment.file);
@@ -73,6 +80,20 @@ final class SegmentRepair {
       fileSystem.deleteIfExists(segment.file);
     }
     fileSystem.syncDirectory(directory);
+    if (shortSegment != null) {
+      reopenSegment(fileSystem, shortSegment, displacedDirectory);
+      fileSystem.syncDirectory(directory);
+    }
+  }
+
+  /** Besides damage, a kill between Ratis's truncation and rename leaves a short closed segment. */
+  private static void reopenSegment(FileSystem fileSystem, Segment segment, Path displacedDirectory)
+      throws IOException {
+    Path copy = DisplacedFiles.saveCopy(fileSystem, segment.file, displacedDirectory);
+    LOGGER.warn("{} lacks entries and now ends the log; {} keeps its content", segment.file, copy);
+    rewriteFile(fileSystem, segment.file);
+    fileSystem.rename(
+        segment.file, segment.file.resolveSibling("log_inprogress_" + segment.firstIndex));
   }
 
   private static List<Segment> listSegments(FileSystem fileSystem, Path directory)
@@ -92,18 +113,19 @@ final class SegmentRepair {
         : new Segment(file, Long.parseLong(name.group(3)), Long.MAX_VALUE);
   }
 
-  private static boolean hasEntriesThrough(FileSystem fileSystem, Segment segment, long lastIndex)
+  /** The result is empty if Ratis cannot load any part of {@code segment}. */
+  private static OptionalLong findLastIntactIndex(FileSystem fileSystem, Segment segment)
       throws IOException {
     // Ratis reports a file that it cannot open or read as a short one, which is not damage.
     try (FileHandle handle = fileSystem.openForReading(segment.file)) {
       var _ = handle.readBytes(0, Math.toIntExact(handle.getSize()));
     }
     try {
-      return segment.firstIndex + countEntries(segment, CorruptionPolicy.WARN_AND_RETURN)
-          > lastIndex;
+      return OptionalLong.of(
+          segment.firstIndex + countEntries(segment, CorruptionPolicy.WARN_AND_RETURN) - 1);
     } catch (IllegalStateException | IndexOutOfBoundsException | NegativeArraySizeException e) {
       LOGGER.warn("Cannot read {}: {}", segment.file, e.toString());
-      return false;
+      return OptionalLong.empty();
     }
   }
 

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LocalFileSystem;
@@ -67,6 +69,39 @@ final class RatisServerTest {
 
     assertThat(state.getDurableLogEnd()).isEqualTo(new LogPosition(2, 6));
     assertThat(getSegmentFile("log_inprogress_3")).isNotEmptyFile();
+  }
+
+  @Test
+  void powerLossThatUndoesTheShorteningOfASegmentRevivesNoEntry() throws IOException {
+    startServer(List.of(1, 2, 3));
+    appendEntries(1, 0, 5).join();
+    byte[] content = Files.readAllBytes(getSegmentFile("log_inprogress_0"));
+    appendEntries(2, 3, 3).join();
+    state.close();
+    Files.write(getSegmentFile("log_0-2"), content);
+
+    state.open();
+
+    assertThat(state.getDurableLogEnd()).isEqualTo(new LogPosition(2, 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, -1", "5, -1", "60, 2", "95, 4"})
+  void logContinuesAfterTheIntactEntriesOfAClosedSegment(int damagedPercent, long expectedIndex)
+      throws IOException {
+    startServer(List.of(1, 2, 3));
+    appendEntries(1, 0, 5).join();
+    appendEntries(2, 6, 6).join();
+    state.close();
+    byte[] content = Files.readAllBytes(getSegmentFile("log_0-5"));
+    content[content.length * damagedPercent / 100] ^= 1;
+    Files.write(getSegmentFile("log_0-5"), content);
+
+    state.open();
+
+    assertThat(state.getDurableLogEnd().index()).isEqualTo(expectedIndex);
+    appendEntries(2, expectedIndex + 1, 6).join();
+    assertThat(state.getDurableLogEnd()).isEqualTo(new LogPosition(2, 6));
   }
 
   @Test

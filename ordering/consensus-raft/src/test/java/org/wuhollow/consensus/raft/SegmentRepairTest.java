@@ -75,6 +75,17 @@ final class SegmentRepairTest {
         .hasBinaryContent(lastSegment);
   }
 
+  @Test
+  void killBetweenTruncationAndRenameKeepsTheRemainingEntries() throws IOException {
+    writeSegments();
+    Files.delete(directory.resolve(NAMES.getLast()));
+    byte[] content = Files.readAllBytes(directory.resolve("log_3-5"));
+    Files.move(directory.resolve("log_3-5"), directory.resolve("log_3-9"));
+
+    assertThat(repairLog(-1)).containsExactly("log_0-2", "log_inprogress_3");
+    assertThat(directory.resolve("log_inprogress_3")).hasBinaryContent(content);
+  }
+
   private List<String> repairLog(long baseIndex) throws IOException {
     SegmentRepair.repairLog(LocalFileSystem.INSTANCE, directory, baseIndex, displacedDirectory);
     return LocalFileSystem.INSTANCE.listNames(directory);

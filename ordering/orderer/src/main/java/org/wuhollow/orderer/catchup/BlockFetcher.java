@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -88,6 +89,7 @@ public final class BlockFetcher {
 
   private final OrdererEnvironment environment;
   private final BlockStore store;
+  private final Supplier<NetworkConfiguration> latestKnownConfiguration;
   private final Consumer<Block> onFinal;
   private final Map<Integer, Source> sources = new TreeMap<>();
   private final TreeSet<Long> damagedHeights = new TreeSet<>();
@@ -98,9 +100,14 @@ public final class BlockFetcher {
   private long lastSeenHeight;
 
   /** {@code onFinal} must append to {@code store}. */
-  public BlockFetcher(OrdererEnvironment environment, BlockStore store, Consumer<Block> onFinal) {
+  public BlockFetcher(
+      OrdererEnvironment environment,
+      BlockStore store,
+      Supplier<NetworkConfiguration> latestKnownConfiguration,
+      Consumer<Block> onFinal) {
     this.environment = environment;
     this.store = store;
+    this.latestKnownConfiguration = latestKnownConfiguration;
     this.onFinal = onFinal;
   }
 
@@ -222,12 +229,23 @@ public final class BlockFetcher {
 
   /** Skipping discards the local blocks, so it takes the word of more than the lying orderers. */
   private void requestAcrossGap(List<Source> prunedSources) {
-    if (prunedSources.size()
-        >= store.getConfigurations().getCurrent().getHeaderSignatureThreshold()) {
+    NetworkConfiguration stored = store.getConfigurations().getCurrent();
+    NetworkConfiguration latest = latestKnownConfiguration.get();
+    if (includesCorrectOrderer(prunedSources, stored)
+        || (latest.getNumber() > stored.getNumber()
+            && includesCorrectOrderer(prunedSources, latest))) {
       sendRequest(
           Collections.min(prunedSources, Comparator.comparingLong(source -> source.firstHeight)),
           createRequest(store.getHeight() + 1).setAllowsGap(true).build());
     }
+  }
+
+  private static boolean includesCorrectOrderer(
+      List<Source> sources, NetworkConfiguration configuration) {
+    return sources.stream()
+            .filter(source -> configuration.findOrderer(source.ordererId) != null)
+            .count()
+        >= configuration.getHeaderSignatureThreshold();
   }
 
   private BlockRequest.Builder createRequest(long startHeight) {

@@ -35,6 +35,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BlockStore.class);
   private static final long FLUSH_DELAY_MS = 100;
   private static final int HEADER_SEGMENT_DIVISOR = 16;
+  private static final long MAX_REBUILT_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
   /** Notifications, all on the event loop. */
   public interface Listener {
@@ -101,7 +102,9 @@ public final class BlockStore implements BlockSource, AutoCloseable {
       recoverConfigurationBlock();
     }
     if (record != null && getTip().getEpoch() == configurations.getCurrent().getNumber()) {
-      payloads.recoverLiveBatches(record.getMinPayloadIndex(), getTip().getCursors());
+      // Batches of final blocks whose headers were not durable yet can exceed a lane's budget.
+      payloads.recoverLiveBatches(
+          record.getMinPayloadIndex(), getTip().getCursors(), MAX_REBUILT_BYTES);
     } else {
       restartAtLastConfiguration();
     }
@@ -144,7 +147,9 @@ public final class BlockStore implements BlockSource, AutoCloseable {
     resetHeaderLog(1);
     Block block = configurations.findLastBlock();
     payloads.recoverLiveBatches(
-        0, LaneCursors.createEmpty(configurations.getCurrent().getNumber()));
+        0,
+        LaneCursors.createEmpty(configurations.getCurrent().getNumber()),
+        /* unlimitedBytes= */ 0);
     if (block != null) {
       addBlock(block);
       flushNow();

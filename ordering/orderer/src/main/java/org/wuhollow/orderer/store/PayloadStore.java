@@ -32,6 +32,9 @@ public final class PayloadStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PayloadStore.class);
   private static final int MAX_RECENT_COUNT = 128;
 
+  /** An estimate of the heap that a live batch takes besides its payload. */
+  private static final long BATCH_OVERHEAD_BYTES = 384;
+
   /** A lane's budget covers its owner's window, this orderer's lag, and what crashes left. */
   public static final int WINDOWS_PER_BUDGET = 3;
 
@@ -84,10 +87,11 @@ public final class PayloadStore implements AutoCloseable {
 
   /**
    * Indexes the batches from {@code startIndex} on that {@code cursors} have not passed. Without a
-   * recent header that is every retained batch, so it keeps only each lane's latest within its
-   * budget.
+   * recent header that is every retained batch, so beyond a total of {@code unlimitedBytes} it
+   * keeps only each lane's latest within its budget.
    */
-  void recoverLiveBatches(long startIndex, LaneCursors cursors) {
+  void recoverLiveBatches(long startIndex, LaneCursors cursors, long unlimitedBytes) {
+    long totalBytes = 0;
     Map<Integer, Long> sizeBytesByLane = new HashMap<>();
     for (long index = log.getNextIndex() - 1;
         index >= Math.max(startIndex, log.getFirstIndex());
@@ -98,8 +102,11 @@ public final class PayloadStore implements AutoCloseable {
         if (record.hasBatch()
             && !cursors.hasPassed(id)
             && !liveBatches.containsKey(BatchKey.of(record.getBatch()))
-            && sizeBytesByLane.getOrDefault(id.laneId(), 0L) <= laneBudgetBytes) {
-          sizeBytesByLane.merge(id.laneId(), (long) record.getPayload().size(), Long::sum);
+            && (totalBytes < unlimitedBytes
+                || sizeBytesByLane.getOrDefault(id.laneId(), 0L) <= laneBudgetBytes)) {
+          long heapBytes = BATCH_OVERHEAD_BYTES + record.getPayload().size();
+          totalBytes += heapBytes;
+          sizeBytesByLane.merge(id.laneId(), heapBytes, Long::sum);
           liveBatches.put(
               BatchKey.of(record.getBatch()),
               new LiveBatch(record.getBatch(), record.getPayload(), index));
