@@ -239,12 +239,13 @@ class RestartScenarioTest {
     assertWaiting(Reason.OLD_DISK, List.of());
   }
 
-  @Test
-  void ordererThatReachesOnlyPeersLearnsTheLatestConfiguration() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void ordererThatReachesOnlyPeersLearnsTheLatestConfiguration(int laterBlockCount) {
     startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
     stopOrderers(selectMachines(4));
     topology.updates().forEach(_ -> orderUpdate());
-    orderBlocks(1);
+    orderBlocks(laterBlockCount);
     stopOrderers(machines);
 
     startOrderers(4);

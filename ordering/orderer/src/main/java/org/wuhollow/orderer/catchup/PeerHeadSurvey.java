@@ -33,6 +33,8 @@ public final class PeerHeadSurvey {
   /** Bounds the verification that a peer can cause with invalid answers. */
   private static final long PENALTY_MS = 10_000;
 
+  private static final long RETRY_DELAY_MS = 400;
+
   private final OrdererEnvironment environment;
   private final BlockStore store;
   private final PeerLedgerClient client;
@@ -41,8 +43,9 @@ public final class PeerHeadSurvey {
   private final Set<Integer> answeredIds = new HashSet<>();
   private final Set<Integer> askedIds = new HashSet<>();
   private ChainTip highestHead;
+  private long lastUpdateHeight;
 
-  /** {@code onConfiguration} gets the configuration under which a peer's head is final. */
+  /** {@code onConfiguration} gets each configuration that a peer's head shows to be in force. */
   public PeerHeadSurvey(
       OrdererEnvironment environment,
       BlockStore store,
@@ -96,7 +99,7 @@ public final class PeerHeadSurvey {
 
   private void acceptResponse(int peerId, @Nullable HeadResponse response) {
     if (response == null) {
-      askedIds.remove(peerId);
+      askAgainAfter(peerId, RETRY_DELAY_MS);
     } else if (response.hasHead()) {
       verifyHead(peerId, response.getHead(), store.getConfigurations().getCurrent(), List.of());
     } else {
@@ -125,11 +128,14 @@ public final class PeerHeadSurvey {
           highestHead = ChainTip.ofHeader(head.getHeader());
           onConfiguration.accept(configuration);
         }
+        if (header.kind() == BlockHeader.Kind.CONFIGURATION) {
+          fetchUpdateOfHead(peerId, header, configuration);
+        }
         recordAnswer(peerId, header.height());
       }
     } catch (MalformedDataException | ConfigurationException | UnsupportedVersionException e) {
       LOG.warn("Cannot verify the head of peer {}: {}", peerId, e.getMessage());
-      environment.scheduler().schedule(PENALTY_MS, () -> askedIds.remove(peerId));
+      askAgainAfter(peerId, PENALTY_MS);
     }
   }
 
@@ -139,11 +145,33 @@ public final class PeerHeadSurvey {
         known.getNumber(),
         response -> {
           if (response == null || response.getUpdatesCount() == 0) {
-            askedIds.remove(peerId);
+            askAgainAfter(peerId, RETRY_DELAY_MS);
           } else {
             verifyHead(peerId, head, known, response.getUpdatesList());
           }
         });
+  }
+
+  private void fetchUpdateOfHead(int peerId, BlockHeader header, NetworkConfiguration previous) {
+    client.fetchUpdates(
+        peerId,
+        previous.getNumber(),
+        response -> {
+          if (response == null
+              || response.getUpdatesCount() == 0
+              || header.height() <= lastUpdateHeight) {
+            return;
+          }
+          ByteString update = response.getUpdates(0);
+          if (header.payloadDigests().contains(BlockHeader.computePayloadDigest(update))) {
+            lastUpdateHeight = header.height();
+            onConfiguration.accept(previous.applyUpdate(update));
+          }
+        });
+  }
+
+  private void askAgainAfter(int peerId, long delayMs) {
+    environment.scheduler().schedule(delayMs, () -> askedIds.remove(peerId));
   }
 
   private void recordAnswer(int peerId, long height) {

@@ -80,7 +80,8 @@ class MarkerQuorumsTest {
   void smallRaftNetworkVotesWithoutOneMemberAndOneOtherPeer() {
     Configuration.Builder builder =
         TestNetworks.createGenesis("raft", 3, limits -> limits).getMessage().toBuilder();
-    builder.removePeers(4);
+    List<NodeDefinition> peers = List.copyOf(builder.getPeersList().subList(0, 4));
+    builder.clearPeers().addAllPeers(peers);
     IntStream.rangeClosed(1, 4)
         .forEach(id -> builder.addPeers(TestNetworks.createNode(150 + id, id)));
 
