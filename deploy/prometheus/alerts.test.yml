@@ -62,3 +62,21 @@ tests:
           - {labels: '{alertname="WuhollowCertificateExpiring",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowCertificateNearlyExpired",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowOpenFilesNearLimit",instance="faulty"}', value: 1}
+  - name: a lost quorum alerts members with and without an orderer, but an idle network does not
+    interval: 1m
+    input_series:
+      - {series: 'wuhollow_node_height{job="wuhollow",instance="orderer"}', values: 5x20}
+      - {series: 'wuhollow_node_height{job="wuhollow",instance="peer"}', values: 5x20}
+      - {series: 'wuhollow_node_height{job="wuhollow",instance="idle"}', values: 5x20}
+      - {series: 'wuhollow_orderer_backlog{job="wuhollow",instance="orderer",queue="certificates"}', values: 0x20}
+      - {series: 'wuhollow_orderer_backlog{job="wuhollow",instance="orderer",queue="lane_bytes"}', values: 700x20}
+      - {series: 'wuhollow_orderer_backlog{job="wuhollow",instance="orderer",queue="admitted_bytes"}', values: 700x20}
+      - {series: 'wuhollow_orderer_backlog{job="wuhollow",instance="idle",queue="subscribers"}', values: 2x20}
+      - {series: 'wuhollow_session_endorsed_total{job="wuhollow",instance="peer"}', values: 0+1x20}
+      - {series: 'wuhollow_session_endorsed_total{job="wuhollow",instance="idle"}', values: 9x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="WuhollowOrderingStalled",instance="orderer"}', value: 1}
+          - {labels: '{alertname="WuhollowCommitsStalled",instance="peer"}', value: 1}

@@ -39,13 +39,22 @@ groups:
           description: "Check its CPU, disk and connections."
       - alert: WuhollowOrderingStalled
         expr: >-
-          wuhollow_orderer_backlog{job="wuhollow",queue="certificates"} > 0 and on (instance) changes(wuhollow_node_height{job="wuhollow"}[2m]) == 0
+          max without (queue) (wuhollow_orderer_backlog{job="wuhollow",queue=~"admitted_bytes|lane_bytes|certificates"}) > 0 and on (instance) changes(wuhollow_node_height{job="wuhollow"}[2m]) == 0
         for: 2m
         labels:
           severity: critical
         annotations:
-          summary: "{{ $labels.instance }} has pending batches and finalizes no block"
+          summary: "{{ $labels.instance }} has pending transactions and finalizes no block"
           description: "Run wuhollow doctor to find the unreachable orderers."
+      - alert: WuhollowCommitsStalled
+        expr: >-
+          increase(wuhollow_session_endorsed_total{job="wuhollow"}[5m]) > 0 and on (instance) changes(wuhollow_node_height{job="wuhollow"}[5m]) == 0
+        for: 6m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} keeps endorsing transactions and commits no block"
+          description: "Run wuhollow doctor to find the unreachable orderers and peers."
       - alert: WuhollowMemberOverQuota
         expr: rate(wuhollow_orderer_events_total{job="wuhollow",event="bundle_over_quota"}[5m]) > 0
         for: 2m

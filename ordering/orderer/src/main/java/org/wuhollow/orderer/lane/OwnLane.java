@@ -161,6 +161,7 @@ public final class OwnLane {
     carriedBundles.clear();
     batchesBySequence.clear();
     inFlightBytes = 0;
+    context.getMetrics().setBacklog(OrdererMetrics.Backlog.LANE_BYTES, 0);
     incarnation = 0;
     return entries;
   }
