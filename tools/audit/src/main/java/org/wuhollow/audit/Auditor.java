@@ -67,9 +67,12 @@ public final class Auditor {
     Auditor auditor = new Auditor(options);
     auditor.requirePeer();
     Path checkpointDirectory = options.checkpointDirectory();
-    try (var store = new RunStore(checkpointDirectory);
+    try (var _ =
+            checkpointDirectory == null ? null : CheckpointLock.acquireLock(checkpointDirectory);
+        var store = new RunStore(checkpointDirectory);
+        var delegationStore = new RunStore(checkpointDirectory, "delegations-");
         ExecutorService executor = createExecutor()) {
-      return auditor.runChecks(store, executor);
+      return auditor.runChecks(store, delegationStore, executor);
     } catch (UncheckedIOException e) {
       IOException cause = Objects.requireNonNull(e.getCause());
       throw checkpointDirectory == null
@@ -113,7 +116,8 @@ public final class Auditor {
     return Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
   }
 
-  private AuditReport runChecks(RunStore store, Executor executor) throws IOException {
+  private AuditReport runChecks(RunStore store, RunStore delegationStore, Executor executor)
+      throws IOException {
     List<LedgerSummary.Peer> remotePeers = new ArrayList<>();
     List<OrdererChain> allOrderers = new ArrayList<>(orderers);
     for (Path file : options.summaryFiles()) {
@@ -128,16 +132,24 @@ public final class Auditor {
     Checkpoint checkpoint =
         checkpointDirectory == null
             ? null
-            : new Checkpoint(checkpointDirectory, networkId, store, invariants);
+            : new Checkpoint(checkpointDirectory, networkId, store, delegationStore, invariants);
     List<AuditObserver> observers = new ArrayList<>(List.of(invariants));
     observers.addAll(options.observers());
+    var delegations = new DelegationHistory(new ReplayState(delegationStore));
     Replay replay =
         startReplay(
             genesis,
             checkpoint,
             store,
             start ->
-                new Replay(start, new ReplayState(store), verifier, observers, findings, executor));
+                new Replay(
+                    start,
+                    new ReplayState(store),
+                    delegations,
+                    verifier,
+                    observers,
+                    findings,
+                    executor));
     long startHeight = replay.getPosition().height();
     var comparison =
         new PeerComparison(peers, remotePeers, startHeight, verifier, findings, executor);
@@ -146,6 +158,7 @@ public final class Auditor {
     ChainPosition end = replay.getPosition();
     ordererComparison.finishComparison(end.height());
     SummaryComparison.compareSummaries(remotePeers, startHeight, end.height(), findings);
+    new LaggingNodeComparison(peers, startHeight, findings).compareNodes(remotePeers, allOrderers);
     SortedMap<String, Long> peerHeights = comparison.finishComparison(end.height());
     if (checkpoint != null && findings.getFailures().isEmpty() && end.height() > startHeight) {
       options.progress().accept("writing the checkpoint");
@@ -168,6 +181,9 @@ public final class Auditor {
       Function<ChainPosition, Replay> replayFactory)
       throws IOException {
     if (checkpoint == null || !checkpoint.exists()) {
+      if (checkpoint != null) {
+        checkpoint.deleteUnusedRuns();
+      }
       loadInitialState(genesis, store);
       return replayFactory.apply(
           ChainPosition.atGenesis(new Epoch(genesis.getConfiguration(), networkId)));
@@ -176,7 +192,9 @@ public final class Auditor {
       throw new IOException("a history is checked from the genesis; omit the checkpoint");
     }
     options.progress().accept("checking the checkpoint");
-    return checkpoint.loadReplay(this::findInitialState, replayFactory);
+    Replay replay = checkpoint.loadReplay(this::findInitialState, replayFactory);
+    checkpoint.deleteUnusedRuns();
+    return replay;
   }
 
   private void validateChain(
@@ -205,7 +223,7 @@ public final class Auditor {
         if (replay.hasChainEnded()) {
           return;
         }
-        replay.getState().flushChanges();
+        replay.flushChanges();
       }
     }
   }
@@ -254,6 +272,12 @@ public final class Auditor {
       store.addInitialState(file, genesis.getInitialStateHash());
     } catch (BadDataException e) {
       throw new BadDataException(file + " is damaged: " + e.getMessage());
+    }
+    for (PeerLedger peer : peers) {
+      Path copy = peer.directory().resolve(INITIAL_STATE_FILE);
+      if (Files.exists(copy) && Files.mismatch(file, copy) >= 0) {
+        findings.addFailure(peer.name(), 0L, "its " + INITIAL_STATE_FILE + " is damaged");
+      }
     }
   }
 }

@@ -26,7 +26,11 @@ import org.wuhollow.protocol.Block;
  */
 final class ChainReader implements AutoCloseable {
   /** A final block, with the epoch in force after it. */
-  record ChainBlock(BlockContext context, List<ByteString> payloads, Epoch nextEpoch) {}
+  record ChainBlock(BlockContext context, List<ByteString> payloads, Epoch nextEpoch) {
+    long countPayloadBytes() {
+      return payloads.stream().mapToLong(ByteString::size).sum();
+    }
+  }
 
   private record Source(String peerName, BlockLog log) {}
 

@@ -29,21 +29,30 @@ import org.wuhollow.audit.state.RunStore;
  * atomically.
  */
 final class Checkpoint {
-  private static final long MAGIC_AND_VERSION = 0x57484143_00000003L; // "WHAC"
+  private static final long MAGIC_AND_VERSION = 0x57484143_00000004L; // "WHAC"
+
+  /** Has no runs of delegations, and ends with a list of the unexpired ones. */
+  private static final long MAGIC_AND_VERSION_3 = 0x57484143_00000003L;
 
   private final Path directory;
   private final Path file;
   private final ByteString networkId;
 
   private final RunStore store;
+  private final RunStore delegationStore;
   private final GrainInvariants invariants;
 
-  /** {@code store} keeps its runs in {@code directory}. */
-  Checkpoint(Path directory, ByteString networkId, RunStore store, GrainInvariants invariants)
-      throws IOException {
+  /** The stores keep their runs in {@code directory}, whose lock the caller holds. */
+  Checkpoint(
+      Path directory,
+      ByteString networkId,
+      RunStore store,
+      RunStore delegationStore,
+      GrainInvariants invariants) {
+    this.delegationStore = delegationStore;
     this.store = store;
     this.invariants = invariants;
-    this.directory = Files.createDirectories(directory);
+    this.directory = directory;
     this.file = directory.resolve("checkpoint.bin");
     this.networkId = networkId;
   }
@@ -58,8 +67,10 @@ final class Checkpoint {
       throws IOException {
     try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       BadDataException.require(hasCorrectDigest(), "checkpoint.bin fails its checksum");
+      long version = input.readLong();
       BadDataException.require(
-          input.readLong() == MAGIC_AND_VERSION, "its format version is not 3");
+          version == MAGIC_AND_VERSION || version == MAGIC_AND_VERSION_3,
+          "its format version is not 3 or 4");
       Decoder header = RecordStream.readRecord(input);
       BadDataException.require(
           ByteString.copyFrom(header.readBytes()).equals(networkId),
@@ -68,6 +79,11 @@ final class Checkpoint {
       invariants.loadFrom(input);
       Replay replay = replayFactory.apply(ChainPosition.decode(RecordStream.readRecord(input)));
       replay.loadFrom(input);
+      if (version == MAGIC_AND_VERSION_3) {
+        replay.getDelegations().loadEntries(input);
+      } else {
+        delegationStore.loadRuns(input, locator);
+      }
       return replay;
     } catch (BadDataException | NoSuchFileException e) {
       throw describeFailure(directory, e);
@@ -85,7 +101,7 @@ final class Checkpoint {
   }
 
   void saveReplay(Replay replay) throws IOException {
-    replay.getState().flushChanges();
+    replay.flushChanges();
     Path temporaryFile = directory.resolve("checkpoint.tmp");
     Files.deleteIfExists(temporaryFile);
     try (FileChannel channel =
@@ -98,6 +114,7 @@ final class Checkpoint {
       invariants.saveTo(output);
       RecordStream.writeRecord(output, replay.getPosition().encode());
       replay.saveTo(output);
+      delegationStore.saveRuns(output);
       output.flush();
       try (InputStream written = Files.newInputStream(temporaryFile)) {
         computeDigest(written, channel.size()).writeTo(output);
@@ -107,8 +124,14 @@ final class Checkpoint {
     }
     syncDirectory();
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    deleteUnusedRuns();
+  }
+
+  /** Deletes the runs of earlier checkpoints and interrupted audits. No run may be unsaved. */
+  void deleteUnusedRuns() throws IOException {
     syncDirectory();
     store.deleteOtherRuns();
+    delegationStore.deleteOtherRuns();
   }
 
   private void syncDirectory() throws IOException {

@@ -5,9 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +16,6 @@ import org.wuhollow.audit.format.Authorization;
 import org.wuhollow.audit.format.Bundle;
 import org.wuhollow.audit.format.FieldWriter;
 import org.wuhollow.audit.format.Proposal;
-import org.wuhollow.audit.format.RecordStream;
 import org.wuhollow.audit.format.SignatureVerifier;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
@@ -36,7 +33,6 @@ import org.wuhollow.protocol.ValidityFlag;
 final class ClientSignatureChecker implements AuditObserver {
   private static final long DELEGATION_LIFETIME_MS = 3_600_000;
   private static final long POSITIONS_PER_BLOCK = 65_536;
-  private static final int PRUNE_INTERVAL_BLOCKS = 1_024;
 
   /** {@code delegation} is null for a direct signature, and for a position that holds none. */
   private record Check(
@@ -52,12 +48,14 @@ final class ClientSignatureChecker implements AuditObserver {
   private final AdminKeyHistory adminKeys = new AdminKeyHistory();
   private long lastHeight;
 
-  private final Map<Long, Authorization.InlineDelegation> delegationByPosition = new HashMap<>();
+  private final DelegationHistory delegations;
 
-  /** That of the last transaction with an outcome, and so within minutes of the block time. */
-  private long timestampMs;
-
-  ClientSignatureChecker(SignatureVerifier verifier, Executor executor, Findings findings) {
+  ClientSignatureChecker(
+      SignatureVerifier verifier,
+      DelegationHistory delegations,
+      Executor executor,
+      Findings findings) {
+    this.delegations = delegations;
     this.verifier = verifier;
     this.checks = CheckQueue.createParallel(executor);
     this.findings = findings;
@@ -81,17 +79,16 @@ final class ClientSignatureChecker implements AuditObserver {
         switch (transaction.authorization()) {
           case Authorization.Direct _ -> null;
           case Authorization.RecordedDelegation(long position) ->
-              delegationByPosition.get(position);
+              delegations.findDelegation(position);
           case Authorization.InlineDelegation inline -> {
             if (validated.verdict().flag().getNumber() < ValidityFlag.DUPLICATE_VALUE) {
-              delegationByPosition.put(
+              delegations.addDelegation(
                   validated.height() * POSITIONS_PER_BLOCK + validated.index() + 1, inline);
             }
             yield inline;
           }
         };
     if (validated.verdict().isOutcome()) {
-      timestampMs = transaction.proposal().timestampMs();
       var check =
           new Check(
               validated,
@@ -105,11 +102,11 @@ final class ClientSignatureChecker implements AuditObserver {
   @Override
   public void onBlockEnd(long height) {
     lastHeight = height;
-    if (height % PRUNE_INTERVAL_BLOCKS == 0) {
-      delegationByPosition
-          .values()
-          .removeIf(delegation -> delegation.expiryMs() < timestampMs - DELEGATION_LIFETIME_MS);
-    }
+  }
+
+  @Override
+  public void awaitChecks() {
+    checks.awaitChecks();
   }
 
   @Override
@@ -117,28 +114,13 @@ final class ClientSignatureChecker implements AuditObserver {
     checks.awaitChecks();
   }
 
-  /** Writes the keys and delegations that later blocks depend on. */
+  /** Writes the keys that later blocks depend on. */
   void saveCredentials(DataOutputStream output) throws IOException {
     adminKeys.saveTo(output);
-    RecordStream.writeEntries(
-        output,
-        delegationByPosition,
-        (position, delegation) ->
-            new FieldWriter()
-                .writeUvarint(position)
-                .writeUvarint(delegation.expiryMs())
-                .writeBytes(delegation.signature()));
   }
 
   void loadCredentials(DataInputStream input) throws IOException {
     adminKeys.loadFrom(input, lastHeight);
-    RecordStream.readEntries(
-        input,
-        entry ->
-            delegationByPosition.put(
-                entry.readUvarint(),
-                new Authorization.InlineDelegation(
-                    entry.readUvarint(), ByteString.copyFrom(entry.readBytes()))));
   }
 
   private List<ByteString> findKeys(Proposal proposal, @Nullable StateValue identity) {
@@ -159,6 +141,7 @@ final class ClientSignatureChecker implements AuditObserver {
       Proposal proposal = check.transaction.proposal();
       findings.addFailure(
           check.validated,
+          "the signatures",
           "organization "
               + proposal.organizationId()
               + " endorsed it, but its identity "

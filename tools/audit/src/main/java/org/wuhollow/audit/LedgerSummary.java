@@ -11,10 +11,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Digest;
@@ -93,8 +97,20 @@ record LedgerSummary(
     return summary;
   }
 
+  /** Replaces {@code file} atomically, so that no reader or overlapping writer sees a part. */
   void write(Path file) throws IOException {
-    MAPPER.writeValue(file.toFile(), this);
+    if (Files.exists(file) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+      // A rename would replace the link, device or pipe itself.
+      MAPPER.writeValue(file.toFile(), this);
+      return;
+    }
+    Path temporaryFile = Path.of(file + "." + UUID.randomUUID() + ".tmp");
+    try {
+      MAPPER.writeValue(temporaryFile.toFile(), this);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
   }
 
   static String formatHash(ByteString hash) {
@@ -113,7 +129,7 @@ record LedgerSummary(
     return digest.finish().substring(0, DIGEST_BYTES);
   }
 
-  private static ByteString summarizeBlock(StoredBlock stored) {
+  static ByteString summarizeBlock(StoredBlock stored) {
     return computeDigest(
         new BlockVerdict(
             Header.decode(stored.getBlock()).blockHash(),

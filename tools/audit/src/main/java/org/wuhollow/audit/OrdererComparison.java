@@ -37,10 +37,12 @@ final class OrdererComparison {
       OrdererChain chain = agreeingChains.get(index);
       LedgerSummary.Run hashes = chain.hashes();
       if (hashes.firstHeight() > Math.max(1, lastHeight)) {
-        addWarning(
-            chain,
-            "it was not compared with the peers: its headers start at block "
-                + hashes.firstHeight());
+        findings.addFailure(
+            null,
+            hashes.firstHeight(),
+            "orderer "
+                + chain.name()
+                + " was not compared with the peers: its headers start above their blocks");
       }
       for (OrdererChain other : agreeingChains.subList(0, index)) {
         LongStream.range(hashes.firstHeight(), hashes.computeEndHeight())

@@ -5,6 +5,7 @@ import static org.wuhollow.audit.format.BadDataException.require;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -70,17 +71,64 @@ final class PeerComparison {
           peer.failures()
               .forEach(
                   failure -> findings.addFailure(peer.name(), failure.height(), failure.message()));
+          if (peer.failures().isEmpty()) {
+            checkCoverage(peer);
+          }
           if (!progress.hasFailed
               && peer.runs().stream().anyMatch(run -> run.computeEndHeight() > lastHeight + 1)) {
-            findings.addWarning(
+            findings.addFailure(
                 peer.name(),
-                "blocks from "
-                    + (lastHeight + 1)
-                    + " on were not compared: no ledger here holds them");
+                lastHeight + 1,
+                "this and later blocks were not compared with a re-validated ledger; repeat the audit once a peer here holds them");
           }
         });
-    localPeers.forEach((peer, progress) -> heights.put(peer.name(), progress.equalHeight));
+    localPeers.forEach(
+        (peer, progress) -> {
+          heights.put(peer.name(), progress.equalHeight);
+          checkRequiredHeight(peer);
+        });
     return heights;
+  }
+
+  private void checkRequiredHeight(PeerLedger peer) {
+    try {
+      long requiredHeight = peer.readRequiredHeight();
+      if (peer.getHeight() < requiredHeight) {
+        findings.addFailure(
+            peer.name(),
+            peer.getHeight() + 1,
+            "it is missing: the backup must reach block " + requiredHeight);
+      }
+    } catch (IOException e) {
+      findings.addFailure(
+          peer.name(), null, "its marker or snapshot manifest cannot be read: " + e);
+    }
+  }
+
+  /** A summary of release 0.2.0 or earlier lists no failure for a gap between its runs. */
+  private void checkCoverage(LedgerSummary.Peer peer) {
+    List<LedgerSummary.Run> runs =
+        peer.runs().stream()
+            .sorted(Comparator.comparingLong(LedgerSummary.Run::firstHeight))
+            .toList();
+    long nextHeight = runs.isEmpty() ? 0 : runs.getFirst().firstHeight();
+    warnOfMissingBlocks(peer.name(), checkpointHeight + 1, nextHeight);
+    for (LedgerSummary.Run run : runs) {
+      if (run.firstHeight() > nextHeight) {
+        findings.addFailure(
+            peer.name(),
+            nextHeight,
+            "the blocks from here to " + (run.firstHeight() - 1) + " are missing");
+      }
+      nextHeight = Math.max(nextHeight, run.computeEndHeight());
+    }
+  }
+
+  private void warnOfMissingBlocks(String peerName, long expectedHeight, long firstHeight) {
+    if (firstHeight > expectedHeight) {
+      findings.addWarning(
+          peerName, "holds no copy of blocks " + expectedHeight + " to " + (firstHeight - 1));
+    }
   }
 
   private void comparePeer(PeerLedger peer, Progress progress, List<ChainPosition> positions) {
@@ -91,11 +139,8 @@ final class PeerComparison {
       if (progress.hasFailed || height > Math.min(log.lastHeight(), lastHeight)) {
         continue;
       }
-      long expectedHeight = Math.max(progress.equalHeight, checkpointHeight) + 1;
-      if (height > expectedHeight) {
-        findings.addWarning(
-            peer.name(), "holds no copy of blocks " + expectedHeight + " to " + (height - 1));
-      }
+      warnOfMissingBlocks(
+          peer.name(), Math.max(progress.equalHeight, checkpointHeight) + 1, height);
       try (ParallelBlockReader<Header> reader =
           new ParallelBlockReader<>(
               log,

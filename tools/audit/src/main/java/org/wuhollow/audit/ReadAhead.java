@@ -21,8 +21,8 @@ import org.wuhollow.audit.format.BadDataException;
 public final class ReadAhead<T> {
   private static final int MAX_PENDING_TASKS = 128;
 
-  /** Counts input; a decoded block takes ten times its size. */
-  private static final long MAX_PENDING_BYTES = 16 << 20;
+  /** Counts input; a decoded block takes up to 60 times its size, if its fields are empty. */
+  static final long MAX_PENDING_BYTES = Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 256);
 
   /** A computation on {@code byteCount} bytes of input. */
   public record Task<T>(long byteCount, Callable<T> computation) {}

@@ -41,6 +41,7 @@ final class Replay {
       ChainReader.ChainBlock block, List<StatefulValidator.LocatedCandidate> candidates) {}
 
   private final ReplayState state;
+  private final DelegationHistory delegations;
   private final StatelessValidator statelessValidator;
   private final StatefulValidator statefulValidator;
   private final ClientSignatureChecker signatureChecker;
@@ -57,21 +58,26 @@ final class Replay {
 
   private long passHeapBytes;
 
+  /** Of the blocks whose transactions the observers' deferred checks can still retain. */
+  private long uncheckedBytes;
+
   /** Starts {@code otherObservers} at {@code start}, which {@code state} must match. */
   Replay(
       ChainPosition start,
       ReplayState state,
+      DelegationHistory delegations,
       SignatureVerifier verifier,
       List<AuditObserver> otherObservers,
       Findings findings,
       Executor executor) {
     this.position = start;
     this.state = state;
+    this.delegations = delegations;
     this.findings = findings;
     this.executor = executor;
     statelessValidator = new StatelessValidator(verifier.getNetworkId(), verifier);
     statefulValidator = new StatefulValidator(start.verdict().commitHash(), state);
-    signatureChecker = new ClientSignatureChecker(verifier, executor, findings);
+    signatureChecker = new ClientSignatureChecker(verifier, delegations, executor, findings);
     observers.add(signatureChecker);
     observers.addAll(otherObservers);
     for (AuditObserver observer : observers) {
@@ -85,8 +91,14 @@ final class Replay {
     return position;
   }
 
-  ReplayState getState() {
-    return state;
+  DelegationHistory getDelegations() {
+    return delegations;
+  }
+
+  /** Moves the changed keys and the new delegations from the heap to their stores. */
+  void flushChanges() throws IOException {
+    state.flushChanges();
+    delegations.rows().flushChanges();
   }
 
   /** Returns the counts since the genesis, by flag name. */
@@ -142,7 +154,9 @@ final class Replay {
 
   private ReadAhead.@Nullable Task<PreparedBlock> readTask(ChainReader chain, long maxHeapBytes)
       throws IOException {
-    if (passBlockCount++ > 0 && passHeapBytes + state.estimateHeapBytes() >= maxHeapBytes) {
+    if (passBlockCount++ > 0
+        && passHeapBytes + state.estimateHeapBytes() + delegations.rows().estimateHeapBytes()
+            >= maxHeapBytes) {
       return null;
     }
     ChainReader.ChainBlock block = chain.readBlock();
@@ -150,8 +164,7 @@ final class Replay {
       hasChainEnded = true;
       return null;
     }
-    return new ReadAhead.Task<>(
-        block.payloads().stream().mapToLong(ByteString::size).sum(), () -> prepareBlock(block));
+    return new ReadAhead.Task<>(block.countPayloadBytes(), () -> prepareBlock(block));
   }
 
   private PreparedBlock prepareBlock(ChainReader.ChainBlock block) {
@@ -188,6 +201,11 @@ final class Replay {
         observer.onConfiguration(position.epoch().getConfiguration());
       }
       observer.onBlockEnd(header.height());
+    }
+    uncheckedBytes += prepared.block.countPayloadBytes();
+    if (uncheckedBytes >= ReadAhead.MAX_PENDING_BYTES) {
+      uncheckedBytes = 0;
+      observers.forEach(AuditObserver::awaitChecks);
     }
   }
 

@@ -171,9 +171,12 @@ class AuditorTest extends AuditTestBase {
     Path summary = otherHost.resolve("summary.json");
     Auditor.writeSummary(otherHost, summary);
 
-    assertOnlyFailure(
-        Auditor.audit(AuditOptions.of(cluster).withSummaryFiles(List.of(summary))),
-        "block 4: the ledger forks");
+    assertThat(
+            Auditor.audit(AuditOptions.of(cluster).withSummaryFiles(List.of(summary))).failures())
+        .filteredOn(failure -> !failure.message().contains("were not compared"))
+        .singleElement()
+        .asString()
+        .startsWith("block 4: the ledger forks");
   }
 
   @Test

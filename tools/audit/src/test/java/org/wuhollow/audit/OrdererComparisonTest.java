@@ -50,6 +50,20 @@ class OrdererComparisonTest extends AuditTestBase {
             "block 6: the chain forks: orderer remote and orderer local hold different blocks");
   }
 
+  @Test
+  void comparesOrderersThatEndBelowTheCheckpoint(@TempDir Path checkpoint) throws IOException {
+    storePeer("only");
+    AuditOptions options = AuditOptions.of(cluster).withCheckpointDirectory(checkpoint);
+    Auditor.audit(options);
+    storeOrderer(cluster, "lagging", 2, NO_FORK);
+    storeOrderer(cluster, "restored", 6, 5);
+
+    assertThat(Auditor.audit(options).failures())
+        .map(Finding::toString)
+        .containsExactly(
+            "block 6: the last header of orderer restored differs from the checkpoint's ledger");
+  }
+
   private Path storeOrderer(Path host, String name, int lastHeight, int forkHeight)
       throws IOException {
     Path directory = Files.createDirectories(host.resolve("nodes").resolve(name));

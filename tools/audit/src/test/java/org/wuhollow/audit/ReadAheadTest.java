@@ -40,7 +40,11 @@ class ReadAheadTest {
 
   @Test
   void boundsThePendingBytes() throws IOException {
-    new ReadAhead<>(() -> new ReadAhead.Task<>(8 << 20, readCount::incrementAndGet), Runnable::run)
+    new ReadAhead<>(
+            () ->
+                new ReadAhead.Task<>(
+                    Math.ceilDiv(ReadAhead.MAX_PENDING_BYTES, 2), readCount::incrementAndGet),
+            Runnable::run)
         .takeResult();
 
     assertThat(readCount).hasValue(2);

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.wuhollow.audit.format.Digest;
@@ -103,8 +104,14 @@ final class TestNetwork {
   private long draftCount;
 
   TestNetwork() {
-    genesis =
-        Genesis.newBuilder().setFormatVersion(1).setConfiguration(createConfiguration()).build();
+    this(_ -> {});
+  }
+
+  /** {@code contractChange} alters the definition of the grain contract in the genesis. */
+  TestNetwork(Consumer<ContractDefinition.Builder> contractChange) {
+    Configuration.Builder configuration = createConfiguration().toBuilder();
+    contractChange.accept(configuration.getContractsBuilder(0));
+    genesis = Genesis.newBuilder().setFormatVersion(1).setConfiguration(configuration).build();
     networkId = Digest.compute(Digest.NETWORK_ID, genesis.toByteString());
     blockHash = networkId;
     validator = new SequentialValidator(networkId, genesis.getConfiguration(), state);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -83,7 +84,14 @@ class AuditCheckpointTest {
       assertThat(report.checkpointHeight()).isEqualTo(checkpointHeight);
       assertThat(report.peerHeights()).isEqualTo(Map.of("backup", chain.getHeight()));
       assertThat(report.commitHash()).isEqualTo(ledger.get().getHead().commitHash().toHex());
-      assertThat(checkpoint.toFile().list()).hasSizeBetween(2, 4);
+      String[] runNames =
+          checkpoint
+              .toFile()
+              .list((_, name) -> !name.equals("checkpoint.bin") && !name.equals("audit.lock"));
+      assertThat(runNames).hasSizeBetween(1, 3);
+      assertThat(
+              Files.readString(checkpoint.resolve("checkpoint.bin"), StandardCharsets.ISO_8859_1))
+          .contains(runNames);
     }
     assertThat(Auditor.audit(createOptions()).flagCounts())
         .isEqualTo(Auditor.audit(AuditOptions.of(peer)).flagCounts());

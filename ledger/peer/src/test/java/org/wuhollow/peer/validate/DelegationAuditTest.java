@@ -71,7 +71,7 @@ class DelegationAuditTest {
   }
 
   private TestTransaction createDelegated(Authorization authorization) {
-    return new TestTransaction(transactionCount++, 10)
+    return new TestTransaction(transactionCount++, chain.getHeight() + 8)
         .setIdentity("clerk")
         .setIdentityVersion(IDENTITY_VERSION)
         .setDelegation(authorization);
@@ -85,6 +85,22 @@ class DelegationAuditTest {
   @Test
   void recordedDelegationPasses() throws Exception {
     assertThat(commitAndAudit(createDelegated(RECORDED))).endsWith("Audit passed.");
+  }
+
+  @Test
+  void recordedDelegationPassesAfterTimeStepsBack() throws Exception {
+    long laterMs = 4 * Delegation.LIFETIME_MS;
+    chain.setClockOffsetMs(laterMs);
+    assertThat(ledger.commit(new TestTransaction(-3, 10).setTimestampMs(laterMs)))
+        .containsExactly(ValidityFlag.VALID);
+    chain.appendEmptyBlocks(1_030);
+    ledger.catchUp();
+    assertThat(Auditor.audit(AuditOptions.of(peer).withCheckpointDirectory(checkpoint)).failures())
+        .isEmpty();
+    chain.setClockOffsetMs(1_000);
+
+    assertThat(commitAndAudit(createDelegated(RECORDED))).endsWith("Audit passed.");
+    assertThat(Auditor.audit(AuditOptions.of(peer)).failures()).isEmpty();
   }
 
   @Test

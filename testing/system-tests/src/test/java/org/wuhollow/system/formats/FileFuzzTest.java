@@ -71,7 +71,11 @@ final class FileFuzzTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"initial-state.bin", "nodes/bank1-peer1/data/blocks/00000000000000000001.log"})
+      strings = {
+        "initial-state.bin",
+        "nodes/bank1-peer1/initial-state.bin",
+        "nodes/bank1-peer1/data/blocks/00000000000000000001.log"
+      })
   void auditReportsEveryMutation(String name) throws IOException {
     Path network = fixture.getCluster().path();
     Path file = network.resolve(name);

@@ -23,4 +23,7 @@ public interface AuditObserver {
 
   /** Called last, with the state at the highest validated height. */
   default void onFinish(long height) {}
+
+  /** Completes deferred checks, so that the observer retains no decoded transaction. */
+  default void awaitChecks() {}
 }

@@ -9,10 +9,13 @@ import org.jspecify.annotations.Nullable;
  * @param height the block, or null if the finding concerns no single block
  */
 public record Finding(@Nullable String peer, @Nullable Long height, String message) {
+  /** Returns one line. A message can quote keys that another member chose. */
   @Override
   public String toString() {
-    return (peer == null ? "" : "peer " + peer + ": ")
-        + (height == null ? "" : "block " + height + ": ")
-        + message;
+    String text =
+        (peer == null ? "" : "peer " + peer + ": ")
+            + (height == null ? "" : "block " + height + ": ")
+            + message;
+    return text.replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", " ");
   }
 }

@@ -16,7 +16,7 @@ public record Result(
     List<Integer> requiredOrganizations,
     List<KeyEntry> keys,
     List<RangeRead> ranges,
-    List<Event> events,
+    Events events,
     byte[] returnValue,
     Kind kind,
     long notBeforeMs,
@@ -56,8 +56,10 @@ public record Result(
   /** A range with the digest of the keys and versions that were read. */
   public record RangeRead(byte[] startKey, byte[] endKey, int rowLimit, ByteString digest) {}
 
-  /** An event that the contract emitted. */
-  public record Event(String name, byte[] payload) {}
+  /** What the checks need of the events. Decoded, an empty one would take 30 times its size. */
+  public record Events(int count, byte[] firstPayload) {
+    public static final Events NONE = new Events(0, new byte[0]);
+  }
 
   public static Result decode(byte[] encoded, Proposal proposal, int rulesVersion) {
     Decoder decoder = new Decoder(encoded);
@@ -68,7 +70,7 @@ public record Result(
     List<Integer> required = decoder.readIds();
     List<KeyEntry> keys = decoder.readList(item -> readKeyEntry(item, unusedArguments));
     List<RangeRead> ranges = decoder.readList(Result::readRange);
-    List<Event> events = decoder.readList(item -> new Event(item.readText(), item.readBytes()));
+    Events events = readEvents(decoder);
     byte[] returnValue = decoder.readBytes();
     Kind kind = Kind.EXECUTION;
     long notBeforeMs = 0;
@@ -99,7 +101,7 @@ public record Result(
         boolean isConditional = kind == Kind.REJECTION && rulesVersion > 2;
         require(isConditional || (keys.isEmpty() && ranges.isEmpty()), "a record has conditions");
         require(
-            events.isEmpty()
+            events.count == 0
                 && keys.stream().allMatch(key -> key.change == null || key.change instanceof Add),
             "a record has effects");
         require(
@@ -128,6 +130,20 @@ public record Result(
           "keys are not strictly ascending");
     }
     return result;
+  }
+
+  private static Events readEvents(Decoder decoder) {
+    int count = decoder.readInt();
+    if (count == 0) {
+      return Events.NONE;
+    }
+    decoder.skipBytes();
+    byte[] firstPayload = decoder.readBytes();
+    for (int index = 1; index < count; index++) {
+      decoder.skipBytes();
+      decoder.skipBytes();
+    }
+    return new Events(count, firstPayload);
   }
 
   private static KeyEntry readKeyEntry(Decoder decoder, List<ByteString> unusedArguments) {

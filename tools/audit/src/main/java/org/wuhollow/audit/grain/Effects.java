@@ -56,6 +56,7 @@ final class Effects {
   final FunctionDefinition function;
   final Set<Integer> memberIds;
   private final StateView stateAfter;
+  private final boolean isVersionOne;
   final List<TitleChange> titleChanges = new ArrayList<>();
   final List<Change> otherChanges = new ArrayList<>();
 
@@ -69,7 +70,9 @@ final class Effects {
       Result result,
       FunctionDefinition function,
       Set<Integer> memberIds,
+      boolean isVersionOne,
       StateView stateAfter) {
+    this.isVersionOne = isVersionOne;
     this.memberIds = memberIds;
     this.stateAfter = stateAfter;
     this.proposal = proposal;
@@ -108,7 +111,7 @@ final class Effects {
 
   /** Returns whether version 1 of the contract ran, to which fewer rules apply. */
   boolean isVersionOne() {
-    return result.contractVersion() == 1;
+    return isVersionOne;
   }
 
   /** Returns the change of a key of this type. A transaction changes at most one. */

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.CheckQueue;
+import org.wuhollow.audit.check.Finding;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.FieldWriter;
@@ -40,6 +41,7 @@ import org.wuhollow.protocol.Organization;
 public final class GrainInvariants implements AuditObserver {
   private static final String CONTRACT_NAME = "grain";
   private static final Set<String> IMMUTABLE_KEY_TYPES = Set.of("lot", "site", "memo");
+  private static final String SUBJECT = "the grain transactions";
   private static final int WEIGHT_SCALE = 3;
   private static final StateView NO_STATE = ReplayState.createEmpty();
 
@@ -53,6 +55,7 @@ public final class GrainInvariants implements AuditObserver {
   private @Nullable ContractDefinition contract;
   private Set<Integer> memberIds = Set.of();
   private boolean isOpeningChecked;
+  private boolean isVersionOne;
 
   /**
    * Writes what a later audit would otherwise read from the whole state. It follows {@link
@@ -101,6 +104,7 @@ public final class GrainInvariants implements AuditObserver {
           state.forEachRowInParallel(definition.getId(), this::checkOpeningRecord);
         }
         contract = definition;
+        isVersionOne = GrainVersions.isVersionOne(definition);
       }
     }
   }
@@ -116,7 +120,7 @@ public final class GrainInvariants implements AuditObserver {
     }
     int functionId = transaction.proposal().functionId();
     if (functionId >= contract.getFunctionsCount()) {
-      findings.addFailure(validated, "the grain contract has no function " + functionId);
+      findings.addFailure(validated, SUBJECT, "the grain contract has no function " + functionId);
       return;
     }
     boolean needsState = Effects.needsState(validated.changes());
@@ -126,6 +130,7 @@ public final class GrainInvariants implements AuditObserver {
             Objects.requireNonNull(transaction.result()),
             contract.getFunctions(functionId),
             memberIds,
+            isVersionOne,
             needsState ? state : NO_STATE);
     if (needsState) {
       reportViolation(validated, effects);
@@ -140,7 +145,13 @@ public final class GrainInvariants implements AuditObserver {
             message ->
                 findings.addFailure(
                     validated,
+                    SUBJECT,
                     effects.function.getName() + " breaks a grain invariant: " + message));
+  }
+
+  @Override
+  public void awaitChecks() {
+    checks.awaitChecks();
   }
 
   @Override
@@ -153,12 +164,15 @@ public final class GrainInvariants implements AuditObserver {
               if (shortfall.signum() > 0) {
                 String[] parts = stockName.split("/", 2);
                 findings.addWarning(
-                    null,
-                    "shortfall at %s/%s: live receipts exceed the stock by %s"
-                        .formatted(
-                            organizationNames.getOrDefault(Integer.valueOf(parts[0]), parts[0]),
-                            parts[1],
-                            new BigDecimal(shortfall, WEIGHT_SCALE).toPlainString()));
+                    "the shortfalls of organization " + parts[0],
+                    new Finding(
+                        null,
+                        null,
+                        "shortfall at %s/%s: live receipts exceed the stock by %s"
+                            .formatted(
+                                organizationNames.getOrDefault(Integer.valueOf(parts[0]), parts[0]),
+                                parts[1],
+                                new BigDecimal(shortfall, WEIGHT_SCALE).toPlainString())));
               }
             });
   }
@@ -213,9 +227,11 @@ public final class GrainInvariants implements AuditObserver {
         .ifPresent(
             message ->
                 findings.addFailure(
-                    null,
-                    0L,
-                    "the initial state breaks a grain invariant: " + key + ": " + message));
+                    "the initial state",
+                    new Finding(
+                        null,
+                        0L,
+                        "the initial state breaks a grain invariant: " + key + ": " + message)));
   }
 
   private static String parseWarehouseId(String receiptKey) {

@@ -100,10 +100,10 @@ final class StockInvariant {
   }
 
   private static long readRecordedDifference(Result result) {
-    require(result.events().size() == 1, "it does not record one difference");
+    require(result.events().count() == 1, "it does not record one difference");
     try {
       String difference =
-          MAPPER.readTree(result.events().getFirst().payload()).path("difference").asText();
+          MAPPER.readTree(result.events().firstPayload()).path("difference").asText();
       return new BigDecimal(difference).scaleByPowerOfTen(WEIGHT_SCALE).longValueExact();
     } catch (IOException e) {
       throw new BadDataException("its event is not JSON");

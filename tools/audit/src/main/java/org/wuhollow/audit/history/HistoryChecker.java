@@ -20,6 +20,7 @@ import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.CheckQueue;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.Digest;
+import org.wuhollow.audit.grain.GrainVersions;
 import org.wuhollow.audit.grain.QueryAnswers;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.ValidatedTransaction;
@@ -38,6 +39,7 @@ public final class HistoryChecker implements AuditObserver {
   private @Nullable Findings auditFindings;
   private @Nullable StateView state;
   private @Nullable QueryAnswers answers;
+  private boolean isVersionOne;
 
   private HistoryChecker(List<CallFindings.Source> sources, long historyBytes) {
     callFindings = new CallFindings(sources, new Findings());
@@ -128,16 +130,27 @@ public final class HistoryChecker implements AuditObserver {
   @Override
   public void onConfiguration(Configuration configuration) {
     answers = new QueryAnswers(requireStarted(state), configuration);
+    isVersionOne =
+        configuration.getContractsList().stream()
+            .anyMatch(
+                contract ->
+                    contract.getName().equals("grain") && GrainVersions.isVersionOne(contract));
   }
 
   @Override
   public void onTransaction(ValidatedTransaction transaction) {
-    checks.submitCheck(() -> operations.addTransaction(transaction));
+    boolean ranVersionOne = isVersionOne;
+    checks.submitCheck(() -> operations.addTransaction(transaction, ranVersionOne));
   }
 
   @Override
   public void onBlockEnd(long height) {
     reads.checkReadsAt(height, requireStarted(answers));
+  }
+
+  @Override
+  public void awaitChecks() {
+    checks.awaitChecks();
   }
 
   @Override
@@ -151,8 +164,8 @@ public final class HistoryChecker implements AuditObserver {
     }
     Findings historyFindings = callFindings.findings();
     Findings findings = requireStarted(auditFindings);
-    historyFindings.getFailures().forEach(f -> findings.addFailure(null, f.height(), f.message()));
-    historyFindings.getWarnings().forEach(f -> findings.addWarning(null, f.message()));
+    historyFindings.getFailures().forEach(f -> findings.addFailure("the client history", f));
+    historyFindings.getWarnings().forEach(f -> findings.addWarning("the client history", f));
   }
 
   private static <T> T requireStarted(@Nullable T value) {

@@ -16,7 +16,8 @@ import org.wuhollow.protocol.ValidityFlag;
  * A transaction with a final flag in the ledger.
  *
  * @param takenReference the reference that it took, or {@link JoinKey#NONE}
- * @param contractVersion that of its result, or 0 if it has none
+ * @param contractVersion 0 without a result, 1 if the code of version 1 ran, or else that of its
+ *     result
  * @param changedTypes the first segments of the keys that it changed, in key order
  */
 record LedgerEntry(
@@ -28,7 +29,8 @@ record LedgerEntry(
     int contractVersion,
     String changedTypes)
     implements SpillFile.Encodable {
-  static LedgerEntry summarizeTransaction(ValidatedTransaction validated, Transaction transaction) {
+  static LedgerEntry summarizeTransaction(
+      ValidatedTransaction validated, Transaction transaction, boolean isVersionOne) {
     Proposal proposal = transaction.proposal();
     ValidityFlag flag = validated.verdict().flag();
     boolean takesReference =
@@ -53,7 +55,9 @@ record LedgerEntry(
             : JoinKey.NONE,
         RecordedCall.formatCaller(proposal.organizationId(), proposal.identity()),
         JoinKey.digestRequest(proposal.contractId(), proposal.functionId(), proposal.arguments()),
-        transaction.result() == null ? 0 : transaction.result().contractVersion(),
+        transaction.result() == null
+            ? 0
+            : isVersionOne ? 1 : transaction.result().contractVersion(),
         changedTypes.toString());
   }
 

@@ -55,12 +55,12 @@ final class OperationJoin implements AutoCloseable {
   }
 
   /** One thread at a time may call this. */
-  void addTransaction(ValidatedTransaction validated) {
+  void addTransaction(ValidatedTransaction validated, boolean isVersionOne) {
     Transaction transaction = validated.transaction();
     // A duplicate and a copy that fails stage 1 leave the ID's verdict as it was.
     if (transaction != null
         && validated.verdict().flag().getNumber() < ValidityFlag.DUPLICATE_VALUE) {
-      LedgerEntry entry = LedgerEntry.summarizeTransaction(validated, transaction);
+      LedgerEntry entry = LedgerEntry.summarizeTransaction(validated, transaction, isVersionOne);
       entryWriter.appendRecord(findPartition(entry.transactionId()), entry);
     }
   }

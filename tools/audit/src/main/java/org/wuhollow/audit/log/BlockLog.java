@@ -8,56 +8,73 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The segments of one directory, as listed when the audit started.
+ * Consecutive segments of one directory, as listed when the audit started.
  *
  * @param segmentHeights the first height of each segment, ascending; not empty
  * @param lastHeight the last record that is synced or complete; an unsynced one can still be torn
  * @param archiveDirectory where a running peer can move a segment in the meantime
+ * @param isSealed whether another log follows, so that no record may be torn or missing
  */
 public record BlockLog(
-    Path directory, List<Long> segmentHeights, long lastHeight, Path archiveDirectory) {
+    Path directory,
+    List<Long> segmentHeights,
+    long lastHeight,
+    Path archiveDirectory,
+    boolean isSealed) {
   static final int FILE_HEADER_BYTES = 8;
   static final int RECORD_HEADER_BYTES = 8;
 
   private static final Pattern SEGMENT_NAME = Pattern.compile("0[0-9]{19}\\.log");
 
-  static Optional<BlockLog> find(Path directory, Path archiveDirectory, long minHeight)
-      throws IOException {
+  static NavigableSet<Long> listSegmentHeights(Path directory, long minHeight) throws IOException {
     if (!Files.isDirectory(directory)) {
-      return Optional.empty();
+      return new TreeSet<>();
     }
-    List<Long> heights;
     try (Stream<Path> files = Files.list(directory)) {
-      heights =
-          files
-              .map(file -> file.getFileName().toString())
-              .filter(SEGMENT_NAME.asMatchPredicate())
-              .map(name -> Long.valueOf(name.substring(0, name.indexOf('.'))))
-              .filter(height -> height >= minHeight)
-              .sorted()
-              .toList();
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(SEGMENT_NAME.asMatchPredicate())
+          .map(name -> Long.valueOf(name.substring(0, name.indexOf('.'))))
+          .filter(height -> height >= minHeight)
+          .collect(Collectors.toCollection(TreeSet::new));
     }
-    if (heights.isEmpty()) {
-      return Optional.empty();
-    }
+  }
+
+  /** Returns the log that ends with the last record of the last of {@code heights}. */
+  static BlockLog measureSegments(Path directory, List<Long> heights, Path archiveDirectory)
+      throws IOException {
     long last = heights.getLast();
-    long recordCount =
-        Math.max(
-            countSyncedRecords(directory, last).orElse(0),
-            countCompleteRecords(getSegmentPath(directory, last)));
-    return Optional.of(new BlockLog(directory, heights, last + recordCount - 1, archiveDirectory));
+    long completeCount;
+    try {
+      completeCount = countCompleteRecords(getSegmentPath(directory, last));
+    } catch (NoSuchFileException e) {
+      completeCount = countCompleteRecords(getSegmentPath(archiveDirectory, last));
+    }
+    long recordCount = Math.max(countSyncedRecords(directory, last).orElse(0), completeCount);
+    return new BlockLog(
+        directory, List.copyOf(heights), last + recordCount - 1, archiveDirectory, false);
+  }
+
+  BlockLog sealAt(long requiredHeight) {
+    return new BlockLog(directory, segmentHeights, requiredHeight, archiveDirectory, true);
   }
 
   /** Finds an orderer's log of {@code HeaderRecord}. */
   public static Optional<BlockLog> findHeaders(StoredNode orderer) throws IOException {
     Path headerDirectory = orderer.directory().resolve("data/headers");
-    return find(headerDirectory, headerDirectory, 0);
+    List<Long> heights = List.copyOf(listSegmentHeights(headerDirectory, 0));
+    return heights.isEmpty()
+        ? Optional.empty()
+        : Optional.of(measureSegments(headerDirectory, heights, headerDirectory));
   }
 
   public long getFirstHeight() {

@@ -88,7 +88,7 @@ public final class BlockReader implements AutoCloseable {
   private void openNextSegment() throws IOException {
     require(segment.read() < 0, "bytes follow the last record of the segment before it");
     segment.close();
-    if (++nextSegmentIndex == log.segmentHeights().size()) {
+    if (++nextSegmentIndex == log.segmentHeights().size() && !log.isSealed()) {
       OptionalLong syncedCount = BlockLog.countSyncedRecords(log.directory(), nextHeight);
       firstUnsyncedHeight =
           syncedCount.isPresent() ? nextHeight + syncedCount.getAsLong() : Long.MAX_VALUE;

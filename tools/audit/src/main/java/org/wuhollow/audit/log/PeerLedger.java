@@ -1,16 +1,15 @@
 package org.wuhollow.audit.log;
 
-import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
+import org.wuhollow.protocol.SnapshotManifest;
 
-/** A peer's directory and its block logs: the archived ones, then the current one. */
+/** A peer's directory and its block logs, by first height. */
 public record PeerLedger(String name, Path directory, List<BlockLog> logs) {
 
   private static final int ATOMIC_FILE_HEADER_BYTES = 12;
@@ -37,25 +36,38 @@ public record PeerLedger(String name, Path directory, List<BlockLog> logs) {
     return logs.stream().mapToLong(BlockLog::lastHeight).max().orElse(0);
   }
 
-  private static List<BlockLog> findLogs(Path dataDirectory) throws IOException {
-    Path archive = dataDirectory.resolve("archive");
-    long minHeight = readBackfillHeight(dataDirectory.resolve("backfill"));
-    // The current log is listed first, so that a segment on its way to the archive is not missed.
-    Optional<BlockLog> current = BlockLog.find(dataDirectory.resolve("blocks"), archive, minHeight);
-    return Stream.concat(BlockLog.find(archive, archive, minHeight).stream(), current.stream())
-        .filter(log -> log.holdsHeight(log.getFirstHeight()))
-        .toList();
+  /**
+   * Returns the height that a backup's marker and snapshot require of its log. It is 0 for a peer.
+   */
+  public long readRequiredHeight() throws IOException {
+    if (Files.exists(directory.resolve(StoredNode.SETTINGS_FILE))) {
+      return 0;
+    }
+    return Math.max(
+        readHeight(directory.resolve("backup-complete-1")),
+        SnapshotManifest.parseFrom(readAtomicFile(directory.resolve("data/snapshot/manifest")))
+            .getHeight());
   }
 
-  /** During a backfill, a gap can separate the segments below this height from the others. */
-  private static long readBackfillHeight(Path file) throws IOException {
+  private static List<BlockLog> findLogs(Path dataDirectory) throws IOException {
+    // During a backfill, a gap can separate the segments below this height from the others.
+    long minHeight = readHeight(dataDirectory.resolve("backfill"));
+    return SegmentListing.listLogs(
+        dataDirectory.resolve("blocks"), dataDirectory.resolve("archive"), minHeight);
+  }
+
+  /** Returns 0 if the file is missing or has no content. */
+  private static long readHeight(Path file) throws IOException {
+    ByteString content = readAtomicFile(file);
+    return content.isEmpty() ? 0 : content.newCodedInput().readUInt64();
+  }
+
+  private static ByteString readAtomicFile(Path file) throws IOException {
     try {
-      byte[] content = Files.readAllBytes(file);
-      return CodedInputStream.newInstance(
-              content, ATOMIC_FILE_HEADER_BYTES, content.length - ATOMIC_FILE_HEADER_BYTES)
-          .readUInt64();
+      ByteString bytes = ByteString.copyFrom(Files.readAllBytes(file));
+      return bytes.substring(Math.min(bytes.size(), ATOMIC_FILE_HEADER_BYTES));
     } catch (NoSuchFileException e) {
-      return 0;
+      return ByteString.EMPTY;
     }
   }
 }

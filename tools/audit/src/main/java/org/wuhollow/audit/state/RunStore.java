@@ -39,6 +39,8 @@ public final class RunStore implements Closeable {
   /** Null if the runs are temporary files. */
   private final @Nullable Path directory;
 
+  private final String filePrefix;
+
   /** Newest first. */
   private final List<StateRun> runs = new ArrayList<>();
 
@@ -47,7 +49,13 @@ public final class RunStore implements Closeable {
 
   /** Without a checkpoint's {@code directory}, no file outlives the process. */
   public RunStore(@Nullable Path directory) {
+    this(directory, "state-");
+  }
+
+  /** Stores that share a {@code directory} need different values of {@code filePrefix}. */
+  public RunStore(@Nullable Path directory, String filePrefix) {
     this.directory = directory;
+    this.filePrefix = filePrefix;
   }
 
   /**
@@ -93,11 +101,11 @@ public final class RunStore implements Closeable {
     }
   }
 
-  /** Call it once the output of {@link #saveRuns} has durably replaced the previous one. */
+  /** Call it only while the durable checkpoint names exactly this store's runs. */
   public void deleteOtherRuns() throws IOException {
     savedFiles.retainAll(runs.stream().map(StateRun::getPath).toList());
     try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(Objects.requireNonNull(directory), "state-*.audit")) {
+        Files.newDirectoryStream(Objects.requireNonNull(directory), filePrefix + "*.audit")) {
       for (Path file : files) {
         deleteUnlessSaved(file);
       }
@@ -187,10 +195,10 @@ public final class RunStore implements Closeable {
     Set<StandardOpenOption> options = EnumSet.of(StandardOpenOption.READ, StandardOpenOption.WRITE);
     Path path;
     if (directory == null) {
-      path = Files.createTempFile("state-", ".audit");
+      path = Files.createTempFile(filePrefix, ".audit");
       options.add(StandardOpenOption.DELETE_ON_CLOSE);
     } else {
-      path = Files.createTempFile(directory, "state-", ".audit");
+      path = Files.createTempFile(directory, filePrefix, ".audit");
     }
     return new PageFile(path, FileChannel.open(path, options));
   }

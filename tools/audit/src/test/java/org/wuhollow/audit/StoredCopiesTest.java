@@ -1,0 +1,125 @@
+package org.wuhollow.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.protocol.SnapshotManifest;
+import org.wuhollow.storage.AtomicFile;
+import org.wuhollow.storage.LocalFileSystem;
+
+/** Which blocks the audit expects in a peer's directories, in a backup and in a summary. */
+class StoredCopiesTest extends AuditTestBase {
+  @TempDir Path otherHost;
+  private Path blockDirectory;
+  private Path archiveDirectory;
+  private List<Path> segments;
+
+  @BeforeEach
+  void storeSegments() throws IOException {
+    for (int index = 0; index < 12; index++) {
+      network.commit(TestNetwork.BANK, "deposit_cash owner=buyer account=main amount=1");
+    }
+    blockDirectory = storePeer("archiving");
+    archiveDirectory = Files.createDirectory(blockDirectory.resolveSibling("archive"));
+    try (Stream<Path> files = Files.list(blockDirectory)) {
+      segments = files.filter(file -> file.toString().endsWith(".log")).sorted().toList();
+    }
+    assertThat(segments).hasSizeGreaterThan(4);
+  }
+
+  private Path archiveSegment(int index) throws IOException {
+    Path segment = segments.get(index);
+    return Files.move(segment, archiveDirectory.resolve(segment.getFileName()));
+  }
+
+  private AuditReport auditSummary(int localHeight) throws IOException {
+    Path summary = cluster.resolve("summary.json");
+    Auditor.writeSummary(cluster, summary);
+    network.storePeer(otherHost, "local", 1, network.blocks.subList(0, localHeight));
+    return Auditor.audit(AuditOptions.of(otherHost).withSummaryFiles(List.of(summary)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1200", "1, 20", "0, 1200", "0, 20"})
+  void truncatedNewestArchivedSegmentFails(int newestIndex, int length) throws IOException {
+    for (int index = 0; index < newestIndex; index++) {
+      archiveSegment(index);
+    }
+    Path newest = archiveSegment(newestIndex);
+    Files.write(newest, Arrays.copyOf(Files.readAllBytes(newest), length));
+    storePeer("intact");
+
+    for (AuditReport report : List.of(runAudit(), auditSummary(network.blocks.size()))) {
+      assertThat(report.failures())
+          .singleElement()
+          .asString()
+          .startsWith("peer archiving")
+          .contains("archive is missing");
+    }
+  }
+
+  @Test
+  void segmentBetweenArchivedSegmentsPasses() throws IOException {
+    archiveSegment(0);
+    archiveSegment(2);
+
+    for (AuditReport report : List.of(runAudit(), auditSummary(network.blocks.size()))) {
+      assertThat(report.failures()).isEmpty();
+      assertThat(report.warnings()).isEmpty();
+      assertThat(report.peerHeights()).containsEntry("archiving", 19L);
+    }
+  }
+
+  @Test
+  void archiveThatOverlapsWithOtherSegmentBoundariesPasses() throws IOException {
+    Files.delete(archiveDirectory);
+    Files.move(
+        network.storePeer(otherHost, "old", 2, network.blocks.subList(1, 12)), archiveDirectory);
+
+    assertThat(runAudit().failures()).isEmpty();
+  }
+
+  @Test
+  void summaryAboveTheLocalLedgerFails() throws IOException {
+    assertThat(auditSummary(10).failures())
+        .singleElement()
+        .asString()
+        .startsWith("peer archiving: block 11: this and later blocks were not compared");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupBelowItsRecordedHeightFails(boolean hasMarker) throws IOException {
+    Path backup = cluster.resolve("nodes/archiving");
+    Files.delete(backup.resolve("node.yaml"));
+    if (hasMarker) {
+      new AtomicFile(LocalFileSystem.INSTANCE, backup.resolve("backup-complete-1"))
+          .write(new byte[] {19});
+    } else {
+      Path snapshot = Files.createDirectory(backup.resolve("data/snapshot"));
+      new AtomicFile(LocalFileSystem.INSTANCE, snapshot.resolve("manifest"))
+          .write(SnapshotManifest.newBuilder().setHeight(19).build().toByteArray());
+    }
+    assertThat(Auditor.audit(AuditOptions.of(backup)).failures()).isEmpty();
+
+    for (Path segment : segments.subList(2, segments.size())) {
+      Files.delete(segment);
+    }
+
+    assertThat(Auditor.audit(AuditOptions.of(backup)).failures())
+        .singleElement()
+        .asString()
+        .endsWith("the backup must reach block 19");
+  }
+}
