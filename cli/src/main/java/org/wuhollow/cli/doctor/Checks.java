@@ -1,9 +1,11 @@
 package org.wuhollow.cli.doctor;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
 import org.wuhollow.cli.doctor.Finding.Severity;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.transport.Transport;
 
 /** The thresholds that turn measurements into findings. */
@@ -30,6 +32,22 @@ final class Checks {
             "clock skew: the node is %d s %s this host; endorsers refuse transactions at 300 s; synchronize both with NTP",
             Math.abs(skewMs) / 1000,
             skewMs > 0 ? "ahead of" : "behind"));
+  }
+
+  /** {@code networkId} is the node's answer, which can have any length. */
+  static Finding checkGenesis(String subject, ByteString networkId, Hash ownNetworkId) {
+    ByteString expected = ownNetworkId.toByteString();
+    if (networkId.equals(expected)) {
+      return new Finding(Severity.OK, subject, "genesis", "network " + ownNetworkId);
+    }
+    return new Finding(
+        Severity.ERROR,
+        subject,
+        "genesis",
+        networkId.size() != expected.size()
+            ? "the node sent a malformed network_id of " + networkId.size() + " bytes"
+            : "the node has the genesis of network %s, but this directory that of %s; compare both with the hash that the members signed"
+                .formatted(Hash.fromBytes(networkId), ownNetworkId));
   }
 
   static Finding checkDisk(

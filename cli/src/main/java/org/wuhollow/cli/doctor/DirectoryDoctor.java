@@ -1,8 +1,11 @@
 package org.wuhollow.cli.doctor;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,7 +31,7 @@ public final class DirectoryDoctor {
     String subject = directory.path().toString();
     List<Finding> findings = new ArrayList<>();
     findings.add(checkCredential(subject, directory.getCredentialFile()));
-    findings.add(runCheck(subject, "disk", () -> checkDisk(directory, minFreePercent)));
+    findings.addAll(checkDisks(directory, minFreePercent));
     try {
       NetworkConfiguration configuration =
           directory.loadApprovedConfiguration(directory.loadGenesisConfiguration());
@@ -52,18 +55,49 @@ public final class DirectoryDoctor {
                 Instant.now()));
   }
 
-  private static Finding checkDisk(NodeDirectory directory, int minFreePercent) throws IOException {
-    Path path =
-        Files.exists(directory.getDataDirectory())
-            ? directory.getDataDirectory()
-            : directory.path();
-    FileStore store = Files.getFileStore(path);
-    return Checks.checkDisk(
-        directory.path().toString(),
-        path.getFileName().toString(),
-        store.getUsableSpace(),
-        store.getTotalSpace(),
-        minFreePercent);
+  /** Checks the data directory, and each link or mount point in it. */
+  private static List<Finding> checkDisks(NodeDirectory directory, int minFreePercent) {
+    Path dataDirectory = directory.getDataDirectory();
+    if (!Files.exists(dataDirectory, LinkOption.NOFOLLOW_LINKS)) {
+      return List.of(checkDisk(directory, directory.path(), "data", minFreePercent));
+    }
+    List<Finding> findings = new ArrayList<>();
+    findings.add(checkDisk(directory, dataDirectory, "data", minFreePercent));
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(dataDirectory)) {
+      FileStore dataStore = Files.getFileStore(dataDirectory);
+      for (Path entry : entries) {
+        if (Files.isSymbolicLink(entry) || isMountPoint(entry, dataStore)) {
+          findings.add(checkDisk(directory, entry, "data/" + entry.getFileName(), minFreePercent));
+        }
+      }
+    } catch (IOException e) {
+      findings.add(
+          new Finding(
+              Severity.ERROR, directory.path().toString(), "disk", FailureText.describeFailure(e)));
+    }
+    return findings;
+  }
+
+  private static boolean isMountPoint(Path entry, FileStore parentStore) throws IOException {
+    try {
+      return Files.isDirectory(entry) && !Files.getFileStore(entry).equals(parentStore);
+    } catch (NoSuchFileException e) {
+      // A running node deletes its temporary directories.
+      return false;
+    }
+  }
+
+  private static Finding checkDisk(
+      NodeDirectory directory, Path path, String label, int minFreePercent) {
+    String subject = directory.path().toString();
+    return runCheck(
+        subject,
+        "disk",
+        () -> {
+          FileStore store = Files.getFileStore(path);
+          return Checks.checkDisk(
+              subject, label, store.getUsableSpace(), store.getTotalSpace(), minFreePercent);
+        });
   }
 
   private static Finding checkSettings(NodeDirectory directory, NetworkConfiguration configuration)

@@ -19,12 +19,12 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.wuhollow.cli.doctor.Finding.Severity;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.FailureText;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.DescribeNodeRequest;
 import org.wuhollow.protocol.DiagnosticServiceGrpc;
 import org.wuhollow.protocol.HeadRequest;
+import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.NodeDescription;
 import org.wuhollow.transport.Transport;
@@ -75,7 +75,9 @@ public final class NetworkDoctor {
       NodeDescription description = describeNode(channel);
       long endMs = System.currentTimeMillis();
       findings.add(new Finding(Severity.OK, name, "port", formatAddress(node) + " responds"));
-      findings.add(checkGenesis(name, Hash.fromBytes(description.getNetworkId())));
+      findings.add(
+          Checks.checkGenesis(
+              name, description.getNetworkId(), transport.getConfiguration().getNetworkId()));
       findings.add(Checks.checkClock(name, description.getTimeMs(), startMs, endMs));
       findings.add(
           Checks.checkCertificate(
@@ -93,28 +95,19 @@ public final class NetworkDoctor {
         .describeNode(DescribeNodeRequest.getDefaultInstance());
   }
 
-  private Finding checkGenesis(String name, Hash networkId) {
-    Hash ownNetworkId = transport.getConfiguration().getNetworkId();
-    return networkId.equals(ownNetworkId)
-        ? new Finding(Severity.OK, name, "genesis", "network " + networkId)
-        : new Finding(
-            Severity.ERROR,
-            name,
-            "genesis",
-            "the node has the genesis of network %s, but this directory that of %s; compare both with the hash that the members signed"
-                .formatted(networkId, ownNetworkId));
-  }
-
   private Finding checkReadiness(String name, Channel channel) {
-    boolean isReady =
+    HeadResponse head =
         DeliveryServiceGrpc.newBlockingStub(channel)
             .withDeadlineAfter(timeout)
-            .getHead(HeadRequest.getDefaultInstance())
-            .getIsCurrent();
-    return isReady
-        ? new Finding(Severity.OK, name, "state", "ready")
-        : new Finding(
-            Severity.WARNING, name, "state", "recovering; its /status says what it waits for");
+            .getHead(HeadRequest.getDefaultInstance());
+    if (!head.getIsCurrent() || head.getIsRecovering()) {
+      return new Finding(
+          Severity.WARNING, name, "state", "recovering; its /status says what it waits for");
+    }
+    return head.getIsWarmingUp()
+        ? new Finding(
+            Severity.WARNING, name, "state", "warming up; it serves, but is not ready yet")
+        : new Finding(Severity.OK, name, "state", "ready");
   }
 
   private Finding explainFailure(NodeDefinition node, StatusRuntimeException failure) {

@@ -2,11 +2,23 @@ package org.wuhollow.cli.doctor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.cli.doctor.Finding.Severity;
+import org.wuhollow.core.crypto.Hash;
 
 final class ChecksTest {
+  @ParameterizedTest
+  @CsvSource({"0, ERROR", "31, ERROR", "32, OK", "33, ERROR"})
+  void networkIdOfAnyLengthGivesAFinding(int length, Severity expected) {
+    assertThat(
+            Checks.checkGenesis(
+                    "peer", ByteString.copyFrom(new byte[length]), Hash.fromBytes(new byte[32]))
+                .severity())
+        .isEqualTo(expected);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "100000, OK",

@@ -43,7 +43,8 @@ public final class Gateway implements AutoCloseable {
       closers.push(client::close);
       LedgerReader reader = LedgerReader.open(organization.getPath(), client);
       closers.push(reader::close);
-      HealthMonitor health = new HealthMonitor(reader::fetchHeight, () -> client.connect().join());
+      HealthMonitor health =
+          new HealthMonitor(reader::requireServingPeer, () -> client.connect().join());
       closers.push(health::close);
       GatewayMetrics metrics = new GatewayMetrics(InstantSource.system());
       closers.push(metrics::close);

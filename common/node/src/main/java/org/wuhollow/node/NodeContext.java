@@ -15,6 +15,8 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.LinkedHashMap;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -56,6 +59,7 @@ public final class NodeContext implements AutoCloseable {
   private final AtomicReference<NetworkConfiguration> configuration;
   private volatile boolean isWarmingUp;
   private volatile Supplier<NodeStatus> statusSupplier = () -> NodeStatus.STARTING;
+  private volatile BooleanSupplier servingCheck = () -> false;
 
   private NodeContext(
       NodeDirectory directory,
@@ -144,6 +148,10 @@ public final class NodeContext implements AutoCloseable {
             new FileDescriptorMetrics(),
             new DiskSpaceMetrics(directory.getDataDirectory().toFile()))
         .forEach(binder -> binder.bindTo(registry));
+    Path archiveDirectory = directory.getDataDirectory().resolve("archive");
+    if (Files.exists(archiveDirectory, LinkOption.NOFOLLOW_LINKS)) {
+      new DiskSpaceMetrics(archiveDirectory.toFile()).bindTo(registry);
+    }
     Gauge.builder("wuhollow.node.ready", () -> getStatus().isReady() ? 1 : 0).register(registry);
     Gauge.builder(
             "wuhollow.node.height",
@@ -230,7 +238,11 @@ public final class NodeContext implements AutoCloseable {
 
   /** Opens the node's gRPC port. */
   public RpcServer startServer(List<? extends BindableService> services) throws IOException {
-    return transport.startServer(settings.listenHost(), settings.listenPort(), services);
+    var readiness = new ReadinessInterceptor(this::isServing, () -> isWarmingUp);
+    return transport.startServer(
+        settings.listenHost(),
+        settings.listenPort(),
+        services.stream().map(readiness::interceptService).toList());
   }
 
   public NodeStatus getStatus() {
@@ -245,7 +257,7 @@ public final class NodeContext implements AutoCloseable {
 
   /** Returns whether the node is ready, apart from its warm-up. */
   public boolean isServing() {
-    return statusSupplier.get().isReady();
+    return servingCheck.getAsBoolean();
   }
 
   /** While this is true, the node serves, but its status is not ready. */
@@ -255,6 +267,14 @@ public final class NodeContext implements AutoCloseable {
 
   /** Sets the source of the status. It is called from monitoring threads. */
   public void setStatusSupplier(Supplier<NodeStatus> statusSupplier) {
+    setStatusSupplier(statusSupplier, () -> statusSupplier.get().isReady());
+  }
+
+  /**
+   * {@code servingCheck} returns the status's readiness alone. It runs for each {@code GetHead}.
+   */
+  public void setStatusSupplier(Supplier<NodeStatus> statusSupplier, BooleanSupplier servingCheck) {
+    this.servingCheck = servingCheck;
     this.statusSupplier = statusSupplier;
   }
 

@@ -165,7 +165,7 @@ public final class PeerNode implements AutoCloseable {
     knownHeight = () -> synchronizer.getStatus().knownHeight();
     startServerIfMember(synchronizer);
     ledger.addCommitListener(_ -> startServerIfMember(synchronizer));
-    context.setStatusSupplier(() -> createStatus(synchronizer.getStatus()));
+    context.setStatusSupplier(() -> createStatus(synchronizer.getStatus()), this::isReady);
     synchronizer.start(recovery.createHistorySource());
   }
 
@@ -230,11 +230,18 @@ public final class PeerNode implements AutoCloseable {
     isServing = true;
   }
 
+  private boolean isReady() {
+    return isServing
+        && ledger.getConfiguration().findPeer(context.getNodeId()) != null
+        && ledger.isReady()
+        && missingReferenceHeights.get().isEmpty();
+  }
+
   private NodeStatus createStatus(Synchronizer.SyncStatus sync) {
     ChainHead head = ledger.getHead();
     boolean isMember = head.configuration().findPeer(context.getNodeId()) != null;
     List<Long> missingHeights = missingReferenceHeights.get();
-    boolean isReady = isServing && isMember && ledger.isReady() && missingHeights.isEmpty();
+    boolean isReady = isReady();
     Map<String, Object> details = new LinkedHashMap<>(recovery.getProgress().describe());
     details.put("is_in_configuration", isMember);
     details.put("configuration_number", head.configuration().getNumber());

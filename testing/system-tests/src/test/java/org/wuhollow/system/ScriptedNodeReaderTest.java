@@ -19,6 +19,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -43,6 +44,7 @@ import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.NodeStatus;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.protocol.Configuration;
@@ -102,6 +104,24 @@ final class ScriptedNodeReaderTest {
         .filteredOn(head -> head.name().equals("trader1-peer1"))
         .extracting(NodeHead::state)
         .containsExactly(NodeHead.State.DOWN);
+  }
+
+  @Test
+  void recoveringPeerWithACurrentLedgerServesOnlyReads() throws IOException {
+    startNode("bank1-peer1", createHeadService(encodeHeader(1)));
+
+    assertThat(reader.fetchHeads())
+        .extracting(NodeHead::state)
+        .containsOnlyOnce(NodeHead.State.RECOVERING);
+    assertThatThrownBy(reader::requireServingPeer).hasMessageContaining("recovering");
+    assertThat(reader.fetchHeight()).isEqualTo(1);
+
+    nodes.getFirst().setStatusSupplier(() -> new NodeStatus(true, 1, null, false, Map.of()));
+
+    assertThat(reader.fetchHeads())
+        .extracting(NodeHead::state)
+        .containsOnlyOnce(NodeHead.State.READY);
+    reader.requireServingPeer();
   }
 
   @Test

@@ -187,13 +187,28 @@ public final class LedgerReader implements AutoCloseable {
         response.hasStatus() ? Optional.of(status.getFlag()) : Optional.empty());
   }
 
+  /** Throws unless a peer of this organization serves transactions as well as reads. */
+  public void requireServingPeer() {
+    long minHeight = client.getHeight();
+    caller.callOwnPeer(
+        DEFAULT_TIMEOUT,
+        (unusedPeer, channel, timeout) -> {
+          HeadResponse head = fetchCurrentHead(channel, timeout, minHeight);
+          if (head.getIsRecovering()) {
+            throw Status.UNAVAILABLE.withDescription("the peer is recovering").asRuntimeException();
+          }
+          return caller.recordHeight(PeerCaller.getHeight(head));
+        });
+  }
+
   /** Returns the height of a ready peer of this organization. */
   public long fetchHeight() {
     long minHeight = client.getHeight();
     return caller.callOwnPeer(
         DEFAULT_TIMEOUT,
         (unusedPeer, channel, timeout) ->
-            caller.recordHeight(fetchReadyHeight(channel, timeout, minHeight)));
+            caller.recordHeight(
+                PeerCaller.getHeight(fetchCurrentHead(channel, timeout, minHeight))));
   }
 
   /**
@@ -345,7 +360,11 @@ public final class LedgerReader implements AutoCloseable {
         configuration.findPeer(node.getId()) == null ? "orderer" : "peer",
         configuration.getOrganizationName(node.getOrganizationId()),
         response
-            .map(head -> head.getIsCurrent() ? NodeHead.State.READY : NodeHead.State.RECOVERING)
+            .map(
+                head ->
+                    head.getIsCurrent() && !head.getIsRecovering()
+                        ? NodeHead.State.READY
+                        : NodeHead.State.RECOVERING)
             .orElse(NodeHead.State.DOWN),
         response.map(PeerCaller::getHeight).orElse(0L),
         response
@@ -353,13 +372,13 @@ public final class LedgerReader implements AutoCloseable {
             .orElse(""));
   }
 
-  private static long fetchReadyHeight(Channel channel, Duration timeout, long minHeight) {
+  private static HeadResponse fetchCurrentHead(Channel channel, Duration timeout, long minHeight) {
     HeadResponse response = PeerCaller.requestHead(channel, timeout);
     if (!response.getIsCurrent() || PeerCaller.getHeight(response) < minHeight) {
       throw Status.UNAVAILABLE
           .withDescription("the peer is catching up with the network")
           .asRuntimeException();
     }
-    return PeerCaller.getHeight(response);
+    return response;
   }
 }
