@@ -1,5 +1,6 @@
 package org.wuhollow.transport;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -17,7 +18,7 @@ import java.io.InputStream;
  * Refuses a protobuf message with too many fields before decoding it. A field of two bytes can
  * decode to an object of fifty, so the size limits alone would let one message exhaust the heap.
  */
-final class BoundedMarshaller<T> implements Marshaller<T> {
+public final class BoundedMarshaller<T> implements Marshaller<T> {
   private static final int MAX_NESTING_DEPTH = 100;
 
   private final Marshaller<T> delegate;
@@ -65,6 +66,11 @@ final class BoundedMarshaller<T> implements Marshaller<T> {
           .withCause(e)
           .asRuntimeException();
     }
+  }
+
+  /** Counts the fields of a serialized message, nested ones included, without decoding it. */
+  public static long countFields(ByteString message, Descriptor type) throws IOException {
+    return countFields(message.newCodedInput(), type, 0);
   }
 
   private static byte[] readExactly(InputStream stream) throws IOException {

@@ -4,6 +4,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,18 +18,27 @@ import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.RequestBodies;
 import org.wuhollow.governance.UpdateProposal;
+import org.wuhollow.protocol.ConfigurationProposal;
+import org.wuhollow.protocol.ConfigurationUpdate;
+import org.wuhollow.protocol.Genesis;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.transport.ApprovalFiles;
+import org.wuhollow.transport.BoundedMarshaller;
 
 /** Proposals as JSON. They hold the files of {@code wuhollow config}, in base64. */
 final class ProposalDocuments {
   @SuppressWarnings("ArrayRecordComponent")
   private record Contents(byte[] proposal, List<byte[]> approvals) {}
 
+  /** A configuration of a thousand nodes has under a tenth of this. */
+  private static final int MAX_FIELD_COUNT = 1 << 17;
+
   private ProposalDocuments() {}
 
   static UpdateProposal parseProposal(byte[] body, Hash networkId) {
     Contents contents = RequestBodies.parseBody(body, ProposalDocuments::readContents);
     try {
+      checkDecodedSize(contents.proposal());
       UpdateProposal proposal = UpdateProposal.decode(contents.proposal(), "the file");
       if (!proposal.base().getNetworkId().equals(networkId)) {
         throw Problem.ofInvalidRequest(
@@ -64,6 +76,32 @@ final class ProposalDocuments {
     return json;
   }
 
+  /** A field of two bytes can decode to an object of fifty. */
+  private static void checkDecodedSize(byte[] bytes) {
+    try {
+      checkMessage(UnsafeByteOperations.unsafeWrap(bytes), ConfigurationProposal.getDescriptor());
+      ConfigurationProposal proposal = ConfigurationProposal.parseFrom(bytes);
+      checkMessage(proposal.getGenesis(), Genesis.getDescriptor());
+      checkMessage(proposal.getUpdate(), ConfigurationUpdate.getDescriptor());
+      for (SignedConfigurationUpdate earlier : proposal.getEarlierUpdatesList()) {
+        checkMessage(earlier.getUpdate(), ConfigurationUpdate.getDescriptor());
+      }
+    } catch (IOException e) {
+      throw Problem.ofInvalidRequest("the file is not a proposal: " + e.getMessage());
+    }
+  }
+
+  private static void checkMessage(ByteString message, Descriptor type) throws IOException {
+    checkFieldCount(BoundedMarshaller.countFields(message, type));
+  }
+
+  private static void checkFieldCount(long fieldCount) {
+    if (fieldCount > MAX_FIELD_COUNT) {
+      throw Problem.ofInvalidRequest(
+          "a part of the proposal has over " + MAX_FIELD_COUNT + " fields");
+    }
+  }
+
   private static Contents readContents(JsonParser parser) throws IOException {
     byte[] proposal = null;
     List<byte[]> approvals = new ArrayList<>();
@@ -74,6 +112,7 @@ final class ProposalDocuments {
       } else if (name.equals("approvals") && token == JsonToken.START_ARRAY) {
         while (parser.nextToken() != JsonToken.END_ARRAY) {
           approvals.add(parser.getBinaryValue());
+          checkFieldCount(approvals.size());
         }
       } else {
         throw createShapeProblem();
