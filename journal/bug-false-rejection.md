@@ -18,6 +18,7 @@ configuration's number. Both validators check them, and the SDK executes a refus
   would differ from that of the reference's holder.
 - Checking the record only at its position. A recorded history then showed an overdraft rejected at a height at which the account
   had the funds, from a deposit later in the same block. Rejections and crossed bounds are now checked again after the block.
+  That at first left `REFERENCE_USED` on a repeat whose holder then lost the reference; it is now `REFERENCE_CONTENDED`.
 - Versions alone. An overdraft of an account that is credited in every block would never be rejected. After one conflict the record
   therefore holds the bounds under which the debit fails.
 

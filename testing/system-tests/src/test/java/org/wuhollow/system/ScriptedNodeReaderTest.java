@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -71,6 +72,7 @@ final class ScriptedNodeReaderTest {
   private static final Hash ID = new Hash(1, 2, 3, 4);
 
   private final List<NodeContext> nodes = new ArrayList<>();
+  private final AtomicInteger refusedStreamCount = new AtomicInteger();
   private ClusterDirectory cluster;
   private LedgerReader reader;
   private volatile boolean isSearchComplete;
@@ -137,11 +139,13 @@ final class ScriptedNodeReaderTest {
   @Test
   void streamWaitsForBlocksThatNoOwnPeerHoldsYet() throws IOException {
     startNode("bank1-peer1", createHeadService(encodeHeader(9)));
+    startNode("bank1-peer2", createHeadService(encodeHeader(9)));
 
     try (EventStream stream = reader.openEvents(new EventCursor(1, 0), EventFilter.ALL)) {
-      while (!stream.findFailure().orElse("").contains("OUT_OF_RANGE")) {
+      while (refusedStreamCount.get() < 4) {
         assertThat(stream.pollEvent(Duration.ofMillis(300))).isEmpty();
       }
+      assertThat(stream.findFailure()).isPresent();
       assertThat(stream.getCursor()).isEqualTo(new EventCursor(1, 0));
     }
   }
@@ -271,10 +275,11 @@ final class ScriptedNodeReaderTest {
         .encode();
   }
 
-  private static BindableService createHeadService(ByteString header) {
+  private BindableService createHeadService(ByteString header) {
     return new DeliveryServiceGrpc.DeliveryServiceImplBase() {
       @Override
       public void deliverCommitted(DeliverRequest request, StreamObserver<StoredBlock> responses) {
+        refusedStreamCount.incrementAndGet();
         responses.onError(Status.OUT_OF_RANGE.asException());
       }
 

@@ -39,16 +39,16 @@ public final class FlagDescriber {
           result == null
               ? "the contract rejected the operation"
               : result.returnValue().toStringUtf8();
+      case REFERENCE_CONTENDED ->
+          "another transaction of the block had the same reference, and did not settle it";
       case REFERENCE_CANCELLED -> "the caller cancelled the reference";
       case CONFIGURATION_CHANGED -> "the configuration changed after the contract had run";
       case OUTSIDE_TIME_BOUNDS -> "the block's time is outside the bounds that the contract set";
       case TIMESTAMP_OUT_OF_RANGE -> "the transaction's timestamp is too far from the block's time";
       case GUARD_MISSING -> key + " has a guard that is not among the required organizations";
-      case READ_CONFLICT -> "an earlier transaction changed " + key + " after it was read";
+      case READ_CONFLICT -> "another transaction changed " + key + " after it was read";
       case RANGE_CONFLICT ->
-          "an earlier transaction changed "
-              + describeRange(subject, result)
-              + " after it was scanned";
+          "another transaction changed " + describeRange(subject, result) + " after it was scanned";
       case DELTA_NOT_INTEGER -> key + " is absent or not an integer";
       case DELTA_OUT_OF_BOUNDS ->
           isAccountDebit(entry)

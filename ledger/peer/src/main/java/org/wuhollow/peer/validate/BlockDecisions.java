@@ -1,13 +1,13 @@
 package org.wuhollow.peer.validate;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import org.wuhollow.core.crypto.Hash;
 
 /**
@@ -21,8 +21,8 @@ final class BlockDecisions {
   private final List<Entry> entries = new ArrayList<>();
   private final Map<Hash, Integer> entryIndexesById = new HashMap<>();
   // Callers choose references, and so their hash codes.
-  private final Set<ReferenceId> takenReferences =
-      new TreeSet<>(
+  private final Multiset<ReferenceId> takenReferences =
+      TreeMultiset.create(
           Comparator.comparingLong(ReferenceId::high)
               .thenComparingLong(ReferenceId::low)
               .thenComparingInt(ReferenceId::scope));
@@ -58,6 +58,9 @@ final class BlockDecisions {
   void reviseDecision(Hash id, Verdict conflict) {
     int entryIndex = Objects.requireNonNull(entryIndexesById.get(id));
     Entry entry = entries.get(entryIndex);
+    if (entry.decision().takenReference() != null) {
+      takenReferences.remove(entry.decision().takenReference());
+    }
     var revised =
         new Decision(
             id,

@@ -85,7 +85,8 @@ final class StatefulValidator {
   /** Returns whether {@code flag} stands only if {@link #recheckRejection} confirms it. */
   boolean isProvisional(ValidityFlag flag) {
     return rechecksRejections
-        && (flag == ValidityFlag.REJECTED
+        && (flag == ValidityFlag.REFERENCE_USED
+            || flag == ValidityFlag.REJECTED
             || flag == ValidityFlag.DELTA_OUT_OF_BOUNDS
             || flag == ValidityFlag.DELTA_NOT_INTEGER);
   }
@@ -94,6 +95,11 @@ final class StatefulValidator {
    * Returns {@code provisional} if its reason holds at the end of the block, or else a conflict.
    */
   Verdict recheckRejection(Candidate candidate, Slice slice, Verdict provisional) {
+    if (provisional.flag() == ValidityFlag.REFERENCE_USED) {
+      return decisions.isTakenAbove(candidate.createReferenceId(), candidate.checkedHeight)
+          ? provisional
+          : Verdict.of(ValidityFlag.REFERENCE_CONTENDED);
+    }
     readKeys(slice, candidate.firstKeyIndex, candidate.getIdentityKeyIndex() + 1);
     if (provisional.flag() != ValidityFlag.REJECTED) {
       return provisional.equals(sumKeyDeltas(candidate, slice, provisional.subject(), false))

@@ -134,7 +134,7 @@ class RejectionRecordTest {
         .containsExactly(
             READ_CONFLICT,
             ValidityFlag.DUPLICATE,
-            ValidityFlag.REFERENCE_USED,
+            ValidityFlag.REFERENCE_CONTENDED,
             ValidityFlag.RANGE_CONFLICT,
             READ_CONFLICT,
             READ_CONFLICT,

@@ -6,12 +6,14 @@ import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.peer.fixture.RandomBlockGenerator;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
@@ -70,6 +72,22 @@ class PipelineEquivalenceTest {
       chain.appendUpdate(next -> next.setRulesVersion(3));
       generator.appendBlocks(250, stepwise);
 
+      // Random blocks seldom repeat the reference of a rejection that its own block then refutes.
+      long lastHeight = chain.getHeight();
+      chain.appendTransactions(
+          Stream.of(
+                  new TestTransaction(-1, lastHeight + 1)
+                      .setReference("last")
+                      .addDelta("open/last", 1),
+                  new TestTransaction(-2, lastHeight + 1).setReference("last"),
+                  new TestTransaction(-3, lastHeight + 1).addWrite("open/last", 0))
+              .map(
+                  transaction ->
+                      transaction
+                          .setCheckedHeight(lastHeight)
+                          .setMembersVersion(chain.getConfiguration().getMembersVersion()))
+              .toArray(TestTransaction[]::new));
+      stepwise.catchUp();
       pipelined.catchUp();
       pipelined.assertAuditAgrees();
 

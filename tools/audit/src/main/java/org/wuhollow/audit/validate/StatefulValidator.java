@@ -14,8 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +49,12 @@ public final class StatefulValidator {
   /** The read cost of each organization's transactions so far in the current block. */
   private final Map<Integer, Long> readUnitsByOrganizationId = new HashMap<>();
 
-  /** Those that rejections of the current block take unless their second check fails. */
-  private final Set<ByteString> provisionalReferences =
-      new TreeSet<>(ByteString.unsignedLexicographicalComparator());
+  /**
+   * By reference, for those that rejections of the current block take unless their second check
+   * fails.
+   */
+  private final Map<ByteString, Integer> provisionalHolderCounts =
+      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
 
   private ByteString commitHash;
 
@@ -105,7 +107,7 @@ public final class StatefulValidator {
       Consumer<ValidatedTransaction> listener) {
     Header header = block.header();
     readUnitsByOrganizationId.clear();
-    provisionalReferences.clear();
+    provisionalHolderCounts.clear();
     usedIds.removeThrough(header.height() - 1);
     takenReferences.removeThrough(block.horizon());
     List<ValidatedTransaction> transactions = new ArrayList<>(candidates.size());
@@ -131,6 +133,9 @@ public final class StatefulValidator {
                 transaction.identity(),
                 List.of());
         Proposal proposal = Objects.requireNonNull(transaction.transaction()).proposal();
+        if (!proposal.reference().isEmpty() && transactions.get(index).verdict().isOutcome()) {
+          provisionalHolderCounts.merge(buildReferenceKey(proposal), -1, Integer::sum);
+        }
         if (!proposal.reference().isEmpty() && transaction.verdict().isOutcome()) {
           takenReferences.put(buildReferenceKey(proposal), header.height());
         }
@@ -169,7 +174,7 @@ public final class StatefulValidator {
     }
     if (block.getRulesVersion() > 1 && !proposal.reference().isEmpty() && verdict.isOutcome()) {
       if (isProvisional(block, verdict)) {
-        provisionalReferences.add(buildReferenceKey(proposal));
+        provisionalHolderCounts.merge(buildReferenceKey(proposal), 1, Integer::sum);
       } else {
         takenReferences.put(buildReferenceKey(proposal), height);
       }
@@ -182,10 +187,11 @@ public final class StatefulValidator {
   }
 
   private static boolean isProvisional(BlockContext block, Verdict verdict) {
-    return block.getRulesVersion() > 2
-        && verdict.isOutcome()
-        && !verdict.isValid()
-        && verdict.flag() != ValidityFlag.REFERENCE_CANCELLED;
+    return switch (verdict.flag()) {
+      case REJECTED, DELTA_NOT_INTEGER, DELTA_OUT_OF_BOUNDS, REFERENCE_USED ->
+          block.getRulesVersion() > 2;
+      default -> false;
+    };
   }
 
   /** Judges a rejection again, on the state after its block. */
@@ -198,6 +204,11 @@ public final class StatefulValidator {
     Objects.requireNonNull(located.locations)
         .keys
         .forEach(location -> values.add(location.getValue()));
+    if (provisional.flag() == ValidityFlag.REFERENCE_USED) {
+      return isReferenceUsed(block, proposal)
+          ? provisional
+          : Verdict.of(ValidityFlag.REFERENCE_CONTENDED);
+    }
     if (provisional.flag() != ValidityFlag.REJECTED) {
       return checkKeyDeltas(result, values, provisional.subject()).equals(provisional)
           ? provisional
@@ -303,7 +314,7 @@ public final class StatefulValidator {
 
   private boolean isReferenceUsed(BlockContext block, Proposal proposal) {
     ByteString key = buildReferenceKey(proposal);
-    if (provisionalReferences.contains(key)) {
+    if (provisionalHolderCounts.getOrDefault(key, 0) > 0) {
       return block.header().height() > proposal.checkedHeight();
     }
     return block.getRulesVersion() == 1
