@@ -26,6 +26,9 @@ not while all orderers refuse the bundle, so resubmissions now renew it every 20
 
 Commits resumed within 8 s of the command that started the orderers, and from then on every request got 200. Nothing else was restarted.
 
+A second run stopped two of three `raft` orderers for 20 minutes. The gateway held 45 to 67 MiB, and the nodes 27 to 34 MiB.
+Commits resumed within 15 s, and again every later request got 200.
+
 **Cost.** In an outage most calls get 503 at once rather than 504 later, until the old transactions have their verdicts.
 Protocol: a client must repeat a watch within a minute.
 
