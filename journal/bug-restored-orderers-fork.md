@@ -18,7 +18,8 @@ nodes and empty disks. `restored-orderers.pml` was written before the code, and 
 | No markers for a single orderer, which waits for all peers | Safe, but any dead peer would halt every restart. |
 
 I expected `bft` to continue from blocks without a lock once votes for an old base were accepted. Four orderers still
-stalled, because `ViewState.advance` removed those votes again.
+stalled, because `ViewState.advance` removed those votes again. And the operator's statement first ended with its epoch, so an orderer
+that fetched a configuration block waited again; only a run on real processes showed that.
 
 **What no protocol can fix.** Let every reachable node that knew of a block, by the block or by a marker, be restored. Their
 states and messages then equal those of a run in which the block never existed and the absent nodes crashed. The promises

@@ -93,6 +93,10 @@ public final class Orderer implements AutoCloseable {
   private NetworkConfiguration latestKnownConfiguration;
 
   private boolean isContinuation;
+
+  /** Carries the operator's statement across the configuration blocks that the peers supply. */
+  private boolean isContinuingFromPeers;
+
   private boolean isStopping;
   private boolean isLagging;
 
@@ -354,6 +358,7 @@ public final class Orderer implements AutoCloseable {
                 .getConsensus()
                 .isFreshDecision(OrderingMetadata.decode(header).completedPosition());
     if (ended != null) {
+      isContinuingFromPeers = ended.getGuard().isContinuingFromPeers();
       carriedBundles.addAll(ended.getOwnLane().removeUnorderedBundles());
       equivocations.addProofs(header.configurationNumber(), ended.getConsensus().getStatus());
       closeEpoch(ended);
@@ -383,6 +388,9 @@ public final class Orderer implements AutoCloseable {
         epoch = started;
         started.start(directories.getDirectory(configuration.getNumber()), isContinuation);
         started.getOwnLane().addCarriedBundles(carriedBundles);
+        if (isContinuingFromPeers) {
+          started.getGuard().acceptVouch(/* continuesFromPeers= */ true);
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(

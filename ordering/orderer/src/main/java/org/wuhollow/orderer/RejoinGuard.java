@@ -93,6 +93,11 @@ final class RejoinGuard {
     return isEstablished || acceptTimeMs != NEVER;
   }
 
+  /** Returns whether the operator's statement about the peers has not taken effect yet. */
+  boolean isContinuingFromPeers() {
+    return vouch == Vouch.FOR_PEERS && !isEstablished;
+  }
+
   boolean isVouchedByOperator() {
     return vouch != Vouch.NONE;
   }

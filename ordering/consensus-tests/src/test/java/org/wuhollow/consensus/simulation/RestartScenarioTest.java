@@ -93,6 +93,21 @@ class RestartScenarioTest {
   }
 
   @Test
+  void continuationFromThePeersOutlastsAFetchedUpdate() {
+    startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
+    machines.forEach(Machine::takeBackup);
+    orderUpdate();
+    orderBlocks(3);
+    stopOrderers(machines);
+    machines.forEach(Machine::restoreBackup);
+    startOrderers(1, 2, 3);
+
+    continueFromPeers();
+
+    orderBlocks(3);
+  }
+
+  @Test
   void vouchedOrderersWithoutMarkersFirstFetchThePeersBlocks() {
     startNetwork(4, Topology.Change.NONE);
     restoreAllAfterFurtherBlocks();
