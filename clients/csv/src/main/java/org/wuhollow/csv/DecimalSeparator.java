@@ -15,7 +15,7 @@ public enum DecimalSeparator {
   DecimalSeparator(char decimalMark, char groupingMark) {
     pattern =
         Pattern.compile(
-            "\\+?(?=.*\\d)(?<integer>\\d{0,20}|[1-9]\\d{0,2}(?<mark>[%s\\h'’])\\d{3}(?:\\k<mark>\\d{3}){0,5})(?:[%s](?<fraction>\\d{0,20}))?"
+            "\\+?(?=.*\\d)(?<integer>\\d{0,20}|(?!0\\D)\\d{1,3}(?<mark>[%s\\h'’])\\d{3}(?:\\k<mark>\\d{3}){0,5})(?:[%s](?<fraction>\\d{0,20}))?"
                 .formatted(groupingMark, decimalMark));
   }
 

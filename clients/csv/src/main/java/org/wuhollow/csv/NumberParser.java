@@ -1,8 +1,9 @@
 package org.wuhollow.csv;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.math.BigDecimal;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -11,18 +12,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Parses the numbers of one file. Only a number such as 1,234 or 1.234 has two values. Its notation
- * is known if its column has the same mark before three digits in a number with one value, such as
- * 1,234.5 or 1234.500, and the file has no number in the other notation. Weaker evidence, such as
- * 18,5 or 79,50, could be one typing error, and would change every weight by a factor of 1,000.
+ * is known if its column has the same mark before three digits in several numbers with one value,
+ * such as 1,234.5 or 1234.500, and the file has no number in the other notation. Weaker evidence
+ * could be a typing error, and would change every weight by a factor of 1,000.
  */
 final class NumberParser {
   private static final Pattern MARK_BEFORE_THREE_DIGITS = Pattern.compile("[.,](?=\\d{3}(?!\\d))");
+  private static final Pattern UNPADDED_START = Pattern.compile("\\+?[1-9]");
+  private static final int MIN_PROOF_COUNT = 2;
+  private static final int MAX_MARKS_PER_PROOF = 10;
 
   private record ColumnMark(String column, String mark) {}
 
   private final @Nullable DecimalSeparator declaredSeparator;
   private final Set<DecimalSeparator> fileSeparators = EnumSet.noneOf(DecimalSeparator.class);
-  private final Set<ColumnMark> provenMarks = new HashSet<>();
+  private final Multiset<ColumnMark> observedMarks = HashMultiset.create();
+  private final Multiset<ColumnMark> provenMarks = HashMultiset.create();
 
   NumberParser(@Nullable DecimalSeparator declaredSeparator) {
     this.declaredSeparator = declaredSeparator;
@@ -30,11 +35,16 @@ final class NumberParser {
 
   /** Records the notation that {@code text} proves. Call it for all numbers before parsing any. */
   void observeNumber(String column, String text) {
+    List<ColumnMark> marks = findMarks(column, text);
+    observedMarks.addAll(marks);
     boolean isPoint = DecimalSeparator.POINT.parseNumber(text).isPresent();
     if (isPoint != DecimalSeparator.COMMA.parseNumber(text).isPresent()) {
       DecimalSeparator separator = isPoint ? DecimalSeparator.POINT : DecimalSeparator.COMMA;
       fileSeparators.add(separator);
-      provenMarks.addAll(findMarks(column, text));
+      // 0,000 can be a padded zero with a thousands mark.
+      if (UNPADDED_START.matcher(text).lookingAt()) {
+        provenMarks.addAll(marks);
+      }
     }
   }
 
@@ -62,11 +72,18 @@ final class NumberParser {
         .matcher(text)
         .results()
         .map(match -> new ColumnMark(column, match.group()))
+        .distinct()
         .toList();
   }
 
+  private boolean isProven(ColumnMark mark) {
+    int proofCount = provenMarks.count(mark);
+    return proofCount >= MIN_PROOF_COUNT
+        && observedMarks.count(mark) <= proofCount * MAX_MARKS_PER_PROOF;
+  }
+
   private BigDecimal resolveAmbiguity(String column, String text, List<BigDecimal> values) {
-    if (fileSeparators.size() == 1 && provenMarks.containsAll(findMarks(column, text))) {
+    if (fileSeparators.size() == 1 && findMarks(column, text).stream().allMatch(this::isProven)) {
       return fileSeparators.iterator().next().parseNumber(text).orElseThrow();
     }
     throw new CellException(

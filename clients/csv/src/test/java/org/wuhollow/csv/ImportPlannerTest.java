@@ -206,14 +206,51 @@ final class ImportPlannerTest {
       value = {"1,080,000 | 80000", "79,500.5 | 80000", "1079,500 | 80", "79,50 |", "79.5 |"})
   void onlyTheSameUseOfTheMarkInTheColumnProvesNotation(String otherGross, String expected)
       throws IOException {
-    ImportPlanner.Plan plan =
-        createPlan(HEADER + "T1;1;" + otherGross + ";0;18\nT2;2;80,000;0;18", OPTIONS);
+    ImportPlanner.Plan plan = createGrossPlan(otherGross, 2, "80,000", 1);
     assertThat(
             plan.receipts().stream()
-                .skip(1)
+                .skip(2)
                 .map(receipt -> receipt.arguments().get("gross"))
                 .findFirst())
         .isEqualTo(Optional.ofNullable(expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1112,450 | 1 | 1",
+        "1.080,000 | 1 | 99",
+        "1112,450 | 2 | 19",
+        ",450 | 2 | 1",
+        "0,000 | 5 | 1",
+        "056,000 | 5 | 1"
+      })
+  void typingErrorsAndPaddedNumbersProveNoNotation(
+      String otherGross, int otherCount, int ambiguousCount) throws IOException {
+    assertThat(createGrossPlan(otherGross, otherCount, "112,450", ambiguousCount).errors())
+        .map(RowError::formatMessage)
+        .filteredOn(message -> message.contains("'112,450' is ambiguous"))
+        .hasSize(ambiguousCount);
+  }
+
+  @Test
+  void zeroPaddedNumberIsAmbiguous() throws IOException {
+    assertThat(createGrossPlan("0,500", 1, "056,000", 1).errors())
+        .map(RowError::formatMessage)
+        .singleElement()
+        .asString()
+        .contains("'056,000' is ambiguous: 56000 with");
+  }
+
+  private ImportPlanner.Plan createGrossPlan(
+      String firstGross, int firstCount, String secondGross, int secondCount) throws IOException {
+    var text = new StringBuilder(HEADER);
+    for (int index = 0; index < firstCount + secondCount; index++) {
+      text.append(
+          "T%s;%1$s;%2$s;0;18\n".formatted(index, index < firstCount ? firstGross : secondGross));
+    }
+    return createPlan(text.toString(), OPTIONS);
   }
 
   @Test
