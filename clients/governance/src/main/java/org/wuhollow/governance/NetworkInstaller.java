@@ -165,7 +165,7 @@ public final class NetworkInstaller {
       if (definition == null) {
         effects.add(
             node.path() + " is not in the configuration; stop it and move its directory away");
-      } else if (definition.getId() != node.loadSettings().nodeId()) {
+      } else if (hasOtherNodeId(node, definition)) {
         effects.add(readmitNode(node, definition));
       }
     }
@@ -189,6 +189,13 @@ public final class NetworkInstaller {
                     .equals(node.loadSigningKey().getVerifyingKey().getBytes()))
         ? definition
         : null;
+  }
+
+  /** The settings may have been moved to the node's host. */
+  private static boolean hasOtherNodeId(NodeDirectory node, NodeDefinition definition)
+      throws IOException {
+    return Files.exists(node.getSettingsFile())
+        && definition.getId() != node.loadSettings().nodeId();
   }
 
   /** A readmitted node is a new node, which must not use the votes or markers of its former ID. */

@@ -131,6 +131,12 @@ final class MemberFilesTest {
   }
 
   @Test
+  void nodeWhoseSettingsWereMovedToItsHostNeedsNoChange() throws IOException {
+    Files.delete(member.nodes().getNode("p2").getSettingsFile());
+    assertThat(new NetworkInstaller(member).installConfiguration(configuration)).isEmpty();
+  }
+
+  @Test
   void stateOfDeletedOpeningFileIsRefusedButSuppliedStateIsUsed() throws IOException {
     var assembler = new GenesisAssembler(publicDirectory, List.of());
     Path callsFile = Files.createFile(publicDirectory.resolve("opening.jsonl"));
