@@ -52,7 +52,7 @@ final class OutcomePrinter {
     if (outcome instanceof Outcome.Rejected rejected) {
       output.printResult(
           describeRejection(rejected).put("message", rejected.message()),
-          "Never applied: " + rejected.message());
+          "Never applied: " + ControlCharacters.escapeLine(rejected.message()));
       return ExitCodes.SUCCESS;
     }
     int exitCode = printOutcome(outcome);
@@ -114,6 +114,10 @@ final class OutcomePrinter {
 
   private void printFailure(ObjectNode document, String message) throws IOException {
     output.printResult(document.put("message", message), "");
-    output.printProgress("error: " + document.path("status").asText() + ": " + message);
+    output.printProgress(
+        "error: "
+            + document.path("status").asText()
+            + ": "
+            + ControlCharacters.escapeLine(message));
   }
 }

@@ -33,9 +33,12 @@ public final class Output {
   public void printResult(Object document, String text) throws IOException {
     PrintWriter output = specification.commandLine().getOut();
     if (isJson) {
+      // A contract's raw JSON can have a carriage return between tokens, where no escape is valid.
       output.println(
           ControlCharacters.escapeLines(
-              JSON.writerWithDefaultPrettyPrinter().writeValueAsString(document)));
+              JSON.writerWithDefaultPrettyPrinter()
+                  .writeValueAsString(document)
+                  .replace('\r', ' ')));
     } else if (!text.isEmpty()) {
       output.println(ControlCharacters.escapeLines(text));
     }

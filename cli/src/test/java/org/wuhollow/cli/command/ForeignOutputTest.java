@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.client.Outcome;
 import org.wuhollow.client.QueryResult;
 import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.LedgerEvent;
@@ -38,6 +39,31 @@ final class ForeignOutputTest {
     assertThat(Output.JSON.readTree(line).findValues("result"))
         .containsExactly(Output.JSON.readTree(result), Output.JSON.readTree(result));
     assertThat(Output.JSON.readTree(line).at("/arguments/memo").asText()).isEqualTo(result);
+  }
+
+  @Test
+  void documentWithCarriageReturnBetweenTokensStaysJson() throws IOException {
+    createOutput()
+        .printResult(
+            TransactionDocuments.ENCODED.describeContent(createEvent("[\r\n1]").content()), "");
+    assertThat(Output.JSON.readTree(printed.toString()).get("result")).hasToString("[1]");
+    assertThat(Output.JSON.readTree(printed.toString()).at("/arguments/memo").asText())
+        .isEqualTo("[\r\n1]");
+  }
+
+  @Test
+  void rejectionIsOneLine() throws IOException {
+    var command = new TestCommand();
+    new CommandLine(command)
+        .setOut(new PrintWriter(printed))
+        .setErr(new PrintWriter(printed))
+        .parseArgs();
+    var printer = new OutcomePrinter(command.output, "");
+    var rejection = new Outcome.Rejected("2\nCommitted", 3, false, 1);
+    printer.printOutcome(rejection);
+    printer.printCancellation(rejection);
+    assertThat(printed.toString().lines())
+        .containsExactly("error: rejected: 2\\u000aCommitted", "Never applied: 2\\u000aCommitted");
   }
 
   @Test
