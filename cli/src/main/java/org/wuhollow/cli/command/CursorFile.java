@@ -9,7 +9,7 @@ import org.wuhollow.transport.PublicFiles;
 
 /**
  * Stores the position of an event consumer, never ahead of what it has processed. A consumer at a
- * pipe shows that it has processed a block by reading a line of a later one.
+ * pipe or socket shows that it has processed a block by reading a line of a later one.
  */
 final class CursorFile {
   private final Path file;
@@ -24,10 +24,11 @@ final class CursorFile {
     storeCursor(startCursor);
   }
 
-  void deliverEvent(Runnable printer) throws IOException {
+  /** {@code canBeLast} says that the command can exit without printing a further event. */
+  void deliverEvent(Runnable printer, boolean canBeLast) throws IOException {
     boolean isAfterUnconfirmedBlock = !blockEndCursor.equals(storedCursor);
-    if (isAfterUnconfirmedBlock) {
-      // Otherwise one buffered read could take this line together with the earlier block.
+    if (isAfterUnconfirmedBlock || (canBeLast && output.hasReader())) {
+      // The read of this line confirms the earlier ones, so it must not take them too.
       output.awaitDelivery();
     }
     printer.run();
@@ -39,7 +40,7 @@ final class CursorFile {
 
   void completeBlock(EventCursor cursor) throws IOException {
     blockEndCursor = cursor;
-    if (!cursor.equals(storedCursor) && !(output.isPipe() && hasPrintedEvent)) {
+    if (!cursor.equals(storedCursor) && !(output.hasReader() && hasPrintedEvent)) {
       storeCursor(cursor);
     }
   }

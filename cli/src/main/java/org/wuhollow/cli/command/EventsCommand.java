@@ -109,7 +109,9 @@ final class EventsCommand implements Callable<Integer> {
         if (position == null) {
           printEvent(event.get(), documents);
         } else {
-          position.deliverEvent(() -> printEvent(event.get(), documents));
+          position.deliverEvent(
+              () -> printEvent(event.get(), documents),
+              eventCount + 1 == maxEventCount || isAtEndOfBlock(stream.getCursor()));
         }
         eventCount++;
       }
