@@ -349,6 +349,14 @@ test("the review of a split shows only serials that will exist", async () => {
   );
 });
 
+test("an open review says that the operation would now be rejected", async () => {
+  const page = await openSplitForm(15);
+  await reviewForm(page, { quantities: "6,000" });
+  await commitCalls("trader1", "redeem_receipt", { warehouse: "warehouse1", serial: "15" });
+  await page.getByText("This would now be rejected").waitFor();
+  assert.equal(await page.locator(".preview").count(), 0);
+});
+
 test("a split by a weight with a decimal comma is refused", async () => {
   const page = await openSplitForm(6);
   assert.match(await reviewForm(page, { quantities: "12500,5" }), /Not submitted.*'12500,5'/);
@@ -423,6 +431,19 @@ async function openLoan(loan: string, serial: number, maturity: string) {
   await commitCalls("bank1", "open_loan", { borrower: "trader1", loan, bank_account: "main" });
 }
 
+test("an unsettled repayment is recognized with its default account", async () => {
+  await openLoan("L16", 16, "2099-01-01T00:00:00Z");
+  const page = await openConsole("trader1", "Loans");
+  await clickButton(page, "Repay", "L16");
+  await reviewForm(page, { amount: "1" });
+  await runWhilePaused(/orderer/, async () => {
+    await clickButton(page, "Submit");
+    await page.reload();
+  });
+  await clickButton(page, "Repay", "L16");
+  assert.match(await reviewForm(page, { amount: "1", account: "main" }), /submitted this before/);
+});
+
 test("an action follows a change that its row does not show", async () => {
   await openLoan("L8", 8, "2099-01-01T00:00:00Z");
   await issueReceipts([9]);
@@ -490,9 +511,9 @@ test("an export has reversals, and marks text that a spreadsheet would convert",
   assert.match(await exportCsv(page), /reversals,bank1,trader1,'007,main,1\.50,USD,requested,'1-2/);
 });
 
-test("the export of an empty list has a header", async () => {
+test("the export of an empty list has a byte order mark and a header", async () => {
   const page = await openConsole("warehouse1", "Loans");
-  assert.match(await exportCsv(page), /^bank,loan,borrower,status,[a-z_,]+\r\n$/);
+  assert.match(await exportCsv(page), /^\ufeffbank,loan,borrower,status,[a-z_,]+\r\n$/);
 });
 
 test("blocks tell a cancellation from an automatic retry", async () => {

@@ -17,7 +17,8 @@ export function downloadCsv(report, height, rows, names) {
   downloadFile(
     `${report}-at-block-${height}.csv`,
     new Blob(
-      lines.map((cells) => `${cells.join(",")}\r\n`),
+      // Excel recognizes UTF-8 by the byte order mark.
+      ["\ufeff", ...lines.map((cells) => `${cells.join(",")}\r\n`)],
       { type: "text/csv" },
     ),
   );

@@ -1,4 +1,4 @@
-import { postJson } from "./api.js";
+import { ApiError, postJson } from "./api.js";
 import { describeChanges } from "./changes.js";
 import { createConfirmationButton } from "./confirmation.js";
 import { createButton, createElement, joinText } from "./dom.js";
@@ -177,8 +177,12 @@ export class TransactionForm {
       if (signal.aborted) {
         return;
       }
-      // The submission itself reports a rejection or an outage.
-      const current = await this.#fetchEffects(values).catch(() => effects);
+      // The submission itself reports an outage, and the outcome of another tab's duplicate.
+      const current = await this.#fetchEffects(values).catch((error) =>
+        error instanceof ApiError && error.code === "rejected"
+          ? [createNotice(`This would now be rejected: ${error.message}`)]
+          : effects,
+      );
       if (joinText(current) === joinText(effects)) {
         setTimeout(refreshEffects, REVIEW_INTERVAL_MS);
       } else if (!signal.aborted) {

@@ -64,11 +64,13 @@ function normalizeDecimal(text) {
  * Returns one notation for equal normalized values. It is only compared, and never sent: the
  * contract must see the amount "1.000" to refuse it.
  * @param {string} path @param {Record<string, string>} values
+ * @param {TextValues} otherValues those of the compared request. An omitted account is the loan's,
+ *   which can be the one that they name.
  */
-export function canonicalizeValues(path, values) {
+export function canonicalizeValues(path, values, { account = "" }) {
   return isGrainPath(path)
     ? Object.fromEntries(
-        Object.entries({ ...DEFAULT_VALUES, ...values }).map(([name, value]) => [
+        Object.entries({ ...DEFAULT_VALUES, account, ...values }).map(([name, value]) => [
           name,
           canonicalizeValue(name, value),
         ]),

@@ -99,7 +99,10 @@ export class Submissions extends EventTarget {
    */
   listDuplicates(path, values, sinceMs) {
     return this.listSimilar(path, sinceMs).filter((other) =>
-      isSameRequest(canonicalizeValues(path, values), canonicalizeValues(path, other.values)),
+      isSameRequest(
+        canonicalizeValues(path, values, other.values),
+        canonicalizeValues(path, other.values, values),
+      ),
     );
   }
 
