@@ -51,7 +51,10 @@ public interface Indexer {
   /** Adds an entry's amounts to named sums over the whole state, which no function changes. */
   default void addInvariants(StateEntry entry, ObjLongConsumer<String> sums) {}
 
-  /** Returns the first of the bundled contract's versions that all keep the current invariants. */
+  /**
+   * Returns the first of the bundled contract's versions that all keep the current invariants. The
+   * default, {@link Integer#MAX_VALUE}, means the version in force.
+   */
   default int getFirstInvariantVersion() {
     return Integer.MAX_VALUE;
   }

@@ -90,9 +90,11 @@ public final class ContractIndexes {
     Configuration earlier =
         number == 0 ? current.getGenesis().getConfiguration() : readConfiguration(number);
     ContractDefinition latest = Objects.requireNonNull(current.findContract(contractId));
+    // Until the members approve a release's upgrade, the latest version can be below this one.
+    int firstVersion = indexer.getFirstInvariantVersion();
     int minVersion =
-        latest.getCodeHash().isEmpty()
-            ? Math.min(latest.getVersion(), indexer.getFirstInvariantVersion())
+        latest.getCodeHash().isEmpty() && firstVersion != Integer.MAX_VALUE
+            ? firstVersion
             : latest.getVersion();
     return earlier.getContractsList().stream()
         .anyMatch(

@@ -139,6 +139,14 @@ class PageSourceTest {
     assertThat(listKeys(underVersion2, KEY_COUNT)).hasSize(KEY_COUNT);
   }
 
+  @Test
+  void invariantsAreRolledBackBeforeTheUpgradeIsApproved() throws Exception {
+    PageCursor underVersion1 = createFirstCursor();
+    ledger.commit(new TestTransaction(1, chain.getHeight() + 1).addDelta("open/0", 5));
+
+    readPage(underVersion1, source -> assertThat(source.getInvariant("sum")).isEqualTo(-5));
+  }
+
   /** Each request has an empty cache of the history, as it has after an eviction. */
   @Test
   void reductionContinuesAcrossRequests() throws Exception {
