@@ -3,7 +3,6 @@ package org.wuhollow.peer.report;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.util.Locale;
-import java.util.Optional;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SignatureDomain;
@@ -105,8 +104,8 @@ final class Attester {
           .asRuntimeException();
     }
     Proposal proposal = Proposal.decode(entry.proposal());
-    Optional.ofNullable(configuration.findContract(proposal.contractId()))
-        .flatMap(runner::findContract)
+    runner
+        .findContract(configuration, proposal.contractId())
         .ifPresent(
             contract ->
                 EffectsVerifier.verifyEffects(

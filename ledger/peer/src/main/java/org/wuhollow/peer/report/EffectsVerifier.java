@@ -38,7 +38,9 @@ final class EffectsVerifier {
 
   private EffectsVerifier() {}
 
-  /** Throws {@link ContractRejection} if not. A function of a later version is not checked. */
+  /**
+   * Throws {@link ContractRejection} if not. A function that {@code contract} lacks is not checked.
+   */
   static void verifyEffects(
       NetworkConfiguration configuration,
       OrganizationDirectory organizations,
@@ -52,6 +54,9 @@ final class EffectsVerifier {
       return;
     }
     ContractFunction function = functions.get(proposal.functionId());
+    if (!function.name().equals(definition.getFunctions(proposal.functionId()).getName())) {
+      return;
+    }
     var effects =
         new CommittedEffects(
             function.name(),

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.Contract;
@@ -27,6 +28,8 @@ import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.StateReader;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.contract.OrganizationDirectories;
 import org.wuhollow.peer.endorse.Authenticator;
@@ -102,7 +105,7 @@ final class ReportRunner {
             .findById(organizationId)
             .orElse(new Organization(organizationId, "", Set.of()));
     ContractDefinition definition = resolveDefinition(snapshot, call);
-    Contract contract = resolveContract(definition);
+    Contract contract = resolveContract(snapshot, definition);
     ContractIndexes indexes =
         indexesByContractId.computeIfAbsent(
             definition.getId(), id -> new ContractIndexes(environment, id, contract.getIndexer()));
@@ -177,7 +180,7 @@ final class ReportRunner {
         new HistoricalState(
             snapshot,
             definition,
-            resolveContract(definition).getIndexer(),
+            resolveContract(snapshot, definition).getIndexer(),
             context.height(),
             environment.blocks(),
             initialValues,
@@ -191,7 +194,7 @@ final class ReportRunner {
     ByteString value =
         invokeHandler(
             getOrganizations(snapshot, context.configurationNumber()),
-            resolveReport(resolveContract(definition), call),
+            resolveReport(resolveContract(snapshot, definition), call),
             call,
             Invocation.NO_CALLER,
             context.blockTimeMs(),
@@ -272,17 +275,30 @@ final class ReportRunner {
     return definition;
   }
 
-  private Contract resolveContract(ContractDefinition definition) {
-    return findContract(definition)
+  private Contract resolveContract(LedgerSnapshot snapshot, ContractDefinition definition) {
+    return findContract(snapshot.getConfiguration(), definition.getId())
         .orElseThrow(
             () -> createInvalidRequest("contract " + definition.getName() + " has no reports"));
   }
 
   /**
-   * Returns the bundled contract of which {@code definition} is any version, an installed one
-   * included. An upgrade only appends functions, so two versions start with the same ones.
+   * Returns the bundled contract of which {@code contractId} is any version, an installed one
+   * included. Its first definition decides, because a later JAR and a later release can append
+   * different functions.
    */
-  Optional<Contract> findContract(ContractDefinition definition) {
+  Optional<Contract> findContract(NetworkConfiguration configuration, int contractId) {
+    return Stream.concat(
+            Stream.of(configuration.getGenesis().getConfiguration()),
+            configuration.listUpdates().stream()
+                .map(signed -> UpdateRules.parseUpdate(signed.getUpdate()).getConfiguration()))
+        .flatMap(message -> message.getContractsList().stream())
+        .filter(definition -> definition.getId() == contractId)
+        .findFirst()
+        .flatMap(this::findContractWithSameFunctions);
+  }
+
+  /** An upgrade only appends functions, so two versions start with the same ones. */
+  private Optional<Contract> findContractWithSameFunctions(ContractDefinition definition) {
     return Optional.ofNullable(contractsByName.get(definition.getName()))
         .filter(
             contract -> {

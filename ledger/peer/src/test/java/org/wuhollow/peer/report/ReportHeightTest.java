@@ -24,6 +24,11 @@ import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.contract.report.Report;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.peer.contract.OrganizationDirectories;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
@@ -51,7 +56,9 @@ class ReportHeightTest {
           1,
           "AnyOf(2)",
           List.of(),
-          List.of(ContractFunction.ofTransaction("write", _ -> {})));
+          List.of(
+              ContractFunction.ofTransaction("write", _ -> {}),
+              ContractFunction.ofTransaction("write_bundled", _ -> {})));
     }
 
     @Override
@@ -147,6 +154,49 @@ class ReportHeightTest {
   }
 
   @Test
+  void installedVersionKeepsReportsAfterAReleaseAppendsAnotherFunction() throws Exception {
+    chain.appendUpdate(
+        next -> {
+          next.getContractsBuilder(1)
+              .setVersion(2)
+              .setCodeHash(ByteString.copyFrom(new byte[32]))
+              .addFunctionsBuilder()
+              .setName("write_installed");
+          return next;
+        },
+        6);
+    ledger.catchUp();
+
+    assertThat(runReport(createRequest("time").setHeight(1)))
+        .isEqualTo("7")
+        .isEqualTo(attestReport("time", 1));
+    verifyFirstResultAs(1);
+    assertThatThrownBy(() -> verifyFirstResultAs(0)).hasMessageContaining("not that of write,");
+  }
+
+  /** With the current members, the bundled contract's check rejects the result in block 1. */
+  private void verifyFirstResultAs(int functionId) throws IOException {
+    BundleEntry.Transaction entry = HistoricalState.findValidEntry(ledger.get().readBlock(1), 0);
+    Proposal original = Proposal.decode(entry.proposal());
+    NetworkConfiguration configuration = chain.getConfiguration();
+    EffectsVerifier.verifyEffects(
+        configuration,
+        OrganizationDirectories.createDirectory(configuration, configuration.getNumber()),
+        new ReportingContract(),
+        new Proposal(
+            1,
+            "admin",
+            original.contractId(),
+            functionId,
+            List.of(),
+            original.reference(),
+            0,
+            1,
+            Proposal.UNCHECKED),
+        TransactionResult.decode(original, entry.result()));
+  }
+
+  @Test
   void answerThatDependsOnTheCallerHasNoStatement() {
     assertThat(runReport(createRequest("caller"))).isEqualTo("1");
     assertThatThrownBy(() -> attestReport("caller", 1))
@@ -213,7 +263,9 @@ class ReportHeightTest {
     try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
       return Statement.parseFrom(
           attester
-              .signStatement(snapshot, request.setConfigurationNumber(2).build())
+              .signStatement(
+                  snapshot,
+                  request.setConfigurationNumber(chain.getConfiguration().getNumber()).build())
               .getStatement());
     }
   }
