@@ -13,4 +13,7 @@ Returning the original instead was rejected: it is only in an old block, so a qu
 
 **Cost.** A true memo of version 1 is also `legacy_memo` if its receipt changed before version 3. Showing a memo reads the lot.
 
-**Test.** `ReceiptMemosTest`.
+The audit's model of `get_receipt` at first looked for the lot only under the ticket as given, and so expected `legacy_memo`
+for a new receipt with the ticket `t-02`. A tester (a model) found that by reading.
+
+**Tests.** `ReceiptMemosTest`, `QueryAnswersTest`.

@@ -96,9 +96,12 @@ public final class QueryAnswers {
             : null;
     StateValue lot =
         state.get(contractId, ("lot/" + warehouseId + "/" + receipt.ticket()).getBytes(UTF_8));
+    // Version 1 stored every lot under its ticket as given, so any other lot is of a later version.
     boolean isOriginal =
         receipt.hasMovedOriginalMemo()
-            || (lot != null && lot.version() == (memo == null ? value : memo).version());
+            || (lot == null
+                ? !receipt.ticket().isEmpty()
+                : lot.version() == (memo == null ? value : memo).version());
     return new StoredReceipt(serial, receipt, memo, isOriginal ? "memo" : "legacy_memo");
   }
 
