@@ -42,7 +42,8 @@ record EffectsCheck(Request request, CommittedEffects effects) {
       requireChange(
           "the buyer's account", key -> key.startsWith("account/") && key.endsWith(suffix));
     }
-    if (effects.function().equals("decide_credit") || effects.function().equals("enforce_loan")) {
+    if ((effects.function().equals("decide_credit") && !canRefuseFrozenTitle())
+        || effects.function().equals("enforce_loan")) {
       requireChange("a title", key -> key.startsWith("receipt/") || key.startsWith("shipment/"));
     }
     for (String parameter : PARTY_PARAMETERS) {
@@ -54,6 +55,13 @@ record EffectsCheck(Request request, CommittedEffects effects) {
                 + request.state().getName(arguments.getOrganizationId(parameter)));
       }
     }
+  }
+
+  /** The arguments do not name the title, so any former member can be its issuer. */
+  private boolean canRefuseFrozenTitle() {
+    return !request.context().listFormerOrganizations().isEmpty()
+        && request.arguments().getConstant("decision", PresentationOperations.Decision.class)
+            == PresentationOperations.Decision.REFUSE;
   }
 
   private List<String> listExpectedKeys() {

@@ -45,6 +45,10 @@ record LoanTenders(Request request, LoanId id, LoanTerms terms) {
   }
 
   void requireEnforceable() {
+    if (!request.state().isMember(id.borrowerId())) {
+      // A former member's cash is frozen, so it can never be collected.
+      return;
+    }
     String message = "the repayment of " + id.describeLoan(request.state()) + " is tendered";
     if (findCoveringAccount().isPresent()) {
       throw new ContractRejection(

@@ -23,7 +23,7 @@ final class PresentationOperations {
   /** How long after the expiry the applicant still pays for a timely presentation. */
   private static final long EXAMINATION_PERIOD_MS = Duration.ofDays(14).toMillis();
 
-  private enum Decision {
+  enum Decision {
     HONOR,
     REFUSE
   }
@@ -94,7 +94,7 @@ final class PresentationOperations {
       document.putHolding(Holding.ofHolder(payBeneficiary(request, opened, signed.presentation())));
       opened.putCredit(request, opened.credit().withStatus(Credit.Status.HONORED));
     } else {
-      document.putHolding(Holding.ofHolder(opened.id().beneficiaryId()));
+      releaseTitle(request.state(), opened.id(), signed.presentation().title());
       opened.putCredit(request, opened.credit().withRefusal(discrepancies));
     }
   }
@@ -106,10 +106,16 @@ final class PresentationOperations {
     request.requirePassed(
         opened.terms().expiryMs(),
         () -> "a presentation under " + opened.id().describeCredit(state) + " is binding until ");
-    Title title = getPresentation(state, opened).presentation().title();
-    loadPresentedTitle(state, opened.id(), title)
-        .putHolding(Holding.ofHolder(opened.id().beneficiaryId()));
+    releaseTitle(state, opened.id(), getPresentation(state, opened).presentation().title());
     opened.putCredit(request, opened.credit().withRefusal(List.of()));
+  }
+
+  /** Skips the frozen title of an issuer that has left, which must not freeze the credit. */
+  private static void releaseTitle(GrainState state, CreditId id, Title title) {
+    TitleDocument document = loadPresentedTitle(state, id, title);
+    if (state.isMember(title.getIssuerId())) {
+      document.putHolding(Holding.ofHolder(id.beneficiaryId()));
+    }
   }
 
   private static OpenedCredit loadAsBeneficiary(Request request, Credit.Status expectedStatus) {

@@ -102,6 +102,7 @@ class ForgeryPropertyTest {
                   "seller pledge_receipt bank=bank" + AT + 9,
                   "bank release_pledge" + AT + 9,
                   "barge accept_shipment shipment=B1",
+                  "seller divert_shipment shipper=barge shipment=B3 destination=port destination_site=gulf",
                   "seller accept_outturn shipper=barge shipment=B1 quantity=1",
                   "port deliver_shipment shipper=barge shipment=B1 ticket=P1 serial=1 gross=1",
                   "port deliver_shipment shipper=barge shipment=B1 ticket=P1 serial=1 gross=5000bu",
@@ -171,8 +172,6 @@ class ForgeryPropertyTest {
                 .getDescriptor().functions().stream()
                     .filter(function -> !function.isQuery())
                     .map(ContractFunction::name)
-                    // It needs a destination that has left; see FormerMemberTest.
-                    .filter(name -> !name.equals("divert_shipment"))
                     .toList());
   }
 
@@ -205,6 +204,7 @@ class ForgeryPropertyTest {
       createOpeningState();
       IntStream.rangeClosed(2, 8).forEach(serial -> issueReceipt(serial, "corn", "5000bu"));
       OPENING_COMMANDS.forEach(command -> commitWords(command.split(" ", -1)));
+      shipToFormerMember();
       seenEntries.addAll(harness.listEntries());
       position = computePosition();
       int maturityStep = random.nextInt(1 + (STEP_COUNT >> (seed % 8)));
@@ -218,6 +218,19 @@ class ForgeryPropertyTest {
           callRandomFunction();
         }
       }
+    }
+
+    private void shipToFormerMember() {
+      Caller former = harness.addOrganization("former", Roles.WAREHOUSE);
+      invoke(former, "register_site site=gulf location=Texas license=L4");
+      issueReceipt(11, "corn", "5000bu");
+      invoke(
+          seller,
+          "ship_lot destination=former destination_site=gulf shipper=barge shipment=B3" + AT + 11);
+      invoke(barge, "accept_shipment shipment=B3");
+      // Nobody can forge a record that a former member guards.
+      harness.deleteEntry("site/" + former.organization().id() + "/gulf");
+      harness.removeOrganization(former);
     }
 
     private void forgeRandomRecord() {

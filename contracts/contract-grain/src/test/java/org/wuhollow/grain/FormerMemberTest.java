@@ -102,13 +102,45 @@ class FormerMemberTest extends GrainTestBase {
     assertRejected(seller, "repay_loan bank=bank loan=L1", "must be open");
   }
 
-  @Test
-  void beneficiaryReclaimsItsTitleAfterTheApplicantHasLeft() {
+  private void presentReceipt() {
     invoke(
         buyer,
         "request_credit bank=bank credit=C1 beneficiary=seller amount=1 commodity=corn quantity=5000bu account=main expires=2030-06-01T00:00:00Z");
     invoke(bank, "open_credit applicant=buyer beneficiary=seller credit=C1");
     invoke(seller, "present_documents bank=bank credit=C1 account=main" + RECEIPT);
+  }
+
+  @Test
+  void refusalOfAFrozenTitleReopensTheCredit() {
+    presentReceipt();
+    invoke(
+        port,
+        "issue_receipt site=gulf owner=seller grade=2 ticket=P1 serial=1 commodity=corn gross=5000bu");
+    harness.removeOrganization(elevator);
+
+    assertRejected(bank, "decide_credit credit=C1 decision=honor", "does not have the role");
+    invoke(bank, "decide_credit credit=C1 decision=refuse discrepancies=issuer");
+    invoke(seller, "present_documents bank=bank credit=C1 account=main warehouse=port serial=1");
+    invoke(bank, "decide_credit credit=C1 decision=honor presentation=2");
+
+    assertFields("get_receipt warehouse=port serial=1", "holder=buyer");
+  }
+
+  @Test
+  void expiredCreditWithAFrozenTitleCanBeClosed() {
+    presentReceipt();
+    harness.removeOrganization(elevator);
+    harness.setTime(Instant.parse("2030-06-01T00:00:00Z"));
+
+    invoke(seller, "reclaim_documents bank=bank credit=C1");
+    invoke(bank, "close_credit credit=C1");
+
+    assertFields("get_credit bank=bank credit=C1", "status=closed");
+  }
+
+  @Test
+  void beneficiaryReclaimsItsTitleAfterTheApplicantHasLeft() {
+    presentReceipt();
     harness.removeOrganization(buyer);
     harness.setTime(Instant.parse("2030-06-01T00:00:00Z"));
 

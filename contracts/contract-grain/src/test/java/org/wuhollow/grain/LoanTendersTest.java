@@ -63,6 +63,16 @@ class LoanTendersTest extends GrainTestBase {
   }
 
   @Test
+  void bankEnforcesOnceTheBorrowerHasLeft() {
+    invoke(seller, "tender_repayment bank=bank loan=L1");
+    harness.removeOrganization(seller);
+    assertRejected(bank, "enforce_loan loan=L1", "before its maturity");
+    harness.setTime(MATURITY);
+
+    assertThat(invoke(bank, "enforce_loan loan=L1")).containsExactly("bank", "elevator");
+  }
+
+  @Test
   void sameCashCoversOnlyTheFirstTender() {
     invoke(seller, "tender_repayment bank=bank loan=L2");
     invoke(seller, "tender_repayment bank=bank loan=L1");

@@ -3,6 +3,7 @@ package org.wuhollow.audit.grain;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import java.math.BigDecimal;
+import java.util.Objects;
 import java.util.Optional;
 import org.wuhollow.audit.grain.GrainRecords.Credit;
 import org.wuhollow.audit.grain.GrainRecords.CreditStatus;
@@ -132,8 +133,31 @@ final class CreditInvariant {
     if (previous == null) {
       requireTermsChange();
     } else if (previous == CreditStatus.PRESENTED) {
-      checkDecision(bankId, name, credit, terms);
+      checkPresentationNumber(bankId, name, credit);
+      if (!isRefusalOfFrozenTitle(change, credit)) {
+        checkDecision(bankId, name, credit, terms);
+      }
     }
+  }
+
+  /** The title of an issuer that has left cannot change. */
+  private boolean isRefusalOfFrozenTitle(Effects.Change change, Credit credit) {
+    return credit.status() == CreditStatus.OPEN
+        && effects.titleChanges.isEmpty()
+        && effects.cashDeltas.isEmpty()
+        && !effects.memberIds.contains(
+            GrainRecords.decodePresentedIssuerId(Objects.requireNonNull(change.before())));
+  }
+
+  private void checkPresentationNumber(int bankId, String name, Credit credit) {
+    StateValue signed =
+        effects.findRecord("presentation/" + bankId + "/" + credit.beneficiaryId() + "/" + name);
+    require(
+        signed == null
+            || !effects.isFunction("decide_credit")
+            || GrainRecords.decodePresentationNumber(signed)
+                == new BigDecimal(effects.findArgument("presentation").orElse("1")).intValueExact(),
+        "it decides on another presentation than it names");
   }
 
   private void checkDecision(int bankId, String name, Credit credit, CreditTerms terms) {
@@ -146,14 +170,6 @@ final class CreditInvariant {
             && presented.holderId() == credit.beneficiaryId()
             && presented.agreement().equals(name),
         "the title is not presented under the credit");
-    StateValue signed =
-        effects.findRecord("presentation/" + bankId + "/" + credit.beneficiaryId() + "/" + name);
-    require(
-        signed == null
-            || !effects.isFunction("decide_credit")
-            || GrainRecords.decodePresentationNumber(signed)
-                == new BigDecimal(effects.findArgument("presentation").orElse("1")).intValueExact(),
-        "it decides on another presentation than it names");
     int holderId = title.after().holderId();
     if (credit.status() == CreditStatus.HONORED) {
       require(

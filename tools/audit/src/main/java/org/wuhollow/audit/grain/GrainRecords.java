@@ -301,6 +301,17 @@ final class GrainRecords {
     return new CreditTerms(status, amount, decoder.readUvarint());
   }
 
+  /** Returns the ID of the warehouse or shipper whose title is presented under {@code credit}. */
+  static int decodePresentedIssuerId(StateValue credit) {
+    Decoder decoder = openValue(credit);
+    decoder.readInt(); // status
+    decoder.readInt(); // applicant
+    decoder.readInt(); // beneficiary
+    require(decoder.readInt() == 1, "the credit names no title");
+    decoder.readInt(); // is shipment
+    return decoder.readInt();
+  }
+
   static Credit decodeCredit(StateValue value) {
     Decoder decoder = openValue(value);
     return new Credit(

@@ -176,10 +176,12 @@ final class LoanInvariant {
     require(
         effects.proposal.timestampMs() >= after.maturityMs(),
         "the loan is enforced before its maturity");
+    boolean isPostponed =
+        effects.proposal.timestampMs() - after.maturityMs() < TENDER_PERIOD_MS
+            && readTenderedBalance() >= computeOutstanding(after);
+    // A former member's cash cannot be collected.
     require(
-        (effects.proposal.timestampMs() - after.maturityMs() >= TENDER_PERIOD_MS
-                || readTenderedBalance() < computeOutstanding(after))
-            && !isTenderCovered(),
+        !effects.memberIds.contains(borrowerId) || !(isPostponed || isTenderCovered()),
         "the loan is enforced although its repayment is tendered");
     checkCollateral(after.collateral(), List.of(), bankId);
   }
