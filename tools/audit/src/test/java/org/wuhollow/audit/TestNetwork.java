@@ -64,7 +64,7 @@ final class TestNetwork {
 
   private static final List<String> NAMES = List.of("elevator", "seller", "buyer", "bank", "barge");
   private static final List<String> ROLES =
-      List.of("warehouse", "trader", "trader", "bank", "shipper,bank");
+      List.of("warehouse", "trader", "trader", "bank", "shipper,bank,warehouse");
   private static final ContractDescriptor GRAIN = new GrainContract().getDescriptor();
   private static final int ORDERER_ID = 6;
 
@@ -78,7 +78,7 @@ final class TestNetwork {
     List<String> arguments;
     List<SimulationResult.KeyAccess> keys;
     List<SimulationResult.Event> events;
-    List<Integer> requiredIds = ALL_IDS;
+    List<Integer> requiredIds;
 
     void writeValue(String key, byte[] value, List<Integer> guards) {
       byte[] encodedKey = key.getBytes(UTF_8);
@@ -94,6 +94,9 @@ final class TestNetwork {
   final ReplayState state = ReplayState.createEmpty();
   final Genesis genesis;
   long timestampMs = 1;
+
+  /** The organizations that the contract sees as members, all of which endorse. */
+  List<Integer> memberIds = ALL_IDS;
 
   private final List<KeyPair> keyPairs =
       Stream.generate(TestNetwork::generateKeyPair).limit(NAMES.size()).toList();
@@ -124,6 +127,7 @@ final class TestNetwork {
     Draft draft = new Draft();
     draft.creatorId = creatorId;
     draft.clientKeyId = creatorId;
+    draft.requiredIds = memberIds;
     draft.functionId = GRAIN.functions().indexOf(function);
     draft.timestampMs = timestampMs;
     draft.salt = ++draftCount;
@@ -150,7 +154,8 @@ final class TestNetwork {
             draft.arguments,
             timestampMs,
             ByteBuffer.allocate(Digest.BYTES).putLong(1000 * draftCount).array(),
-            new OrganizationDirectory(organizations),
+            new OrganizationDirectory(
+                memberIds.stream().map(id -> organizations.get(id - 1)).toList()),
             0);
     SimulationResult result = Simulation.run(function, invocation, new PointReader(state));
     draft.keys = new ArrayList<>(result.keys());
@@ -350,6 +355,7 @@ final class TestNetwork {
           .addOrganizationsBuilder()
           .setId(id)
           .setName(NAMES.get(id - 1))
+          .addAllRoles(List.of(ROLES.get(id - 1).split(",", -1)))
           .addAdminKeys(getPublicKey(id));
       configuration
           .addPeersBuilder()

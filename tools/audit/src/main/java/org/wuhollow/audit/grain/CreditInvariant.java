@@ -145,7 +145,7 @@ final class CreditInvariant {
     return credit.status() == CreditStatus.OPEN
         && effects.titleChanges.isEmpty()
         && effects.cashDeltas.isEmpty()
-        && !effects.memberIds.contains(
+        && !effects.isMember(
             GrainRecords.decodePresentedIssuerId(Objects.requireNonNull(change.before())));
   }
 

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Proposal;
@@ -19,6 +18,7 @@ import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.AppliedChange;
 import org.wuhollow.protocol.FunctionDefinition;
+import org.wuhollow.protocol.Organization;
 
 /** The changes of one valid grain transaction, decoded and summed. */
 final class Effects {
@@ -54,7 +54,7 @@ final class Effects {
   final Proposal proposal;
   final Result result;
   final FunctionDefinition function;
-  final Set<Integer> memberIds;
+  private final List<Organization> members;
   private final StateView stateAfter;
   private final boolean isVersionOne;
   final List<TitleChange> titleChanges = new ArrayList<>();
@@ -69,11 +69,11 @@ final class Effects {
       Proposal proposal,
       Result result,
       FunctionDefinition function,
-      Set<Integer> memberIds,
+      List<Organization> members,
       boolean isVersionOne,
       StateView stateAfter) {
     this.isVersionOne = isVersionOne;
-    this.memberIds = memberIds;
+    this.members = members;
     this.stateAfter = stateAfter;
     this.proposal = proposal;
     this.result = result;
@@ -197,6 +197,16 @@ final class Effects {
       accountCount += key.startsWith("account/") ? 1 : 0;
     }
     return accountCount > 2;
+  }
+
+  boolean isMember(int organizationId) {
+    return members.stream().anyMatch(member -> member.getId() == organizationId);
+  }
+
+  boolean hasRole(int organizationId, String role) {
+    return members.stream()
+        .anyMatch(
+            member -> member.getId() == organizationId && member.getRolesList().contains(role));
   }
 
   private void addTitleChange(Change change) {

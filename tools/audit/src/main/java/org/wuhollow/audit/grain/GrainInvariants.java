@@ -9,13 +9,13 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.CheckQueue;
@@ -53,7 +53,7 @@ public final class GrainInvariants implements AuditObserver {
   private StateView state = NO_STATE;
   private Findings findings = new Findings();
   private @Nullable ContractDefinition contract;
-  private Set<Integer> memberIds = Set.of();
+  private List<Organization> members = List.of();
   private boolean isOpeningChecked;
   private boolean isVersionOne;
 
@@ -89,10 +89,7 @@ public final class GrainInvariants implements AuditObserver {
 
   @Override
   public void onConfiguration(Configuration configuration) {
-    memberIds =
-        configuration.getOrganizationsList().stream()
-            .map(Organization::getId)
-            .collect(Collectors.toUnmodifiableSet());
+    members = configuration.getOrganizationsList();
     configuration
         .getOrganizationsList()
         .forEach(
@@ -129,7 +126,7 @@ public final class GrainInvariants implements AuditObserver {
             transaction.proposal(),
             Objects.requireNonNull(transaction.result()),
             contract.getFunctions(functionId),
-            memberIds,
+            members,
             isVersionOne,
             needsState ? state : NO_STATE);
     if (needsState) {

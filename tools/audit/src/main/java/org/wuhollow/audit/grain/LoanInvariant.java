@@ -181,7 +181,7 @@ final class LoanInvariant {
             && readTenderedBalance() >= computeOutstanding(after);
     // A former member's cash cannot be collected.
     require(
-        !effects.memberIds.contains(borrowerId) || !(isPostponed || isTenderCovered()),
+        !effects.isMember(borrowerId) || !(isPostponed || isTenderCovered()),
         "the loan is enforced although its repayment is tendered");
     checkCollateral(after.collateral(), List.of(), bankId);
   }
@@ -299,10 +299,7 @@ final class LoanInvariant {
     }
     // A receipt of a warehouse that has left cannot change.
     oldItems.stream()
-        .filter(
-            item ->
-                !effects.memberIds.contains(item.warehouseId())
-                    && !newKeys.contains(item.buildKey()))
+        .filter(item -> !effects.isMember(item.warehouseId()) && !newKeys.contains(item.buildKey()))
         .forEach(item -> securingKeys.remove(item.buildKey()));
     require(securingKeys.equals(newKeys), "it changes other receipts than the loan's collateral");
   }

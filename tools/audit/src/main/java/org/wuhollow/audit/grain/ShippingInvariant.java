@@ -28,7 +28,8 @@ final class ShippingInvariant {
       Carriage after = GrainRecords.decodeCarriage(change.change().after());
       require(
           after.origin().equals(before.origin())
-              && (effects.isFunction("divert_shipment")
+              && ((effects.isFunction("divert_shipment")
+                      && !effects.hasRole(before.destinationId(), "warehouse"))
                   || (after.destinationId() == before.destinationId()
                       && after.site().equals(before.site())))
               && after.toleranceBasisPoints() == before.toleranceBasisPoints(),
