@@ -87,6 +87,8 @@ final class EventRoute {
       stream.findFailure().ifPresent(failure -> checkpoint.put("failure", failure));
       writeMessage(responder, "checkpoint", stream.getCursor(), checkpoint);
       responder.awaitWrites();
+      // The consumer decides how long that wait lasts, so the check must follow it.
+      accessChecker.accept(caller);
       int unsentBytes = 0;
       long startNanos = System.nanoTime();
       while (System.nanoTime() - startNanos < CHECKPOINT_INTERVAL.toNanos()) {
