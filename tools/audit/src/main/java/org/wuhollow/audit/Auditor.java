@@ -99,8 +99,18 @@ public final class Auditor {
     if (auditor.orderers.isEmpty()) {
       auditor.requirePeer();
     }
+    auditor.compareGenesisCopies();
+    for (PeerLedger peer : auditor.peers) {
+      PeerComparison.checkRequiredHeight(peer, auditor.findings);
+      auditor.checkInitialState(peer);
+    }
     try (ExecutorService executor = createExecutor()) {
-      LedgerSummary.create(auditor.networkId, auditor.peers, auditor.orderers, executor)
+      LedgerSummary.create(
+              auditor.networkId,
+              auditor.peers,
+              auditor.orderers,
+              auditor.findings.getFailures(),
+              executor)
           .write(summaryFile);
     }
   }
@@ -260,6 +270,19 @@ public final class Auditor {
                         + INITIAL_STATE_FILE
                         + " to "
                         + options.directory()));
+  }
+
+  private void checkInitialState(PeerLedger peer) throws IOException {
+    Path file = peer.directory().resolve(INITIAL_STATE_FILE);
+    try (var store = new RunStore(null)) {
+      ByteString expectedHash = parseGenesis().getInitialStateHash();
+      if (!expectedHash.isEmpty() && Files.exists(file)) {
+        store.addInitialState(file, expectedHash);
+      }
+    } catch (BadDataException e) {
+      findings.addFailure(
+          peer.name(), 0L, "its " + INITIAL_STATE_FILE + " fails verification: " + e.getMessage());
+    }
   }
 
   private void loadInitialState(Genesis genesis, RunStore store) throws IOException {

@@ -18,8 +18,10 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import org.wuhollow.audit.check.Finding;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Header;
@@ -41,7 +43,7 @@ record LedgerSummary(
 
   record Peer(String name, List<Run> runs, List<Failure> failures) {}
 
-  /** A block that failed its checksum or its payload digests. */
+  /** A damaged or missing block, or at height 0 another damaged file. */
   record Failure(long height, String message) {}
 
   /** The concatenated digests of consecutive blocks. */
@@ -63,15 +65,17 @@ record LedgerSummary(
     }
   }
 
+  /** {@code fileFailures} are those of the peers' files other than their blocks. */
   static LedgerSummary create(
       ByteString networkId,
       List<PeerLedger> peers,
       List<OrdererChain> orderers,
+      List<Finding> fileFailures,
       Executor executor) {
     return new LedgerSummary(
         FORMAT_VERSION,
         formatHash(networkId),
-        peers.parallelStream().map(peer -> summarizePeer(peer, executor)).toList(),
+        peers.parallelStream().map(peer -> summarizePeer(peer, fileFailures, executor)).toList(),
         orderers);
   }
 
@@ -138,7 +142,8 @@ record LedgerSummary(
             stored.getCommitHash()));
   }
 
-  private static Peer summarizePeer(PeerLedger peer, Executor executor) {
+  private static Peer summarizePeer(
+      PeerLedger peer, List<Finding> fileFailures, Executor executor) {
     List<Run> runs = new ArrayList<>();
     List<Failure> failures = new ArrayList<>();
     for (BlockLog log : peer.logs()) {
@@ -162,6 +167,12 @@ record LedgerSummary(
                 String.valueOf(e.getMessage())));
       }
       runs.add(new Run(log.getFirstHeight(), digests.toByteArray()));
+    }
+    for (Finding failure : fileFailures) {
+      if (peer.name().equals(failure.peer())) {
+        failures.add(
+            new Failure(Objects.requireNonNullElse(failure.height(), 0L), failure.message()));
+      }
     }
     return new Peer(peer.name(), runs, failures);
   }

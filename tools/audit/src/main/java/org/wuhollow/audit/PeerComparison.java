@@ -85,12 +85,12 @@ final class PeerComparison {
     localPeers.forEach(
         (peer, progress) -> {
           heights.put(peer.name(), progress.equalHeight);
-          checkRequiredHeight(peer);
+          checkRequiredHeight(peer, findings);
         });
     return heights;
   }
 
-  private void checkRequiredHeight(PeerLedger peer) {
+  static void checkRequiredHeight(PeerLedger peer, Findings findings) {
     try {
       long requiredHeight = peer.readRequiredHeight();
       if (peer.getHeight() < requiredHeight) {

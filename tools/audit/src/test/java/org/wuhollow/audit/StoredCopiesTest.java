@@ -121,5 +121,14 @@ class StoredCopiesTest extends AuditTestBase {
         .singleElement()
         .asString()
         .endsWith("the backup must reach block 19");
+
+    Path summary = otherHost.resolve("summary.json");
+    Auditor.writeSummary(backup, summary);
+    network.storePeer(otherHost, "local", 1, network.blocks);
+    assertThat(
+            Auditor.audit(AuditOptions.of(otherHost).withSummaryFiles(List.of(summary))).failures())
+        .singleElement()
+        .asString()
+        .endsWith("the backup must reach block 19");
   }
 }

@@ -92,6 +92,27 @@ final class FileFuzzTest {
   }
 
   @Test
+  void summaryReportsEveryMutationOfTheInitialState() throws IOException {
+    Path nodes = fixture.getCluster().path().resolve("nodes");
+    Path file = nodes.resolve("bank1-peer1/initial-state.bin");
+    ByteString original = ByteString.copyFrom(Files.readAllBytes(file));
+    Path summary = directory.resolve("summary.json");
+    AuditOptions options =
+        AuditOptions.of(nodes.resolve("trader1-peer1")).withSummaryFiles(List.of(summary));
+
+    fuzzFile(
+        file,
+        5,
+        mutated -> {
+          Auditor.writeSummary(nodes.resolve("bank1-peer1"), summary);
+          assertThat(Auditor.audit(options).failures())
+              .hasSize(mutated.equals(original) ? 0 : 1)
+              .allMatch(failure -> failure.message().contains("initial-state.bin"));
+        },
+        IOException.class);
+  }
+
+  @Test
   void auditReportsMutatedBlocksWithCorrectChecksums() throws IOException {
     Path blocks = fixture.createLedgerEnvironment(Fixture.SORTED_RUNS_PEER).getBlockDirectory();
     Path original = directory.resolve("original-blocks");
