@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -184,7 +185,7 @@ final class PeerCaller {
   <T> T callPeer(
       int organizationId, Duration timeout, Consumer<String> progressConsumer, Attempt<T> attempt) {
     long startNanos = System.nanoTime();
-    String lastFailure = "no peer has answered";
+    Map<String, String> failuresByPeer = new TreeMap<>();
     OptionalInt highestIndex = OptionalInt.empty();
     for (long remainingMs = timeout.toMillis();
         remainingMs > 0;
@@ -207,9 +208,10 @@ final class PeerCaller {
         Status status = e.getStatus();
         String description =
             Objects.requireNonNullElse(status.getDescription(), status.getCode().name());
+        String failure = "peer " + peer.getName() + ": " + description;
         // The last attempt can be too short for an answer, which must not hide the earlier cause.
         if (status.getCode() != Status.Code.DEADLINE_EXCEEDED) {
-          lastFailure = "peer " + peer.getName() + ": " + description;
+          failuresByPeer.put(peer.getName(), failure);
         }
         switch (status.getCode()) {
           case INVALID_ARGUMENT ->
@@ -217,7 +219,7 @@ final class PeerCaller {
           case FAILED_PRECONDITION -> throw new LedgerException(ErrorCode.REJECTED, description);
           case PERMISSION_DENIED -> {
             if (hasCaughtUp) {
-              throw new LedgerException(ErrorCode.UNAUTHORIZED, lastFailure);
+              throw new LedgerException(ErrorCode.UNAUTHORIZED, failure);
             }
             // A peer that is behind may not know of the identity's enrollment.
             reloadCredential();
@@ -226,7 +228,7 @@ final class PeerCaller {
               peerIndexesByOrganization.put(organizationId, peerIndex + 1);
             }
           }
-          case ABORTED -> progressConsumer.accept(lastFailure);
+          case ABORTED -> progressConsumer.accept(failure);
           default -> {
             refreshInBackground();
             peerIndexesByOrganization.put(organizationId, peerIndex + 1);
@@ -235,8 +237,12 @@ final class PeerCaller {
       }
       sleepBeforeRetry();
     }
+    String causes =
+        failuresByPeer.isEmpty()
+            ? "no peer has answered"
+            : String.join("; ", failuresByPeer.values());
     throw new LedgerException(
-        ErrorCode.UNAVAILABLE, "timed out after " + timeout.toMillis() + " ms: " + lastFailure);
+        ErrorCode.UNAVAILABLE, "timed out after " + timeout.toMillis() + " ms: " + causes);
   }
 
   /** Asks all own peers at once, and returns the client's height after their answers. */
