@@ -171,12 +171,15 @@ class AuditorTest extends AuditTestBase {
     Path summary = otherHost.resolve("summary.json");
     Auditor.writeSummary(otherHost, summary);
 
-    assertThat(
-            Auditor.audit(AuditOptions.of(cluster).withSummaryFiles(List.of(summary))).failures())
-        .filteredOn(failure -> !failure.message().contains("were not compared"))
-        .singleElement()
-        .asString()
-        .startsWith("block 4: the ledger forks");
+    AuditReport report = Auditor.audit(AuditOptions.of(cluster).withSummaryFiles(List.of(summary)));
+
+    assertThat(report.failures())
+        .map(Object::toString)
+        .satisfiesExactlyInAnyOrder(
+            failure -> assertThat(failure).startsWith("block 4: the ledger forks"),
+            failure -> assertThat(failure).startsWith("peer equal: block 3: this and later"),
+            failure -> assertThat(failure).startsWith("peer diverged: block 3: this and later"));
+    assertThat(report.formatText()).endsWith("Audit failed.");
   }
 
   @Test

@@ -11,18 +11,22 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.cli.cluster.LocalGateways;
+import org.wuhollow.gateway.server.ServerLimits;
 import org.wuhollow.system.TestCluster;
 
 /** A gateway process whose heap is far smaller than what its event consumers have yet to read. */
 class SmallHeapGatewayTest {
   private static final int RECEIPT_COUNT = 1_000;
   private static final int SLOW_CONSUMER_COUNT = 40;
+
+  private record SlowConsumer(long startNanos, Stream<String> lines) {}
 
   @Test
   void slowConsumersStopNobodyAndMissNoEvent(@TempDir Path directory) throws Exception {
@@ -49,9 +53,12 @@ class SmallHeapGatewayTest {
                 .header("Authorization", "Bearer " + gateways.createToken("admin"))
                 .header("Timeout-Seconds", Long.toString(TestCluster.TIMEOUT.toSeconds()))
                 .build();
-        List<Stream<String>> slowConsumers = new ArrayList<>();
+        List<SlowConsumer> slowConsumers = new ArrayList<>();
         for (int index = 0; index < SLOW_CONSUMER_COUNT; index++) {
-          slowConsumers.add(client.send(request, HttpResponse.BodyHandlers.ofLines()).body());
+          slowConsumers.add(
+              new SlowConsumer(
+                  System.nanoTime(),
+                  client.send(request, HttpResponse.BodyHandlers.ofLines()).body()));
         }
 
         List<String> cursors = new ArrayList<>();
@@ -81,14 +88,17 @@ class SmallHeapGatewayTest {
 
   /** On a busy machine, the consumer can have paused for longer than the gateway's idle timeout. */
   private static List<String> resumeConsumer(
-      Stream<String> lines, HttpClient client, HttpRequest request)
+      SlowConsumer consumer, HttpClient client, HttpRequest request)
       throws IOException, InterruptedException {
     List<String> cursors = new ArrayList<>();
-    Throwable disconnect = catchThrowable(() -> readCursors(lines, cursors));
+    Throwable disconnect = catchThrowable(() -> readCursors(consumer.lines(), cursors));
     if (disconnect != null) {
       assertThat(disconnect).isInstanceOf(UncheckedIOException.class);
     }
     if (cursors.size() < RECEIPT_COUNT) {
+      assertThat(Duration.ofNanos(System.nanoTime() - consumer.startNanos()))
+          .as("the age of the disconnected stream")
+          .isGreaterThan(ServerLimits.createDefaults().idleTimeout());
       HttpRequest resumption =
           HttpRequest.newBuilder(request, (_, _) -> true)
               .header("Last-Event-ID", cursors.isEmpty() ? "start" : cursors.getLast())
@@ -103,6 +113,7 @@ class SmallHeapGatewayTest {
         TestCluster.TIMEOUT,
         () ->
             lines
+                .peek(line -> assertThat(line).isNotEqualTo("event: problem"))
                 .filter(line -> line.startsWith("data: ") && line.contains("issue_receipt"))
                 .limit((long) RECEIPT_COUNT - cursors.size())
                 .map(
