@@ -569,6 +569,31 @@ test("the nodes are not shown as ready without a gateway", async () => {
   assert.equal(await findRow(page, "ready").count(), 0);
 });
 
+test("nodes that are warming up are neither ready nor halted", async () => {
+  const page = await openConsole("bank1", "Network");
+  await page.route("**/v1/network*", (route) =>
+    route.fulfill({
+      json: {
+        genesis_hash: "0".repeat(64),
+        configuration_number: "0",
+        ordering: "raft",
+        orderer_quorum: 1,
+        halted_contracts: [],
+        nodes: ["peer", "orderer"].map((role) => ({
+          name: role,
+          role,
+          organization: "bank1",
+          state: "recovering",
+          warming_up: true,
+          height: "1",
+        })),
+      },
+    }),
+  );
+  await waitForText(page, "Some nodes serve, but are not ready yet.");
+  assert.equal(await page.locator(".badge", { hasText: "warming up" }).count(), 2);
+});
+
 test("governance follows a suspension that another member submits", async () => {
   const page = await openConsole("trader1", "Governance");
   const body = await approveChange("suspend");

@@ -47,17 +47,20 @@ function describeHealth({ nodes, ordering, orderer_quorum, halted_contracts }, o
   const orderers = nodes.filter((node) => node.role === "orderer");
   const readyPeers = peers.filter((node) => node.state === "ready");
   const readyOrdererCount = orderers.filter((node) => node.state === "ready").length;
+  const servingNodes = nodes.filter((node) => node.state === "ready" || node.warming_up);
+  const servingPeers = servingNodes.filter((node) => node.role === "peer");
+  const servingOrderers = servingNodes.filter((node) => node.role === "orderer");
   const offlineNames = [...new Set(peers.map((peer) => peer.organization))].filter(
-    (name) => !readyPeers.some((peer) => peer.organization === name),
+    (name) => !servingPeers.some((peer) => peer.organization === name),
   );
-  const hasDivergence = readyPeers.some((first) =>
-    readyPeers.some(
+  const hasDivergence = servingPeers.some((first) =>
+    servingPeers.some(
       (second) => first.height === second.height && first.commit_hash !== second.commit_hash,
     ),
   );
-  const heights = (
-    readyPeers.length > 0 ? readyPeers : orderers.filter((node) => node.state === "ready")
-  ).map((node) => Number(node.height));
+  const heights = (servingPeers.length > 0 ? servingPeers : servingOrderers).map((node) =>
+    Number(node.height),
+  );
   const offlineNote = [
     offlineNames.length > 0 && `No peer of ${offlineNames.join(", ")} is ready.`,
     halted_contracts.length > 0 &&
@@ -68,8 +71,8 @@ function describeHealth({ nodes, ordering, orderer_quorum, halted_contracts }, o
   /** @type {[boolean, string, string, string][]} */
   const findings = [
     [hasDivergence, "Diverged", "Peers report different commit hashes. Run an audit.", "bad"],
-    [readyOrdererCount < orderer_quorum, "Halted", "The orderers have no quorum.", "bad"],
-    [readyPeers.length === 0, "Halted", "No peer is ready.", "bad"],
+    [servingOrderers.length < orderer_quorum, "Halted", "The orderers have no quorum.", "bad"],
+    [servingPeers.length === 0, "Halted", "No peer is ready.", "bad"],
     [halted_contracts.includes("grain"), "Halted", offlineNote, "bad"],
     [
       offlineNames.includes(organization),
@@ -78,10 +81,11 @@ function describeHealth({ nodes, ordering, orderer_quorum, halted_contracts }, o
       "bad",
     ],
     [offlineNames.length > 0, "Degraded", offlineNote, "notice"],
+    [servingNodes.length < nodes.length, "Degraded", "Some nodes are not ready.", "notice"],
     [
-      nodes.some((node) => node.state !== "ready"),
-      "Degraded",
-      "Some nodes are not ready.",
+      nodes.some((node) => node.warming_up),
+      "Warming up",
+      "Some nodes serve, but are not ready yet.",
       "notice",
     ],
   ];
@@ -100,7 +104,7 @@ function describeHealth({ nodes, ordering, orderer_quorum, halted_contracts }, o
       : createTile(
           "Height",
           formatNumber(Math.max(...heights)),
-          readyPeers.length > 0 ? "The last committed block" : "The last ordered block",
+          servingPeers.length > 0 ? "The last committed block" : "The last ordered block",
         ),
     createTile(
       "Orderers ready",
@@ -152,7 +156,7 @@ function describeNodes(network) {
     ["Node", (node) => node.name],
     ["Role", (node) => node.role],
     ["Organization", (node) => node.organization],
-    ["State", (node) => createBadge(node.state)],
+    ["State", (node) => createBadge(node.warming_up ? "warming up" : node.state, "notice")],
     ["Height", (node) => node.height && formatNumber(node.height), "number"],
     ["Commit hash", (node) => node.commit_hash && createCode(truncateText(node.commit_hash, 20))],
   ];

@@ -13,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.client.reader.NodeHead;
 import org.wuhollow.gateway.access.TokenStore;
 import org.wuhollow.gateway.api.ApiRoutes;
 import org.wuhollow.gateway.api.WarmUp;
@@ -44,7 +45,9 @@ public final class Gateway implements AutoCloseable {
       LedgerReader reader = LedgerReader.open(organization.getPath(), client);
       closers.push(reader::close);
       HealthMonitor health =
-          new HealthMonitor(reader::requireServingPeer, () -> client.connect().join());
+          new HealthMonitor(
+              () -> reader.requireServingPeer() == NodeHead.State.READY,
+              () -> client.connect().join());
       closers.push(health::close);
       GatewayMetrics metrics = new GatewayMetrics(InstantSource.system());
       closers.push(metrics::close);

@@ -187,18 +187,31 @@ public final class LedgerReader implements AutoCloseable {
         response.hasStatus() ? Optional.of(status.getFlag()) : Optional.empty());
   }
 
-  /** Throws unless a peer of this organization serves transactions as well as reads. */
-  public void requireServingPeer() {
+  /**
+   * Throws unless a peer of this organization serves transactions as well as reads. Returns {@code
+   * RECOVERING} if each such peer is still warming up, and otherwise {@code READY}.
+   */
+  public NodeHead.State requireServingPeer() {
     long minHeight = client.getHeight();
-    caller.callOwnPeer(
-        DEFAULT_TIMEOUT,
-        (unusedPeer, channel, timeout) -> {
-          HeadResponse head = fetchCurrentHead(channel, timeout, minHeight);
-          if (head.getIsRecovering()) {
-            throw Status.UNAVAILABLE.withDescription("the peer is recovering").asRuntimeException();
-          }
-          return caller.recordHeight(PeerCaller.getHeight(head));
-        });
+    HeadResponse servingHead =
+        caller.callOwnPeer(
+            DEFAULT_TIMEOUT,
+            (unusedPeer, channel, timeout) -> {
+              HeadResponse head = fetchCurrentHead(channel, timeout, minHeight);
+              if (head.getIsRecovering()) {
+                throw Status.UNAVAILABLE
+                    .withDescription("the peer is recovering")
+                    .asRuntimeException();
+              }
+              caller.recordHeight(PeerCaller.getHeight(head));
+              return head;
+            });
+    boolean hasReadyPeer =
+        isReady(servingHead)
+            || caller.requestHeads(caller.listPeers(caller.getOrganizationId())).stream()
+                .flatMap(Optional::stream)
+                .anyMatch(head -> isReady(head) && PeerCaller.getHeight(head) >= minHeight);
+    return hasReadyPeer ? NodeHead.State.READY : NodeHead.State.RECOVERING;
   }
 
   /** Returns the height of a ready peer of this organization. */
@@ -360,16 +373,21 @@ public final class LedgerReader implements AutoCloseable {
         configuration.findPeer(node.getId()) == null ? "orderer" : "peer",
         configuration.getOrganizationName(node.getOrganizationId()),
         response
-            .map(
-                head ->
-                    head.getIsCurrent() && !head.getIsRecovering()
-                        ? NodeHead.State.READY
-                        : NodeHead.State.RECOVERING)
+            .map(head -> isReady(head) ? NodeHead.State.READY : NodeHead.State.RECOVERING)
             .orElse(NodeHead.State.DOWN),
         response.map(PeerCaller::getHeight).orElse(0L),
         response
             .map(head -> HexFormat.of().formatHex(head.getCommitHash().toByteArray()))
-            .orElse(""));
+            .orElse(""),
+        response.filter(head -> isServing(head) && head.getIsWarmingUp()).isPresent());
+  }
+
+  private static boolean isServing(HeadResponse head) {
+    return head.getIsCurrent() && !head.getIsRecovering();
+  }
+
+  private static boolean isReady(HeadResponse head) {
+    return isServing(head) && !head.getIsWarmingUp();
   }
 
   private static HeadResponse fetchCurrentHead(Channel channel, Duration timeout, long minHeight) {

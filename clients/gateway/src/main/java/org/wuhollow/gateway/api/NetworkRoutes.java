@@ -98,6 +98,9 @@ final class NetworkRoutes {
       if (head.state() != NodeHead.State.DOWN) {
         node.put("height", Long.toString(head.height()));
       }
+      if (head.isWarmingUp()) {
+        node.put("warming_up", true);
+      }
       if (!head.commitHash().isEmpty()) {
         node.put("commit_hash", head.commitHash());
       }
@@ -105,18 +108,15 @@ final class NetworkRoutes {
     return json;
   }
 
-  /** Returns the contracts whose policy the members with a ready peer do not satisfy. */
+  /** Returns the contracts whose policy the members with a serving peer do not satisfy. */
   private static List<String> listHaltedContracts(
       NetworkConfiguration configuration, List<NodeHead> heads) {
-    Set<String> readyNames =
-        heads.stream()
-            .filter(head -> head.state() == NodeHead.State.READY)
-            .map(NodeHead::name)
-            .collect(Collectors.toSet());
+    Set<String> servingNames =
+        heads.stream().filter(NodeHead::isServing).map(NodeHead::name).collect(Collectors.toSet());
     OrganizationSet endorsers =
         OrganizationSet.copyOf(
             configuration.getPeers().stream()
-                .filter(peer -> readyNames.contains(peer.getName()))
+                .filter(peer -> servingNames.contains(peer.getName()))
                 .map(peer -> peer.getOrganizationId())
                 .distinct()
                 .toList());

@@ -5,28 +5,31 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells whether the gateway is ready: warm, and in contact with a current peer. */
+/** Tells whether the gateway is ready: warm, and in contact with a ready peer. */
 public final class HealthMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MAX_ANSWER_AGE = Duration.ofSeconds(5);
 
-  private final Runnable probe;
+  private final BooleanSupplier probe;
   private final Runnable connector;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().daemon().name("health-", 0).factory());
   private volatile long answerNanos = System.nanoTime() - MAX_ANSWER_AGE.toNanos();
   private volatile boolean isWarm;
+  private volatile boolean hasWarmPeer;
 
   /**
-   * {@code probe} returns once a peer of the organization has answered that it is current. {@code
-   * connector} opens the SDK's connections, at the start and after an outage.
+   * {@code probe} returns once a peer of the organization has answered that it is current, with
+   * whether such a peer has ended its warm-up. {@code connector} opens the SDK's connections, at
+   * the start and after an outage.
    */
-  public HealthMonitor(Runnable probe, Runnable connector) {
+  public HealthMonitor(BooleanSupplier probe, Runnable connector) {
     this.connector = connector;
     this.probe = probe;
   }
@@ -58,6 +61,9 @@ public final class HealthMonitor implements AutoCloseable {
     if (!hasCurrentPeer()) {
       return Optional.of("no peer of the organization is reachable and current");
     }
+    if (!hasWarmPeer) {
+      return Optional.of("every current peer of the organization is warming up");
+    }
     return isWarm ? Optional.empty() : Optional.of("the gateway is warming up");
   }
 
@@ -68,7 +74,7 @@ public final class HealthMonitor implements AutoCloseable {
 
   private void probePeers() {
     try {
-      probe.run();
+      hasWarmPeer = probe.getAsBoolean();
       if (!hasCurrentPeer()) {
         connector.run();
       }

@@ -454,7 +454,7 @@ components:
         halted_contracts:
           type: array
           items: {type: string}
-          description: The contracts whose policy the members with a ready peer do not satisfy.
+          description: The contracts whose policy the members with a serving peer do not satisfy.
         nodes:
           type: array
           items:
@@ -465,6 +465,9 @@ components:
               role: {type: string, enum: [peer, orderer]}
               organization: {type: string}
               state: {type: string, enum: [ready, recovering, down]}
+              warming_up:
+                type: boolean
+                description: True if the node serves, and its state is recovering only until its warm-up ends.
               height: {$ref: "#/components/schemas/Height"}
               commit_hash: {$ref: "#/components/schemas/Hash"}
     Sample:
