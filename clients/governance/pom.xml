@@ -19,5 +19,10 @@
       <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-peer</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -19,5 +19,10 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.text.Normalizer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeRole;
+import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.SigningKeyFiles;
 
@@ -152,6 +155,20 @@ final class MemberFilesTest {
     assertThat(assembler.assembleGenesis().getGenesis().getInitialStateHash())
         .isEqualTo(stateHash)
         .isNotEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("two encodings of an accent in the network's name give two network IDs")
+  void networkIdDoesNotDependOnTheEncodingOfAnAccent() throws IOException {
+    assertThat(computeNetworkId(Normalizer.Form.NFD))
+        .isEqualTo(computeNetworkId(Normalizer.Form.NFC));
+  }
+
+  private Hash computeNetworkId(Normalizer.Form nameForm) throws IOException {
+    Files.writeString(
+        publicDirectory.resolve("network.yaml"),
+        Normalizer.normalize("name: blé\nordering: raft\n", nameForm));
+    return new GenesisAssembler(publicDirectory, List.of()).assembleGenesis().getNetworkId();
   }
 
   private ByteString rotateAdminKey() throws IOException {

@@ -1,6 +1,7 @@
 package org.wuhollow.grain;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.Loan;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Continues from the records in version-1-state.txt, which lists the calls that wrote them. */
 class VersionOneRecordsTest extends GrainTestBase {
@@ -100,6 +102,14 @@ class VersionOneRecordsTest extends GrainTestBase {
     invoke(bank, "decide_credit credit=C5 decision=honor bank_account=main");
     assertCash("seller", "500.00");
     assertCash("buyer", "800.00");
+  }
+
+  @Test
+  @ExpectedFailure("an applicant who never confirms a credit of version 1 leaves the bank paying")
+  void debitsTheApplicantOfAnUnconfirmedCreditThatWasNeverPaid() {
+    assertThatCode(() -> invoke(bank, "decide_credit credit=C5 decision=honor"))
+        .doesNotThrowAnyException();
+    assertCash("buyer", "600.00");
   }
 
   @Test

@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
+import io.micrometer.core.instrument.Gauge;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +67,7 @@ import org.wuhollow.protocol.StatusRequest;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.Transport;
 
@@ -461,6 +466,56 @@ class SessionServiceTest {
         .contains("\"clerk\"", "\"former\"");
     ledger.isReady = false;
     assertThat(sendRequest(request).getFailure().getCode()).isEqualTo(Failure.Code.UNAVAILABLE);
+  }
+
+  /** 16 requests have about 6 MB of results each, and the client reads them late. */
+  @Test
+  @ExpectedFailure("a peer closes a session whose concurrent queries have over 32 MiB of results")
+  void answersAllConcurrentQueriesWithLargeResults() throws Exception {
+    int requestCount = 16;
+    for (int index = 0; index < 1_000; index++) {
+      putIdentity("user" + index, false, 1);
+    }
+    SignedQuery query =
+        SignedQuery.newBuilder()
+            .setQuery(createProposal(1, "clerk", LIST, 0))
+            .setSignature(
+                CLERK_KEY.sign(
+                    SignatureDomain.READER,
+                    configuration.getNetworkId(),
+                    ByteString.copyFromUtf8("clerk")))
+            .build();
+    var queries = QueryRequest.newBuilder().addAllQueries(Collections.nCopies(50, query));
+    var call =
+        SessionServiceGrpc.newBlockingV2Stub(transport.getChannel(context.getNodeId()))
+            .withWaitForReady()
+            .openSession();
+    // The peer drops this watch when it closes the session.
+    StatusRequest.Builder watch = StatusRequest.newBuilder().setWatch(true);
+    watch
+        .addTransactionsBuilder()
+        .setTransactionId(new Hash(1, 0, 0, 0).toByteString())
+        .setExpiryHeight(1);
+    call.write(SessionRequest.newBuilder().setRequestId(1).setStatus(watch).build());
+    call.read();
+    Gauge watchCount =
+        context.getMeterRegistry().get("wuhollow.session.depth").tag("queue", "watches").gauge();
+
+    for (int index = 0; index < requestCount; index++) {
+      call.write(SessionRequest.newBuilder().setRequestId(2 + index).setQuery(queries).build());
+    }
+    for (int pollCount = 0; pollCount < 1_000 && watchCount.value() > 0; pollCount++) {
+      TimeUnit.MILLISECONDS.sleep(50);
+    }
+
+    for (int count = 0; count < requestCount; count++) {
+      try {
+        call.read();
+      } catch (StatusException e) {
+        throw new AssertionError(
+            "the session ended after " + count + " responses: " + e.getStatus(), e);
+      }
+    }
   }
 
   @Test

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.TestNetworks;
 import org.wuhollow.protocol.replication.AdmissionRate;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Organization 1 offers 10 MB/s to each orderer that it uses, and may have 1 MB/s. */
 class LedgerQuotaTest {
@@ -62,5 +64,11 @@ class LedgerQuotaTest {
     assertThat(admittedBytes / 20e6)
         .isBetween(0.95 * expectedMbPerSecond, 1.1 * expectedMbPerSecond);
     assertThat(quotas.getFirst().isExceeded(2, genesis, 40_000)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure("a member that uses all 7 bft orderers gets 1.4 times its quota")
+  void limitsAMemberThatUsesAllOrderersToItsQuota() {
+    limitsTheSumOverAllOrderers("bft", 7, 0, 0, 1.0);
   }
 }
