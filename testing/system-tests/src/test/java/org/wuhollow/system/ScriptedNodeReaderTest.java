@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.cli.command.BundledDefinitions;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.EventCursor;
@@ -35,6 +36,7 @@ import org.wuhollow.client.reader.EventFilter;
 import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.NodeHead;
+import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -43,6 +45,8 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.gateway.api.TransactionDocuments;
+import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeStatus;
@@ -86,7 +90,8 @@ final class ScriptedNodeReaderTest {
             new NetworkSpecification()
                 .setOrganizationCount(4)
                 .setPeersPerOrganization(2)
-                .setOrdererCount(1));
+                .setOrdererCount(1)
+                .setContracts(BundledDefinitions.createDefinitions()));
     reader = LedgerReader.open(cluster.getOrganizationPath("bank1"));
   }
 
@@ -206,6 +211,20 @@ final class ScriptedNodeReaderTest {
     try (LedgerReader laterReader = LedgerReader.open(cluster.getOrganizationPath("bank1"));
         EventStream stream = laterReader.openEvents(EventCursor.atEndOfBlock(0), filter)) {
       assertThat(stream.pollEvent(TestCluster.TIMEOUT)).isPresent();
+      var deposit =
+          new TransactionContent.KeyChange(
+              GrainKeys.buildAccountKey(1, leaverId, "USD", "main"),
+              TransactionContent.KeyChange.Kind.ADD,
+              ByteString.EMPTY,
+              5);
+      var content =
+          new TransactionContent(
+              ID, "", "", "grain", "", Map.of(), "", List.of(deposit), List.of(), ByteString.EMPTY);
+      assertThat(
+              TransactionDocuments.createDecoding(laterReader::getConfiguration)
+                  .describeContent(content)
+                  .toString())
+          .contains("\"owner\":\"shipper1\"");
     }
   }
 

@@ -10,6 +10,7 @@ import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.ContractDefinition;
@@ -72,7 +73,8 @@ public record TransactionContent(
         proposal.isReferenceCall() ? "cancel_reference" : function.getName(),
         proposal.getNamedArguments(function),
         proposal.reference().toStringUtf8(),
-        result == null ? List.of() : listChanges(result),
+        // The deltas of a rejection are its conditions.
+        result == null || result.kind() != ResultKind.EXECUTION ? List.of() : listChanges(result),
         result == null
             ? List.of()
             : result.events().stream()

@@ -19,10 +19,14 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.Event;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TimeBounds;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
@@ -84,6 +88,34 @@ class BlockViewTest {
     assertThat(transactions.get(2).content().orElseThrow().arguments())
         .isEqualTo(Map.of("key", "a"));
     assertThat(transactions.get(3).explanation()).contains("withdrew");
+  }
+
+  @Test
+  void conditionsOfARejectionAreNotChanges() {
+    ByteString proposal =
+        new Proposal(1, "admin", 1, 0, List.of(), ByteString.EMPTY, 0, 9).encode();
+    var bound = new Change.Add(List.of(new Delta(0, Long.MIN_VALUE, 9)));
+    ByteString result =
+        new TransactionResult(
+                0,
+                0,
+                OrganizationSet.of(1),
+                List.of(new KeyEntry(StateKeys.create(1, "counter/a"), KeyEntry.NOT_READ, bound)),
+                List.of(),
+                List.of(),
+                ByteString.copyFromUtf8("insufficient funds"),
+                ResultKind.REJECTION,
+                TimeBounds.UNBOUNDED)
+            .encode();
+
+    assertThat(
+            TransactionContent.decode(
+                    TestConfigurations.GENESIS,
+                    ByteString.copyFrom(new byte[Proposal.SALT_BYTES]),
+                    proposal,
+                    result)
+                .changes())
+        .isEmpty();
   }
 
   @Test

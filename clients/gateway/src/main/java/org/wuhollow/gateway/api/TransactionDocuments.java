@@ -35,12 +35,23 @@ public final class TransactionDocuments {
   /** Decodes the records of the network's contracts that have a formatter on the class path. */
   public static TransactionDocuments createDecoding(Supplier<NetworkConfiguration> configuration) {
     Map<String, RecordFormatter> formatters = new ConcurrentHashMap<>();
+    Map<Integer, String> formerNamesById = new ConcurrentHashMap<>();
     return new TransactionDocuments(
         contract ->
             configuration.get().findContract(contract) == null
                 ? RecordFormatter.NONE
                 : formatters.computeIfAbsent(contract, RecordFormatter::load),
-        id -> configuration.get().getOrganizationName(id));
+        id -> {
+          NetworkConfiguration current = configuration.get();
+          // A record can hold any ID, and only those of former members may enter the cache.
+          boolean isFormerMember =
+              current.findOrganization(id) == null
+                  && id > 0
+                  && id < current.getMessage().getNextOrganizationId();
+          return isFormerMember
+              ? formerNamesById.computeIfAbsent(id, current::getLastOrganizationName)
+              : current.getOrganizationName(id);
+        });
   }
 
   public ObjectNode describeContent(TransactionContent content) {

@@ -175,13 +175,24 @@ public final class NetworkConfiguration {
 
   /** Returns the names of all present and former members. */
   public List<String> listAllOrganizationNames() {
+    return streamAllOrganizations().map(Organization::getName).distinct().toList();
+  }
+
+  /** Like {@link #getOrganizationName}, but parses the earlier updates to name a former member. */
+  public String getLastOrganizationName(int id) {
+    return findOrganization(id) != null
+        ? getOrganizationName(id)
+        : streamAllOrganizations()
+            .filter(organization -> organization.getId() == id)
+            .map(Organization::getName)
+            .reduce(getOrganizationName(id), (earlier, later) -> later);
+  }
+
+  private Stream<Organization> streamAllOrganizations() {
     return Stream.concat(
             Stream.of(genesis.getConfiguration()),
             listUpdates().stream().map(NetworkConfiguration::parseConfiguration))
-        .flatMap(configuration -> configuration.getOrganizationsList().stream())
-        .map(Organization::getName)
-        .distinct()
-        .toList();
+        .flatMap(configuration -> configuration.getOrganizationsList().stream());
   }
 
   private static Configuration parseConfiguration(SignedConfigurationUpdate applied) {
