@@ -46,6 +46,9 @@ final class FakeLedger {
   /** Verdicts to give, in turn, to transactions that would be valid. */
   final Queue<ValidityFlag> scriptedFlags = new ArrayDeque<>();
 
+  /** Verdicts to give, in turn, to the records of rejections. */
+  final Queue<ValidityFlag> scriptedRejectionFlags = new ArrayDeque<>();
+
   NetworkConfiguration configuration = TestConfigurations.GENESIS;
   long height;
   long blockIntervalMs = BLOCK_INTERVAL_MS;
@@ -205,6 +208,9 @@ final class FakeLedger {
   private ValidityFlag applyTransaction(Proposal proposal, TransactionResult result, int index) {
     if (referenceHolders.containsKey(proposal.reference())) {
       return ValidityFlag.REFERENCE_USED;
+    }
+    if (result.kind() == ResultKind.REJECTION && !scriptedRejectionFlags.isEmpty()) {
+      return scriptedRejectionFlags.remove();
     }
     if (result.kind() != ResultKind.EXECUTION) {
       return proposal.isReferenceCall() ? ValidityFlag.REFERENCE_CANCELLED : ValidityFlag.REJECTED;

@@ -26,6 +26,7 @@ import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.SessionSignature;
 import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TimeBounds;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.protocol.ContractDefinition;
@@ -404,8 +405,19 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
     Map<String, String> arguments =
         proposal.getNamedArguments(contract.getFunctions(proposal.functionId()));
     if (arguments.containsKey("refusal") && signed.getRecordsRejection()) {
+      KeyEntry read = createResult(proposal, contract, arguments).keys().getFirst();
       return outcome.setResult(
-          createRecord(ResultKind.REJECTION, proposal, arguments.get("refusal")));
+          new TransactionResult(
+                  0,
+                  ledger.identityVersion,
+                  OrganizationSet.of(proposal.organizationId()),
+                  List.of(new KeyEntry(read.stateKey(), read.readVersion(), null)),
+                  List.of(),
+                  List.of(),
+                  ByteString.copyFromUtf8(arguments.get("refusal")),
+                  ResultKind.REJECTION,
+                  TimeBounds.UNBOUNDED)
+              .encode());
     }
     if (arguments.containsKey("refusal")) {
       return outcome.setFailure(

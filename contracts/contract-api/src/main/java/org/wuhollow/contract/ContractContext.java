@@ -74,7 +74,8 @@ public interface ContractContext {
    * Makes the transaction valid only in a block whose time is within the inclusive bounds; 0 and
    * {@link Long#MAX_VALUE} leave a side open. Several calls intersect. Use it for every deadline,
    * after a check of {@link #getTimestampMs}: a caller can submit its endorsements later. A
-   * rejection after the call is recorded only within the bounds too.
+   * rejection after the call is recorded only in a block whose time is, like the timestamp, before,
+   * within or after the bounds.
    *
    * @throws IllegalArgumentException if no time satisfies all calls
    */

@@ -14,6 +14,14 @@ public record BlockTimeBounds(long notBeforeMs, long notAfterMs) {
     }
   }
 
+  /** Returns whichever holds {@code timeMs}: these bounds, the times before or those after. */
+  BlockTimeBounds selectIntervalOf(long timeMs) {
+    if (timeMs < notBeforeMs) {
+      return new BlockTimeBounds(0, notBeforeMs - 1);
+    }
+    return timeMs > notAfterMs ? new BlockTimeBounds(notAfterMs + 1, Long.MAX_VALUE) : this;
+  }
+
   BlockTimeBounds intersect(long otherNotBeforeMs, long otherNotAfterMs) {
     return new BlockTimeBounds(
         Math.max(notBeforeMs, otherNotBeforeMs), Math.min(notAfterMs, otherNotAfterMs));

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Arguments;
 import org.wuhollow.contract.Caller;
@@ -42,6 +43,9 @@ public final class Simulation implements ContractContext {
   private final List<SimulationResult.RangeRead> ranges = new ArrayList<>();
   private final List<SimulationResult.Event> events = new ArrayList<>();
   private final Set<Integer> requiredOrganizations = new TreeSet<>();
+  // What look-ups found absent. A rejection depends on that, unlike a transaction.
+  private final List<byte[]> absentKeys = new ArrayList<>();
+  private final List<SimulationResult.RangeRead> emptyRanges = new ArrayList<>();
   private @Nullable KeyState lastKeyState;
   private long rangeRowCount;
   private BlockTimeBounds timeBounds = BlockTimeBounds.UNBOUNDED;
@@ -170,23 +174,38 @@ public final class Simulation implements ContractContext {
     return new SnapshotKeys() {
       @Override
       public boolean containsKey(String key) {
-        return state.get(encodeKey(key, 1)) != null;
+        return lookUpRow(key) != null;
       }
 
       @Override
       public boolean areWrittenTogether(String firstKey, String secondKey) {
-        StateReader.Row first = state.get(encodeKey(firstKey, 1));
-        StateReader.Row second = state.get(encodeKey(secondKey, 1));
+        StateReader.Row first = lookUpRow(firstKey);
+        StateReader.Row second = lookUpRow(secondKey);
         return first != null && second != null && first.version() == second.version();
       }
 
       @Override
       public Optional<String> findFirstKey(String startKey, String endKey) {
-        return state.scan(encodeKey(startKey, 0), encodeKey(endKey, 0), 1).stream()
-            .findFirst()
-            .map(row -> new String(row.key(), UTF_8));
+        byte[] start = encodeKey(startKey, 0);
+        byte[] end = encodeKey(endKey, 0);
+        Optional<byte[]> firstKey =
+            state.scan(start, end, 1).stream().findFirst().map(StateReader.Row::key);
+        byte[] emptyEnd = firstKey.orElse(end);
+        if (emptyEnd.length == 0 || Arrays.compareUnsigned(start, emptyEnd) < 0) {
+          emptyRanges.add(new SimulationResult.RangeRead(start, emptyEnd, 1, List.of()));
+        }
+        return firstKey.map(key -> new String(key, UTF_8));
       }
     };
+  }
+
+  private StateReader.@Nullable Row lookUpRow(String key) {
+    byte[] encodedKey = encodeKey(key, 1);
+    StateReader.Row row = state.get(encodedKey);
+    if (row == null) {
+      absentKeys.add(encodedKey);
+    }
+    return row;
   }
 
   @Override
@@ -259,9 +278,16 @@ public final class Simulation implements ContractContext {
   }
 
   private SimulationResult buildConditions() {
-    List<SimulationResult.KeyAccess> keys = new ArrayList<>(keyStates.size());
-    keyStates.forEach((key, keyState) -> keys.add(keyState.toCondition(key)));
-    return new SimulationResult(keys, ranges, List.of(), List.of(), new byte[0], timeBounds);
+    SortedMap<byte[], SimulationResult.KeyAccess> keys = new TreeMap<>(Arrays::compareUnsigned);
+    keyStates.forEach((key, keyState) -> keys.put(key, keyState.toCondition(key)));
+    absentKeys.forEach(key -> keys.put(key, new SimulationResult.KeyAccess(key, 0, null)));
+    return new SimulationResult(
+        List.copyOf(keys.values()),
+        Stream.concat(ranges.stream(), emptyRanges.stream()).toList(),
+        List.of(),
+        List.of(),
+        new byte[0],
+        timeBounds.selectIntervalOf(invocation.timestampMs()));
   }
 
   private KeyState loadKeyState(String key) {

@@ -193,7 +193,15 @@ public final class Endorser {
         return;
       }
       if (signed.getIsRejectionContended()) {
-        claims.claimKeys(attempt, RejectionRecords.listClaimedKeys(result), rules);
+        // Any member can have a call on a rival's record rejected, so it gets turns only among
+        // deltas.
+        boolean isOwn = attempt.proposal().organizationId() == organizationId;
+        claims.claimKeys(
+            attempt,
+            RejectionRecords.listClaimedKeys(result).stream()
+                .filter(key -> isOwn || claims.hasSeenDelta(key.stateKey()))
+                .toList(),
+            rules);
       }
       claims.withdrawOperation(attempt.proposal(), attempt.operationNumber());
     }
@@ -219,7 +227,8 @@ public final class Endorser {
         return new EncodedResult(record, record.encode());
       }
       var state = ChargingStateReader.createForCall(call.snapshot(), proposal.contractId());
-      if (!signed.getRecordsRejection() || proposal.organizationId() != organizationId) {
+      if (!signed.getRecordsRejection()
+          || (proposal.organizationId() != organizationId && !signed.getIsRejectionContended())) {
         return requireFit(runContract(call, id, creator, state, state.budget()), signed);
       }
       var reads = new RecordingStateReader(state);

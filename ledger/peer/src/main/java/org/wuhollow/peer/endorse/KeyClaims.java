@@ -1,5 +1,6 @@
 package org.wuhollow.peer.endorse;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -138,6 +139,11 @@ public final class KeyClaims {
   public void releaseClaims(CommittedBlock block) {
     removeDecided(block);
     announceTurns();
+  }
+
+  synchronized boolean hasSeenDelta(ByteString stateKey) {
+    KeyQueue key = keys.get(new StateKey(stateKey));
+    return key != null && key.hasSeenDelta();
   }
 
   public synchronized int getKeyCount() {

@@ -16,11 +16,16 @@ import org.junit.jupiter.api.Test;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.SnapshotKeys;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Delta;
+import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
@@ -41,6 +46,8 @@ class RejectionRecordTest {
   private final TestChain chain = new TestChain();
   private TestLedger ledger;
   private int transactionCount;
+  private int endorserId = 1;
+  private KeyClaims claims = createClaims(1);
 
   @BeforeEach
   void openLedger() throws Exception {
@@ -92,11 +99,40 @@ class RejectionRecordTest {
 
   @Test
   void rejectionDependsOnBlockTime() throws Exception {
+    assertThat(ledger.commit(endorseTimedRejection(60_000, 60_000, Long.MAX_VALUE)))
+        .containsExactly(ValidityFlag.OUTSIDE_TIME_BOUNDS);
+  }
+
+  @Test
+  void rejectionOutsideItsBoundsHoldsOnTheSideOfItsTimestamp() throws Exception {
     assertThat(
             ledger.commit(
-                endorseRejection(
-                    false, context -> context.requireBlockTime(60_000, Long.MAX_VALUE))))
-        .containsExactly(ValidityFlag.OUTSIDE_TIME_BOUNDS);
+                endorseTimedRejection(0, 60_000, Long.MAX_VALUE),
+                endorseTimedRejection(60_001, 0, 60_000)))
+        .containsExactly(REJECTED, ValidityFlag.OUTSIDE_TIME_BOUNDS);
+  }
+
+  @Test
+  void contendedRejectionDependsOnTheAbsenceThatALookupFound() throws Exception {
+    assertThat(
+            ledger.commit(
+                createDelta(1).addWrite("open/account", 0),
+                endorseLookup(keys -> keys.containsKey("open/account")),
+                endorseLookup(keys -> keys.areWrittenTogether("open/balance", "open/account")),
+                endorseLookup(keys -> keys.findFirstKey("open/a", "open/b")),
+                endorseLookup(keys -> keys.findFirstKey("open/a", "")),
+                endorseLookup(keys -> keys.containsKey("open/balance")),
+                endorseLookup(keys -> keys.findFirstKey("open/b", "")),
+                endorseLookup(keys -> keys.findFirstKey("open/balance", ""))))
+        .containsExactly(
+            VALID,
+            READ_CONFLICT,
+            READ_CONFLICT,
+            ValidityFlag.RANGE_CONFLICT,
+            ValidityFlag.RANGE_CONFLICT,
+            REJECTED,
+            REJECTED,
+            REJECTED);
   }
 
   @Test
@@ -202,6 +238,38 @@ class RejectionRecordTest {
     }
   }
 
+  @Test
+  void arbiterEndorsesAContendedRecordAndClaimsOnlyKeysWithDeltas() {
+    TestTransaction transaction = createTransaction();
+    Consumer<ContractContext> reads =
+        context -> List.of("owned/2/balance", "owned/2/title").forEach(context::get);
+    ProposalOutcome ownOutcome = executeRejection(transaction, true, reads);
+    endorserId = 2;
+    claims = createClaims(2);
+    assertThat(executeRejection(transaction, false, reads).getFailure().getCode())
+        .isEqualTo(Failure.Code.REJECTED);
+    assertThat(executeRejection(transaction, true, reads)).isEqualTo(ownOutcome);
+    assertThat(claims.getKeyCount()).isZero();
+
+    var proposal =
+        Proposal.decode(transaction.toEntry(chain.getGenesis().getNetworkId()).proposal());
+    claims.claimKeys(
+        new KeyClaims.Attempt(new Hash(1, 2, 3, 4), proposal, 1, new OwnRequester(), 0),
+        List.of(
+            new KeyEntry(
+                StateKeys.create(TestChain.CONTRACT_ID, "owned/2/balance"),
+                KeyEntry.NOT_READ,
+                new Change.Add(List.of(new Delta(1, 0, 100))))),
+        chain.getConfiguration().getGuardRules(TestChain.CONTRACT_ID));
+
+    assertThat(executeRejection(transaction, true, reads).getFailure().getCode())
+        .isEqualTo(Failure.Code.KEY_BUSY);
+  }
+
+  private static KeyClaims createClaims(int organizationId) {
+    return new KeyClaims(organizationId, new ConflictSketch(() -> 0), () -> 0, (_, _) -> {});
+  }
+
   private TestTransaction createTransaction() {
     return new TestTransaction(transactionCount++, chain.getHeight() + 10).setContractVersion(2);
   }
@@ -223,6 +291,19 @@ class RejectionRecordTest {
     return transaction.setResult(outcome.getResult());
   }
 
+  private TestTransaction endorseLookup(Consumer<SnapshotKeys> lookup) {
+    return endorseRejection(true, context -> lookup.accept(context.getSnapshotKeys()));
+  }
+
+  private TestTransaction endorseTimedRejection(
+      long timestampMs, long notBeforeMs, long notAfterMs) {
+    TestTransaction transaction = createTransaction().setTimestampMs(timestampMs);
+    return transaction.setResult(
+        executeRejection(
+                transaction, false, context -> context.requireBlockTime(notBeforeMs, notAfterMs))
+            .getResult());
+  }
+
   private ProposalOutcome executeRejection(
       TestTransaction transaction, boolean isContended, Consumer<ContractContext> accesses) {
     ContractFunction function =
@@ -234,7 +315,7 @@ class RejectionRecordTest {
             });
     var endorser =
         new Endorser(
-            1,
+            endorserId,
             new Authenticator(
                 InstantSource.fixed(Instant.EPOCH),
                 new BlockSource(() -> 1, ledger.get()::readBlock),
@@ -243,7 +324,7 @@ class RejectionRecordTest {
                 (_, _, invocation, state) ->
                     Simulation.runWithConditions(function, invocation, state)),
             (_, _) -> null,
-            new KeyClaims(1, new ConflictSketch(() -> 0), () -> 0, (_, _) -> {}));
+            claims);
     BundleEntry.Transaction entry = transaction.toEntry(chain.getGenesis().getNetworkId());
     var signed =
         SignedProposal.newBuilder()

@@ -9,6 +9,7 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.protocol.SignedProposal;
@@ -71,6 +72,8 @@ final class Attempt {
           proposal
               .createMessage()
               .setOperationNumber(operation.getOperationNumber())
+              .setRecordsRejection(result.kind() == ResultKind.REJECTION)
+              .setIsRejectionContended(result.kind() == ResultKind.REJECTION)
               .setExpectedLeafHash(leafHash.toByteString())
               .build();
     }

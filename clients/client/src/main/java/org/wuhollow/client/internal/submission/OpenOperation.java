@@ -33,6 +33,12 @@ interface OpenOperation {
   /** Returns whether a record of the operation's rejection has met a conflict. */
   boolean isRejectionContended();
 
+  /**
+   * Returns whether a contended record conflicted too, so that the next one needs turns at other
+   * organizations' keys.
+   */
+  boolean needsArbiters();
+
   /** Returns the organizations that have not endorsed an attempt, the most recent one last. */
   List<Integer> getRefusingOrganizationIds();
 

@@ -266,9 +266,11 @@ public final class OperationCoordinator {
           operation,
           Outcomes.createRejection(status, attempt.result, configuration, operation.orderedCount));
     } else {
-      operation.isRejectionContended |=
-          attempt.result.kind() == ResultKind.REJECTION
-              && (flag == ValidityFlag.READ_CONFLICT || flag == ValidityFlag.RANGE_CONFLICT);
+      if (attempt.result.kind() == ResultKind.REJECTION
+          && (flag == ValidityFlag.READ_CONFLICT || flag == ValidityFlag.RANGE_CONFLICT)) {
+        operation.needsArbiters = operation.isRejectionContended;
+        operation.isRejectionContended = true;
+      }
       // Executing again also yields the holder of a used reference, or reports a revocation.
       String message =
           FlagDescriber.describe(flag, status.getFlagSubject(), attempt.result, configuration);
@@ -449,6 +451,7 @@ public final class OperationCoordinator {
     int missingHolderBlockCount;
     boolean hasConflicted;
     boolean isRejectionContended;
+    boolean needsArbiters;
     boolean needsDirectSignature;
 
     MutableOperation(OperationRequest request, int operationNumber) {
@@ -463,6 +466,8 @@ public final class OperationCoordinator {
     void recordRetry(RetryCause cause, long nowMs) {
       lastCause = cause;
       hasConflicted |= cause.isConflict();
+      // A record is valid without its arbiters, so one that fails is left out of the next attempt.
+      needsArbiters &= cause.isConflict();
       needsDirectSignature |= cause.kind() == RetryCause.Kind.DELEGATION_REFUSED;
       trace.enterStage(Stage.BACKOFF, nowMs);
       trace.countEvents(
@@ -507,6 +512,11 @@ public final class OperationCoordinator {
     @Override
     public boolean isRejectionContended() {
       return isRejectionContended;
+    }
+
+    @Override
+    public boolean needsArbiters() {
+      return needsArbiters;
     }
 
     @Override

@@ -14,7 +14,9 @@ import org.wuhollow.client.internal.routing.PeerGroup;
 import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.Policy;
 
 /**
@@ -67,7 +69,7 @@ final class WitnessSelector {
    */
   Endorsers selectEndorsers(Attempt attempt, int avoidedId) {
     if (attempt.result.kind() != ResultKind.EXECUTION) {
-      return NO_ENDORSERS;
+      return attempt.operation.needsArbiters() ? selectArbiters(attempt, avoidedId) : NO_ENDORSERS;
     }
     Need need =
         new Need(
@@ -76,6 +78,19 @@ final class WitnessSelector {
             attempt.operation.getRefusingOrganizationIds(),
             avoidedId);
     return selections.computeIfAbsent(need, this::selectWithinLimits);
+  }
+
+  /** Selects the available organizations that give turns at the keys that a rejection read. */
+  private Endorsers selectArbiters(Attempt attempt, int avoidedId) {
+    List<Integer> ids =
+        configuration.getOrganizations().stream()
+            .map(Organization::getId)
+            .filter(id -> id != topology.getOrganizationId() && id != avoidedId)
+            .filter(id -> attempt.hasArbitratedKey(configuration, id, KeyEntry::isRead))
+            .filter(id -> topology.getGroup(id).checkAvailability())
+            .filter(id -> checkLimits(OrganizationSet.of(id)).overload() == null)
+            .toList();
+    return new Endorsers(ids, null);
   }
 
   /** Replaces each mere witness whose limit is reached, as long as the policy allows another. */

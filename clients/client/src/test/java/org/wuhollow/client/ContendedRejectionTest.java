@@ -1,0 +1,40 @@
+package org.wuhollow.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.wuhollow.client.FakeNetwork.createIncrement;
+
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.protocol.ValidityFlag;
+
+/** The rejection of a call that reads a hot key of organization 2. */
+class ContendedRejectionTest extends SimulatedClientTest {
+  @Test
+  void asksTheArbiterAfterTheSecondConflict() {
+    assertThat(listEndorsersOfRecords()).containsExactly(List.of(1), List.of(1), List.of(1, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void settlesWithoutAnArbiterThatIsDownOrSilent(boolean isSilent) {
+    for (int peerId : List.of(21, 22)) {
+      network.getPeer(peerId).isPaused = isSilent;
+      if (!isSilent) {
+        network.getPeer(peerId).kill();
+      }
+    }
+
+    assertThat(listEndorsersOfRecords()).containsOnly(List.of(1));
+  }
+
+  private List<List<Integer>> listEndorsersOfRecords() {
+    ledger.scriptedRejectionFlags.addAll(Collections.nCopies(2, ValidityFlag.READ_CONFLICT));
+    runExpecting(Outcome.Rejected.class, createIncrement("2", "refusal", "limit reached"));
+    return ledger.orderedBundles.stream()
+        .map(bundle -> ledger.getEndorsers(bundle, 0).toList())
+        .toList();
+  }
+}
