@@ -80,7 +80,15 @@ class WarmUpTest {
 
   @Test
   void nodeReplacesADamagedOrStaleAotCache() throws Exception {
-    Path node = generateNetwork().getNode("orderer1").path();
+    // An orderer creates its cache once it is current, for which it needs its marker peers.
+    try (var cluster = new TestCluster(directory.resolve("network"))) {
+      cluster.startCluster("--orgs", "3", "--orderers", "1").assertSuccess();
+      cluster.runCommand("cluster stop orderer1").assertSuccess();
+      checkCacheReplacement(cluster.getDirectory().getNode("orderer1").path());
+    }
+  }
+
+  private void checkCacheReplacement(Path node) throws Exception {
     Path installation = installLauncher();
     List<String> command =
         List.of(installation + "/bin/wuhollow", "orderer", "--warm-up-s=1", "--dir=" + node);
