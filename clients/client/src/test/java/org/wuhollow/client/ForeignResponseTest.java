@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.Failure;
@@ -20,8 +20,8 @@ import org.wuhollow.protocol.SessionResponse;
 /** Another member's responses are bounded, and fail only the operations that need that member. */
 class ForeignResponseTest extends SimulatedClientTest {
   @ParameterizedTest
-  @EnumSource(names = {"OVERLOADED", "UNAVAILABLE"})
-  void replacesAWitnessThatRefusesEachProposal(Failure.Code code) {
+  @CsvSource({"OVERLOADED, false", "OVERLOADED, true", "UNAVAILABLE, false", "UNAVAILABLE, true"})
+  void replacesAWitnessThatRefusesEachProposal(Failure.Code code, boolean isSlow) {
     for (int peerId : List.of(31, 32)) {
       network.peers.put(
           peerId,
@@ -39,11 +39,13 @@ class ForeignResponseTest extends SimulatedClientTest {
     }
     network.changeConfiguration(next -> next.removePeers(5));
     // A later refusal gets no retry at the same organization.
-    network.getPeer(31).latencyMs = 200;
+    if (isSlow) {
+      network.getPeer(31).latencyMs = 200;
+    }
 
     assertAllCommitted(
         List.of(network.run(network.openClient(ledger.configuration, 1, 1), createIncrement("a"))),
-        500);
+        isSlow ? 500 : 60);
     assertThat(network.getPeer(31).proposalCount).isOne();
   }
 
