@@ -45,7 +45,8 @@ final class Simulation {
   private final Adversary adversary;
   private boolean isVouched;
 
-  Simulation(long seed) {
+  /** Without {@code hasPeerLedgers}, no peer can replace a block that the orderers have lost. */
+  Simulation(long seed, boolean hasPeerLedgers) {
     random = new SplittableRandom(seed);
     int ordererCount = ORDERER_COUNTS[random.nextInt(ORDERER_COUNTS.length)];
     Topology.Change change =
@@ -53,6 +54,11 @@ final class Simulation {
             ? List.of(Topology.Change.values()).get(random.nextInt(1, 4))
             : Topology.Change.NONE;
     topology = Topology.get(ordererCount, change);
+    if (!hasPeerLedgers) {
+      topology.configurations().stream()
+          .flatMap(configuration -> configuration.getPeers().stream())
+          .forEach(peer -> peers.setMaxHeight(peer.getId(), 0));
+    }
     maxFaultyCount = topology.getGenesis().getMaxFaultyOrderers();
     network = new SimulatedNetwork(events, random.split(), machines);
     adversary = new Adversary(random.split(), topology);

@@ -19,6 +19,8 @@ import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.consensus.simulation.Simulation.Result;
 
@@ -39,9 +41,10 @@ class SimulationTest {
     }
   }
 
-  @Test
+  @ParameterizedTest(name = "hasPeerLedgers={0}")
+  @ValueSource(booleans = {false, true})
   @Timeout(value = 1, unit = TimeUnit.DAYS)
-  void everySeedKeepsTheInvariants() {
+  void everySeedKeepsTheInvariants(boolean hasPeerLedgers) {
     Queue<Result> results = new ConcurrentLinkedQueue<>();
     Map<Long, InvariantViolation> violations = new ConcurrentSkipListMap<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
@@ -50,7 +53,7 @@ class SimulationTest {
         executor.execute(
             () -> {
               try {
-                results.add(new Simulation(seed).run());
+                results.add(new Simulation(seed, hasPeerLedgers).run());
               } catch (InvariantViolation e) {
                 violations.put(seed, e);
               }
@@ -76,7 +79,9 @@ class SimulationTest {
   @Test
   void seedReplaysExactly() {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + Math.min(SEED_COUNT, 20); seed++) {
-      assertThat(new Simulation(seed).run()).isEqualTo(new Simulation(seed).run());
+      boolean hasPeerLedgers = seed % 2 == 1;
+      assertThat(new Simulation(seed, hasPeerLedgers).run())
+          .isEqualTo(new Simulation(seed, hasPeerLedgers).run());
     }
   }
 
