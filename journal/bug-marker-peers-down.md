@@ -12,5 +12,8 @@ that were down, must hear one of W, or it cannot be told from an intact one. So 
 may not skip. Voting with any single peer would make each restart wait for all peers, and voting with none allows a fork. The halt remains,
 as `marker_writes` in the status, until a holder returns or the operator vouches.
 
+Under `raft` with one peer per member, this halt is new. Release 0.2.0 let a bare quorum vote there, and so could not restart one.
+With seven members and three orderers, one orderer and three peers now stop ordering if those peers hold another orderer's markers.
+
 **Tests.** `MarkerQuorumsTest.smallRaftNetworkVotesWithoutOneMemberAndOneOtherPeer`; expected to fail:
-`RestartScenarioTest.bareQuorumOrdersWithoutThePeersOfTwoMembers`.
+`RestartScenarioTest.bareQuorumOrdersWithoutThePeersOfTwoMembers` and `MarkerQuorumsTest.bareRaftQuorumVotesWithOnlyItsSinglePeers`.

@@ -6,7 +6,7 @@ heights: a single orderer, all but one under either plugin, one with its site's 
 **Cause.** The peers' markers could permit a vote but never forbid one, and nothing read the peers' headers.
 
 **Fix.** `RejoinGuard` holds every path but the normal one until the marker peers have answered and the store has reached
-the highest verified head of the peers. A disk that markers refute needs all peers. `BlockFinalizer` signs nothing below such a head
+the highest verified head of the peers. A disk that the peers' markers do not confirm needs all peers. `BlockFinalizer` signs nothing below such a head
 on any path. `PeerBlockFetcher` supplies the blocks, so the ledger continues; `vouch --continue-from-peers` covers absent
 nodes and empty disks. `restored-orderers.pml` was written before the code, and first ran after it.
 

@@ -6,7 +6,7 @@
  * holder can keep an intact disk waiting. One orderer is modeled, and its consensus state is a
  * counter, which also stands for the epoch. It restarts any number of times, from any earlier copy
  * of its disk. Its holders lose their markers at any time. One request at a time can stay in
- * flight, also across a crash of its sender.
+ * flight, also across a crash of its sender; with DELAY_PER_HOLDER, one to each holder.
  * While it catches up, its disk is below the state that the rejoin has taught it.
  *
  * The holders are its own PEERS, then the correct FOREIGN_PEERS, then the correct ones of the OTHERS,
@@ -15,7 +15,7 @@
  * REQUIRE_FOREIGN, as under raft, their markers alone release no vote.
  *
  * Parameters: PEERS, OTHERS, LIARS, RECORDERS, READERS, MAX_STATE; optionally FOREIGN_PEERS,
- * FOREIGN_WRITES and FOREIGN_READS.
+ * FOREIGN_WRITES, FOREIGN_READS and DELAY_PER_HOLDER.
  * Mutations: NO_GATE, EMPTY_PEER_ANSWERS, EARLY_WRITE, NO_INITIAL_MARKER, MARK_LEARNED_STATE,
  * NO_TOKEN.
  */
@@ -114,7 +114,9 @@ end:
        select(i : 0 .. HOLDERS - 1);
        if
        :: MAY_WRITE && MAX(disk, learned) > marker[i] ->
+#ifndef DELAY_PER_HOLDER
           for (state : 0 .. HOLDERS - 1) { written[state] = 0 }
+#endif
           written[i] = CURRENT_REQUEST
        :: MAY_WRITE -> state = CURRENT_REQUEST; deliver_request(state)
        :: written[i] != 0 -> state = written[i]; deliver_request(state)

@@ -6,11 +6,12 @@
  * restart-markers.pml checks that its holders behave so. A second block must be above the blocks of
  * every peer, also of one that never answers. With RESTORED_MARKERS the markers return to earlier
  * values too, and with FORCED_VOUCH operators override them. A second block must then be above the
- * blocks of every reachable peer.
+ * blocks of every reachable peer. Holders can always have lost an orderer's markers.
  *
  * Parameters: N, QUORUM, ANSWERS, PEERS, MAX_HEIGHT; optionally RESTORED_MARKERS, FORCED_VOUCH.
- * Mutations: NO_PEER_HEADS, NO_MARKER_WAIT, VOUCH_IGNORES_MARKERS. PROTECT_SILENT_PEERS demands the
- * stronger property although the markers are wrong, which no rule can provide.
+ * Mutations: NO_PEER_HEADS, NO_MARKER_WAIT, VOUCH_IGNORES_MARKERS, LOST_MARKERS_COUNT.
+ * PROTECT_SILENT_PEERS demands the stronger property although the markers are wrong, which no rule
+ * can provide. Neither can one if no reachable node has a block or a marker, as in a new network.
  */
 #include "common.pml"
 #define ALL_PEERS (BIT(PEERS) - 1)
@@ -79,7 +80,13 @@ active proctype system() {
 #ifdef RESTORED_MARKERS
       if :: marker[i] = height :: skip fi;
 #endif
-      coveringOrderers = coveringOrderers | (COVERS_MARKER(i) -> BIT(i) : 0);
+      if
+      :: coveringOrderers = coveringOrderers | (COVERS_MARKER(i) -> BIT(i) : 0)
+      :: skip; /* The holders that answer have lost its markers. */
+#ifdef LOST_MARKERS_COUNT
+         coveringOrderers = coveringOrderers | BIT(i)
+#endif
+      fi;
       marker[i] = 0
     }
     select(reachablePeers : 0 .. ALL_PEERS);

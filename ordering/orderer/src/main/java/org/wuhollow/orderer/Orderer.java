@@ -92,6 +92,7 @@ public final class Orderer implements AutoCloseable {
   /** A configuration that the stored chain may not have reached. Its orderers can supply blocks. */
   private NetworkConfiguration latestKnownConfiguration;
 
+  /** Whether an epoch is known to have begun after this process started, and so every later one. */
   private boolean isContinuation;
 
   /** Carries the operator's statement across the configuration blocks that the peers supply. */
@@ -352,7 +353,7 @@ public final class Orderer implements AutoCloseable {
   private void endEpoch(BlockHeader header) {
     Epoch ended = epoch;
     epoch = null;
-    isContinuation =
+    isContinuation |=
         ended != null
             && ended
                 .getConsensus()

@@ -115,7 +115,7 @@ final class RejoinGuard {
     if (isEstablished) {
       consensus.get().vouchForDisk();
     } else {
-      DiskVerdict verdict = markers.checkDisk();
+      DiskVerdict verdict = checkDisk();
       if (!continuesFromPeers && verdict != null && !verdict.refutingHolderIds().isEmpty()) {
         return false;
       }
@@ -129,6 +129,11 @@ final class RejoinGuard {
     return true;
   }
 
+  private @Nullable DiskVerdict checkDisk() {
+    boolean isNewNetwork = durableHeight == 0 && survey.getHighestHead().height() == 0;
+    return markers.checkDisk(isNewNetwork);
+  }
+
   private void runTick() {
     if (consensus.get().getStatus().role() != ConsensusStatus.Role.REJOINING) {
       isEstablished = true;
@@ -136,7 +141,7 @@ final class RejoinGuard {
       return;
     }
     context.getScheduler().schedule(TICK_MS, this::runTick);
-    DiskVerdict verdict = markers.checkDisk();
+    DiskVerdict verdict = checkDisk();
     if (verdict != null) {
       applyVerdict(verdict);
     }

@@ -34,6 +34,7 @@ class RestartScenarioTest {
   private final SimulatedPeers peers = new SimulatedPeers(events);
   private final List<Machine> machines = new ArrayList<>();
   private Topology topology;
+  private SimulatedNetwork network;
   private Workload workload;
 
   @ParameterizedTest
@@ -89,6 +90,27 @@ class RestartScenarioTest {
     peers.stopPeer(listPeerIds().getLast(), FOREVER_MS);
     assertWaiting(Reason.OLD_DISK, List.of(listPeerIds().getLast()));
     continueFromPeers();
+    orderBlocks(3);
+  }
+
+  @Test
+  void holdersWithoutMarkersDoNotReplaceASilentPeer() {
+    startNetwork(4, Topology.Change.NONE);
+    // Its organization has three peers, so every orderer reaches a read quorum without it.
+    int silentId = topology.getGenesis().getPeers(2).getLast().getId();
+    restoreAllAfterFurtherBlocks();
+    for (int peerId : listPeerIds()) {
+      if (peerId != silentId) {
+        peers.setMaxHeight(peerId, 1);
+        peers.eraseMarker(peerId);
+      }
+    }
+    peers.stopPeer(silentId, FOREVER_MS);
+
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.MARKER_PEERS, List.of(silentId));
+    peers.startAllPeers();
     orderBlocks(3);
   }
 
@@ -221,6 +243,23 @@ class RestartScenarioTest {
   }
 
   @Test
+  void quorumResumesWithAnOrdererThatWasCutOffDuringTwoUpdates() {
+    startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
+    Machine isolated = machines.getLast();
+    network.addRule(
+        (sender, recipient, _, _) ->
+            List.of(sender, recipient).contains(isolated) ? SimulatedNetwork.Rule.DROP : 0,
+        FOREVER_MS);
+    topology.updates().forEach(_ -> orderUpdate());
+    orderBlocks(1);
+    stopOrderers(selectMachines(3));
+
+    network.clearFaults();
+
+    orderBlocks(3);
+  }
+
+  @Test
   void missedUpdateDuringASuspensionAndALostDiskNeedNoOperator() {
     startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
     stopOwnPeers(4);
@@ -310,7 +349,7 @@ class RestartScenarioTest {
     var random = new SplittableRandom(1);
     topology = Topology.get(ordererCount, change);
     workload = new Workload(random.split(), topology);
-    var network = new SimulatedNetwork(events, random.split(), machines);
+    network = new SimulatedNetwork(events, random.split(), machines);
     network.clearFaults();
     var world =
         new World(

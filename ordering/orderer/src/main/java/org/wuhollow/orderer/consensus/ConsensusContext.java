@@ -19,7 +19,7 @@ import org.wuhollow.storage.FileSystem;
  * @param lastApplied the application needs the decisions after this one. After a restart it can be
  *     lower than a decision that was delivered before, and after the loss of a disk lower than the
  *     plugin's pruned prefix or higher than the end of its log
- * @param isContinuation whether this process ran the previous epoch and {@link
+ * @param isContinuation whether this process ran an earlier epoch and {@link
  *     Consensus#isFreshDecision} held for its last decision, so that no rejoin is needed
  */
 public record ConsensusContext(

@@ -51,14 +51,14 @@ public final class MarkerProtocol implements DiskAttestor {
   }
 
   /** Asks the holders that have not answered. Returns null until the plugin has read its disk. */
-  public @Nullable DiskVerdict checkDisk() {
+  public @Nullable DiskVerdict checkDisk(boolean isNewNetwork) {
     if (recoveredState == null) {
       return null;
     }
     DiskCheck check = exchange.getReader().checkDisk(quorums, recoveredState);
     return new DiskVerdict(
         check.isDiskCurrent(),
-        check.isUnrefuted(),
+        check.isUnrefuted(isNewNetwork),
         quorums.hasHolders(),
         check.listRefutingHolderIds(),
         check.listSilentPeerIds());

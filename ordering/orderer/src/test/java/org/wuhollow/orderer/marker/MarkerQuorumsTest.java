@@ -13,6 +13,7 @@ import org.wuhollow.orderer.TestNetworks;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 class MarkerQuorumsTest {
   @ParameterizedTest
@@ -91,6 +92,15 @@ class MarkerQuorumsTest {
       assertThat(quorums.hasWriteQuorum(id -> !List.of(103, 153, peerId).contains(id))).isTrue();
     }
     assertThat(quorums.hasPeerReadQuorum(id -> !List.of(103, 153).contains(id))).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("a bare raft quorum casts no vote without enough foreign peers")
+  void bareRaftQuorumVotesWithOnlyItsSinglePeers() {
+    MarkerQuorums quorums =
+        MarkerQuorums.of(TestNetworks.createGenesis("raft", 3, limits -> limits), 1);
+
+    assertThat(quorums.hasFallbackWriteQuorum(List.of(2, 101, 102)::contains)).isTrue();
   }
 
   @Test
