@@ -23,6 +23,7 @@ import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Runs peer 6, whose parent is orderer 11, against scripted nodes in simulated time. */
 class SynchronizerTest {
@@ -414,6 +415,25 @@ class SynchronizerTest {
     assertThat(ledger.get().isReady()).isFalse();
     assertThat(ledger.get().getHeight()).isEqualTo(3);
     assertThat(synchronizer.getStatus().fork()).isNotNull();
+  }
+
+  @Test
+  @ExpectedFailure("one member halts the peers again with a header of the discarded chain")
+  void headerOfADiscardedChainDoesNotHaltThePeerAgain() throws Exception {
+    appendBlocks(3);
+    startCurrentPeer();
+    Block discardedBlock = createOtherChain(3).getBlock(3);
+    showHead(STANDBY_ID, discardedBlock);
+    waitUntil("the fork is found", () -> synchronizer.getStatus().fork() != null);
+    var environment = ledger.createEnvironment();
+    environment.fileSystem().deleteIfExists(environment.dataDirectory().resolve("halt"));
+    restartPeer();
+    startCurrentPeer();
+
+    showHead(STANDBY_ID, discardedBlock);
+    advanceTime(15_000);
+
+    assertThat(ledger.get().findHalt()).isEmpty();
   }
 
   @Test
