@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -352,6 +353,17 @@ public final class SegmentedLog implements AutoCloseable {
           firstIndexes.addAll(present.headSet(endIndex));
           firstIndex = firstIndexes.first();
         });
+  }
+
+  /** Returns the first index of the latest sealed segment that has no file. */
+  public Optional<Long> findLastAbsentSegment() throws IOException {
+    // Listed first, since a later segment can be created meanwhile.
+    List<Long> segments = listSegmentFirstIndexes();
+    NavigableSet<Long> present = sealedSegments.listFirstIndexes();
+    return segments.reversed().stream()
+        .skip(1)
+        .filter(first -> !present.contains(first))
+        .findFirst();
   }
 
   public boolean isArchived(long segment) {

@@ -144,6 +144,48 @@ class HistoryRecoveryTest extends PeerNetworkTestBase {
     waitUntilAllBlocksAreServed(leaf);
   }
 
+  /** Without its disk, the archive's mount point receives segments, which the disk then hides. */
+  @Test
+  void segmentsThatAReturnedArchiveHidesAreRepairedWithoutARead() throws Exception {
+    startArchivingNetwork(1);
+    stopPeer(leaf);
+    Path disk = Files.move(getArchiveDirectory(leaf), directory.resolve("absent"));
+    Path mountPoint = Files.createDirectory(directory.resolve("mount-point"));
+    Files.createSymbolicLink(getArchiveDirectory(leaf), mountPoint);
+    startPeer(leaf);
+    commitBlocks(80);
+    waitUntilArchived(leaf);
+    // The scrub's passes after a start would find the gap too.
+    Thread.sleep(6_000);
+
+    Files.move(
+        Files.createSymbolicLink(directory.resolve("link"), disk),
+        getArchiveDirectory(leaf),
+        StandardCopyOption.ATOMIC_MOVE);
+
+    for (Path segment : listSegments(mountPoint)) {
+      waitUntil(
+          segment + " is archived again", () -> Files.exists(disk.resolve(segment.getFileName())));
+    }
+    waitUntilAllBlocksAreServed(leaf);
+  }
+
+  /** Empty orderers need those blocks, and no peer becomes ready without the orderers. */
+  @Test
+  void returnedArchiveIsServedByAPeerThatIsNotReady() throws Exception {
+    startArchivingNetwork(1);
+    stopPeer(leaf);
+    ordererServer.close();
+    Path disk = Files.move(getArchiveDirectory(leaf), directory.resolve("absent"));
+    startPeer(leaf);
+    assertThat(getDetail(leaf, "first_height")).isNotEqualTo(1L);
+
+    Files.move(disk, getArchiveDirectory(leaf));
+
+    waitUntilAllBlocksAreServed(leaf);
+    assertThat(runningPeers.get(leaf).context().getStatus().isReady()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"state", "reference-index"})
   void onlyPeerFetchesOfflineBlocksThatItCannotDoWithout(String lostName) throws Exception {

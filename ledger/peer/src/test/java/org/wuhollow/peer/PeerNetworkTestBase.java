@@ -50,6 +50,7 @@ import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.PrepareSnapshotResponse;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.transport.RpcServer;
 
 /** Runs peers over TLS, below one scripted orderer. */
 abstract class PeerNetworkTestBase {
@@ -66,6 +67,7 @@ abstract class PeerNetworkTestBase {
   final Map<Integer, SigningKey> keyByNodeId = new HashMap<>();
   ClusterDirectory cluster;
   NodeContext ordererContext;
+  RpcServer ordererServer;
   volatile TestChain chain;
   NodeDefinition relay;
   NodeDefinition leaf;
@@ -94,7 +96,7 @@ abstract class PeerNetworkTestBase {
     relay = chain.getGenesis().getPeers(1).getLast();
     leaf = chain.getGenesis().getPeers(1).getFirst();
     ordererContext = openContext(chain.getGenesis().getOrderers().getFirst());
-    ordererContext.startServer(List.of(orderer));
+    ordererServer = ordererContext.startServer(List.of(orderer));
     for (NodeDefinition peer : chain.getGenesis().getPeers()) {
       startPeer(peer);
     }

@@ -129,18 +129,28 @@ public final class BlockLog implements AutoCloseable {
 
   /** An archive can outlive its log, and so belong to a chain that the members have discarded. */
   void requireLinkedArchive() throws IOException {
+    long height = getArchiveEndHeight();
+    Optional<StoredBlock> archived = findBlock(height);
+    Optional<StoredBlock> next = archived.flatMap(_ -> findBlock(height + 1));
+    if (archived.isPresent() && next.isPresent()) {
+      BlockLinks.requireLink(height, archived.get(), next.get());
+    }
+  }
+
+  /** Returns the height at which the latest archived segment must end, or 0 if there is none. */
+  public long getArchiveEndHeight() {
     List<Long> segments = log.listSegmentFirstIndexes();
     for (int i = segments.size() - 1; i > 0; i--) {
       if (log.isArchived(segments.get(i - 1))) {
-        long height = segments.get(i) - 1;
-        Optional<StoredBlock> archived = findBlock(height);
-        Optional<StoredBlock> next = findBlock(height + 1);
-        if (archived.isPresent() && next.isPresent()) {
-          BlockLinks.requireLink(height, archived.get(), next.get());
-        }
-        return;
+        return segments.get(i) - 1;
       }
     }
+    return 0;
+  }
+
+  /** Returns the first height of the latest sealed segment whose file has disappeared. */
+  public Optional<Long> findLastAbsentSegment() throws IOException {
+    return log.findLastAbsentSegment();
   }
 
   /** Estimates the bytes of the blocks above {@code height}, those below the first height too. */
@@ -165,11 +175,18 @@ public final class BlockLog implements AutoCloseable {
 
   /** Starts a segment that replaces a sealed one, or that ends just below the first height. */
   public SegmentWriter writeSegment(long segmentHeight) throws IOException {
+    // The new file can be outside the archive.
+    archivedSegmentHeight = Math.min(archivedSegmentHeight, segmentHeight - 1);
     return log.writeSealedSegment(segmentHeight);
   }
 
   /** Returns whether this segment or an earlier one has its file. */
   public boolean hasSegmentFileThrough(long segmentHeight) {
+    try {
+      log.refreshSegmentsBelow(firstHeight);
+    } catch (IOException unreadableArchive) {
+      // Only the known segments count.
+    }
     return log.listSegmentFirstIndexes().stream()
         .anyMatch(first -> first <= segmentHeight && log.hasSegmentFile(first));
   }

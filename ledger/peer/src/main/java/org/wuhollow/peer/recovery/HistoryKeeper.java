@@ -42,6 +42,7 @@ final class HistoryKeeper {
   private long scrubHeight;
   private boolean hasScrubWrapped;
   private long nextArchiveCheckNanos = System.nanoTime();
+  private long nextFileCheckNanos = System.nanoTime();
   private long nextScrubNanos = System.nanoTime();
 
   HistoryKeeper(
@@ -67,6 +68,34 @@ final class HistoryKeeper {
                 height);
           }
         });
+    checkBlock(log.getArchiveEndHeight());
+  }
+
+  /** Reports the block to the damage listener, if the log should hold it but does not. */
+  private void checkBlock(long height) {
+    try {
+      log.readBlock(height);
+    } catch (DamagedLogException reportedToListener) {
+      // The next repair step handles it.
+    }
+  }
+
+  /**
+   * A disk that is mounted late hides the segments that were archived into its mount point. The
+   * scrub could take days to reach them.
+   */
+  boolean reportAbsentSegment() throws IOException {
+    if (!damagedHeights.isEmpty() || System.nanoTime() - nextFileCheckNanos < 0) {
+      return false;
+    }
+    log.findLastAbsentSegment().ifPresent(this::checkBlock);
+    if (damagedHeights.isEmpty()) {
+      nextFileCheckNanos = System.nanoTime() + ARCHIVE_CHECK_INTERVAL.toNanos();
+      return false;
+    }
+    // A shorter file of the same name can hide a segment too.
+    checkBlock(log.getArchiveEndHeight());
+    return true;
   }
 
   /** Repairs one damaged segment. Returns false if no damage is known. */
@@ -117,6 +146,18 @@ final class HistoryKeeper {
     BlockLog.HeightRange segment = repairer.backfillSegment();
     ledger.indexBackfilledBlocks(segment.firstHeight(), segment.lastHeight());
     return true;
+  }
+
+  /** For a peer that is not ready: empty orderers can be waiting for these blocks. */
+  boolean attachReturnedSegments() throws IOException {
+    boolean hasAttached = false;
+    while (log.getFirstHeight() > 1
+        && !log.isBackfillPending()
+        && !Thread.currentThread().isInterrupted()
+        && attachReturnedSegment()) {
+      hasAttached = true;
+    }
+    return hasAttached;
   }
 
   /** Serves an offline segment again once its file is back. */

@@ -192,7 +192,13 @@ public final class Recovery {
                 isStaged.set(tryToStageSnapshot(ledger, knownHeight.getAsLong()));
                 return isStaged.get();
               };
-          if (!runSteps(ledger, keeper::repairSegment, keeper::archiveSegment, stageStep)) {
+          if (!runSteps(
+              ledger,
+              keeper::repairSegment,
+              keeper::reportAbsentSegment,
+              keeper::attachReturnedSegments,
+              keeper::archiveSegment,
+              stageStep)) {
             Thread.sleep(progress.isBlocked() ? RETRY_DELAY : STEP_INTERVAL);
           }
           if (isStaged.get()) {
@@ -225,6 +231,7 @@ public final class Recovery {
             ledger,
             () -> deleteObsoleteFiles(ledger),
             keeper::repairSegment,
+            keeper::reportAbsentSegment,
             () -> {
               isBackfilling.set(isBackfillDue && keeper.archiveOrBackfillSegment(neededHeight));
               return isBackfilling.get();
