@@ -23,6 +23,10 @@ import org.wuhollow.peer.recovery.PeerBackup;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.storage.LogOptions;
+import org.wuhollow.storage.LogReader;
+import org.wuhollow.storage.SegmentedLog;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /**
  * Combines empty disks, damage, forks and archives that are offline or absent, in three
@@ -234,5 +238,33 @@ class HistoryRecoveryTest extends PeerNetworkTestBase {
     waitUntilAllBlocksAreServed(leaf);
     AuditReport report = Auditor.audit(AuditOptions.of(getDirectory(leaf).path()));
     assertThat(report.peerHeights()).containsEntry(leaf.getName(), 110L);
+  }
+
+  /** A repair writes such a segment after a late mount has hidden one with other boundaries. */
+  @Test
+  @ExpectedFailure("segments that overlap within the archive are never aligned, and fail the audit")
+  void segmentsThatOverlapWithinTheArchiveAreAligned() throws Exception {
+    startArchivingNetwork(1);
+    stopPeer(leaf);
+    List<Path> segments = listSegments(getArchiveDirectory(leaf));
+    Path longSegmentDirectory = directory.resolve("long-segment");
+    try (var reader = new LogReader(LocalFileSystem.INSTANCE, getArchiveDirectory(leaf), 1);
+        var log =
+            SegmentedLog.open(
+                LocalFileSystem.INSTANCE, longSegmentDirectory, LogOptions.startingAt(1))) {
+      for (byte[] block = reader.readNext(); block != null; block = reader.readNext()) {
+        log.append(block);
+      }
+      log.sealThrough(1);
+    }
+    Files.copy(
+        listSegments(longSegmentDirectory).getFirst(),
+        segments.getFirst(),
+        StandardCopyOption.REPLACE_EXISTING);
+
+    startPeer(leaf);
+    waitUntilAllBlocksAreServed(leaf);
+
+    assertThat(Auditor.audit(AuditOptions.of(getDirectory(leaf).path())).failures()).isEmpty();
   }
 }
