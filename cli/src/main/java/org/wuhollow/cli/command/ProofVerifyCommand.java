@@ -43,6 +43,21 @@ final class ProofVerifyCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
+  private static String formatUnprovenFacts(VerifiedProof.ValidTransaction transaction) {
+    var text = new StringBuilder();
+    if (!transaction.isResultChecked()) {
+      text.append(
+          "%nNot proven: that its changes are this function's. They are endorsed by %s; --json lists them."
+              .formatted(String.join(", ", transaction.endorsers())));
+    }
+    if (!transaction.isSignatureChecked()) {
+      text.append(
+          "%nNot proven: that this identity of %s signed it."
+              .formatted(transaction.content().organization()));
+    }
+    return text.toString();
+  }
+
   static void printProof(Output output, VerifiedProof proof) throws IOException {
     ObjectNode document =
         Output.JSON
@@ -62,17 +77,24 @@ final class ProofVerifyCommand implements Callable<Integer> {
     }
     String claim =
         switch (proof.claim()) {
-          case VerifiedProof.ValidTransaction(int index, TransactionContent content) -> {
-            document.set(
-                "transaction",
-                TransactionDocuments.ENCODED.describeContent(content).put("index", index));
+          case VerifiedProof.ValidTransaction transaction -> {
+            TransactionContent content = transaction.content();
+            ObjectNode fields =
+                TransactionDocuments.ENCODED
+                    .describeContent(content)
+                    .put("index", transaction.index())
+                    .put("is_result_checked", transaction.isResultChecked())
+                    .put("is_signature_checked", transaction.isSignatureChecked());
+            transaction.endorsers().forEach(fields.putArray("endorsers")::add);
+            document.set("transaction", fields);
             yield String.format(
                 Locale.ROOT,
-                "Transaction %s is valid at %s, index %d:%n%s",
+                "Transaction %s is valid at %s, index %d:%n%s%s",
                 content.id().toHex(),
                 position,
-                index,
-                TransactionText.formatCall(content));
+                transaction.index(),
+                TransactionText.formatCall(content),
+                formatUnprovenFacts(transaction));
           }
           case VerifiedProof.ReportAnswer answer -> {
             var value = new ExactJson(answer.json());

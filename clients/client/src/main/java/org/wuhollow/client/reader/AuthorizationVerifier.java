@@ -3,7 +3,6 @@ package org.wuhollow.client.reader;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
-import java.util.Objects;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -15,6 +14,7 @@ import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.SessionSignature;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.ClientRecord;
+import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.Statement;
 
 /** Verifies that a statement's transaction was signed by its identity, or under its delegation. */
@@ -73,15 +73,15 @@ final class AuthorizationVerifier {
   }
 
   private List<ByteString> listIdentityKeys() throws InvalidProtocolBufferException {
-    return isAdmin()
-        ? configurations.stream()
-            .map(configuration -> configuration.findOrganization(proposal.organizationId()))
-            .filter(Objects::nonNull)
-            .flatMap(organization -> organization.getAdminKeysList().stream())
-            .distinct()
-            .toList()
-        : List.of(
-            ClientRecord.parseFrom(transaction.getChain().getIdentityRecord()).getPublicKey());
+    if (isAdmin()) {
+      Organization creator = configurations.getLast().findOrganization(proposal.organizationId());
+      return creator == null ? List.of() : creator.getAdminKeysList();
+    }
+    ClientRecord client = ClientRecord.parseFrom(transaction.getChain().getIdentityRecord());
+    if (client.getIsRevoked()) {
+      throw new MalformedDataException("the transaction's identity was revoked");
+    }
+    return List.of(client.getPublicKey());
   }
 
   private boolean isAdmin() {

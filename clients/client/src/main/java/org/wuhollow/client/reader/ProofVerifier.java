@@ -13,12 +13,16 @@ import java.util.TreeSet;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.NodeSignature;
 import org.wuhollow.protocol.ReportCall;
@@ -86,6 +90,7 @@ public final class ProofVerifier {
     }
     if (statement.hasReport() && !statement.hasHeightConfigurationNumber()) {
       LegacyStatements.checkReport(statement.getReport().getCall(), configurations);
+      statement = LegacyStatements.renameUnattributedMemos(statement, configurations);
     }
     List<NetworkConfiguration> configurationsAtHeight =
         selectConfigurations(statement, configurations);
@@ -160,17 +165,49 @@ public final class ProofVerifier {
     return List.copyOf(signers);
   }
 
+  private static VerifiedProof.ValidTransaction decodeTransaction(
+      Statement.ValidTransaction transaction, NetworkConfiguration configuration)
+      throws InvalidProtocolBufferException {
+    TransactionContent content =
+        TransactionContent.decode(
+            configuration,
+            transaction.getSalt(),
+            transaction.getProposal(),
+            transaction.getResult());
+    Proposal proposal = Proposal.decode(transaction.getProposal());
+    boolean isIdentityCall =
+        proposal.contractId() == ConfigurationDefaults.IDENTITY_CONTRACT.getId();
+    if (isIdentityCall) {
+      IdentityResultVerifier.verifyResult(proposal.organizationId(), content);
+    }
+    List<String> endorsers =
+        TransactionResult.decode(proposal, transaction.getResult())
+            .requiredOrganizations()
+            .toList()
+            .stream()
+            .map(configuration::getOrganizationName)
+            .toList();
+    // Release 0.1.0, whose statements have no chain, checked no result.
+    boolean isResultChecked =
+        isIdentityCall || (transaction.hasChain() && isCheckedByPeers(proposal, configuration));
+    return new VerifiedProof.ValidTransaction(
+        transaction.getIndex(), content, endorsers, isResultChecked, transaction.hasChain());
+  }
+
+  /** Peers check the result of a bundled contract's transaction function before they attest it. */
+  private static boolean isCheckedByPeers(Proposal proposal, NetworkConfiguration configuration) {
+    ContractDefinition contract = configuration.findContract(proposal.contractId());
+    return contract != null
+        && contract.getCodeHash().isEmpty()
+        && proposal.functionId() < contract.getFunctionsCount()
+        && !contract.getFunctions(proposal.functionId()).getIsQuery();
+  }
+
   private static VerifiedProof.Claim decodeClaim(
-      Statement statement, NetworkConfiguration configuration) {
+      Statement statement, NetworkConfiguration configuration)
+      throws InvalidProtocolBufferException {
     if (statement.hasTransaction()) {
-      Statement.ValidTransaction transaction = statement.getTransaction();
-      return new VerifiedProof.ValidTransaction(
-          transaction.getIndex(),
-          TransactionContent.decode(
-              configuration,
-              transaction.getSalt(),
-              transaction.getProposal(),
-              transaction.getResult()));
+      return decodeTransaction(statement.getTransaction(), configuration);
     }
     if (!statement.hasReport()) {
       throw new MalformedDataException(

@@ -23,8 +23,22 @@ public record VerifiedProof(
   /** The fact that the signers assert. */
   public sealed interface Claim {}
 
-  /** Transaction {@code index} of the block is valid. */
-  public record ValidTransaction(int index, TransactionContent content) implements Claim {}
+  /**
+   * Transaction {@code index} of the block is valid, so its changes were applied.
+   *
+   * @param endorsers names of the organizations that had to sign its changes, events and return
+   *     value
+   * @param isResultChecked whether it is shown to have changed the records that its arguments name.
+   *     If false, only {@code endorsers} assert that the result is the function's.
+   * @param isSignatureChecked whether its identity is shown to have signed it
+   */
+  public record ValidTransaction(
+      int index,
+      TransactionContent content,
+      List<String> endorsers,
+      boolean isResultChecked,
+      boolean isSignatureChecked)
+      implements Claim {}
 
   /** The report's answer at the height is {@code json}. */
   public record ReportAnswer(

@@ -137,8 +137,8 @@ class ProofVerifierTest {
   void mutatedStatementWithRightSignaturesIsRefusedOrDecoded() {
     ByteString text = ByteString.copyFromUtf8("text");
     var proposal =
-        new Proposal(1, "user", 0, 0, List.of(Optional.of(text), Optional.empty()), text, 1, 9);
-    var write = new KeyEntry(StateKeys.create(0, "client/1/a"), 0, new Change.Write(text, null));
+        new Proposal(1, "user", 1, 0, List.of(Optional.of(text), Optional.empty()), text, 1, 9);
+    var write = new KeyEntry(StateKeys.create(1, "client/1/a"), 0, new Change.Write(text, null));
     var result =
         new TransactionResult(
             1,
@@ -204,7 +204,7 @@ class ProofVerifierTest {
         .toByteString();
   }
 
-  private static byte[] signStatement(
+  static byte[] signStatement(
       SignedConfigurationUpdate update,
       ByteString statement,
       SignatureDomain domain,

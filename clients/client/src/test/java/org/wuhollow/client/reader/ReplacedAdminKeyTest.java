@@ -16,7 +16,6 @@ import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.protocol.Statement;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Under rules version 3, no transaction of a replaced admin key is valid after the update. */
 class ReplacedAdminKeyTest {
@@ -32,7 +31,6 @@ class ReplacedAdminKeyTest {
                       .setAdminKeys(0, NEW_KEY.getVerifyingKey().getBytes())));
 
   @Test
-  @ExpectedFailure("a proof accepts an admin key that was replaced before the transaction")
   void proofRefusesAReplacedAdminKey() throws IOException {
     verifyTransactionAfterUpdate(NEW_KEY);
 

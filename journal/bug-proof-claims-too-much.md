@@ -1,0 +1,30 @@
+# A proof claimed more than it showed
+
+**Found by** testers (models), by reading. A member's own peer can endorse anything for the keys that it alone guards.
+
+| A proof that verified said | Cause | Fix |
+|---|---|---|
+| The admin signed, with a key that had been replaced | The verifier took the keys of all earlier configurations. | Only the keys in force at the block count. |
+| A revoked identity signed | The verifier ignored `is_revoked`. Found while fixing the first. | Refused. |
+| An identity was revoked, while its record stayed | Peers check the results of grain only. | The verifier compares the written record with the arguments, which also covers existing files. |
+| An installed contract's function ran | Nothing checks that result. | The claim has `isResultChecked` and the endorsers, and the commands print what is not proven. Likewise for the signature and result in statements of 0.1.0. |
+| A holder's text is the warehouse's `memo` | Release 0.2.0 signed that. | The file still verifies, and gives the text as `legacy_memo`, if the network ever ran grain version 1. |
+
+Running an installed contract's `checkEffects` was not chosen: its default checks nothing, so the claim needs the flag anyway.
+
+**Cost.** Under rules versions 1 and 2, an admin's transaction that was in flight during its key's replacement has no proof:
+the verifier cannot tell it from a forged one. A file of 0.2.0 that was exported after such a replacement must be exported again.
+`VerifiedProof.ValidTransaction` has three more components.
+
+**Tests.** `ProofClaimsTest`, `ReplacedAdminKeyTest`.
+
+## Validators check no client signature
+
+That lets no member act in another's name. `ENDORSEMENT_MISSING` requires an endorsement by a peer of the organization that the
+proposal names as its creator, also for cancellations and rejections, and that organization is the guard of its identity records.
+Every correct endorser checks the client's signature. So an unsigned grain transaction needs the creator's own peer and every
+other endorser to be faulty, and those can already write any value to the keys that they guard, with a signature or without.
+
+What remains is inside one member: whoever holds its peer's signing key can write its identity records without the admin key.
+A signature check in the validators would not stop that, since they run no contract: any identity's signature, with that peer's
+endorsement, writes the same record. The audit reports an unsigned transaction, and none has a proof.
