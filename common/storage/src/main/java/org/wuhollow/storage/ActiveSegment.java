@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The last segment of a log. Its offset file gains a record's entry only after that record's fsync,
- * so the entry count tells a torn tail (beyond it) from damage to synced data (below it).
+ * and is synced before the record counts as durable. So the entry count tells a torn tail (beyond
+ * it) from damage to synced data (below it).
  */
 final class ActiveSegment implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ActiveSegment.class);
@@ -78,7 +79,7 @@ final class ActiveSegment implements Closeable {
       LOGGER.warn(
           "{}; dropping it and all later records, which {} keeps", damage.getMessage(), copy);
     } else if (count < maxCount && isIntact(count + 1L, findOffsetAfterNextRecord())) {
-      // A power loss can have taken the entries that would show these records as synced.
+      // Releases up to 0.2.0 did not sync the entries, so these records may have been synced.
       LOGGER.warn(
           "{} has intact records in its torn tail, which {} keeps",
           logPath,
@@ -206,6 +207,7 @@ final class ActiveSegment implements Closeable {
   private void publishSyncedRecords(int count) throws IOException {
     offsetFile.write(
         SegmentFormat.getEntryPosition(syncedCount), offsets.encodeEntries(syncedCount, count));
+    offsetFile.sync();
     syncedCount = count;
   }
 

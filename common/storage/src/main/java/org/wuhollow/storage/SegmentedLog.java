@@ -150,7 +150,7 @@ public final class SegmentedLog implements AutoCloseable {
     }
   }
 
-  /** Makes every record that was appended before this call durable, with at most one fsync. */
+  /** Makes every record that was appended before this call durable, with two fsyncs at most. */
   public void sync() {
     syncLock.lock();
     segmentsLock.readLock().lock();

@@ -22,7 +22,7 @@ import org.wuhollow.peer.validate.VerifiedBlock;
 import org.wuhollow.protocol.ValidityFlag;
 
 /**
- * Commits all waiting blocks as one group: one fsync of the log, one write to the state store, and
+ * Commits all waiting blocks as one group: one sync of the log, one write to the state store, and
  * only then publication. A block that the log holds already is a replay, and must reproduce the
  * stored commit hash.
  */
