@@ -17,8 +17,4 @@ because a lagging peer could then make them trust retired keys.
 **Test.** No automated one. The procedure was run on separate processes, with 4 organizations, and fails without
 the new step.
 
-**Open.** Until the orderers are replaced, one member can halt all peers again with a header of the discarded
-chain: `SynchronizerTest.headerOfADiscardedChainDoesNotHaltThePeerAgain`. A peer could ignore conflicting headers
-that are older than the deletion of its `data/halt`. That was not built, because it does not suffice: emptied
-peers have no such record, and a longer discarded chain still raises the height that readiness requires. A fix
-needs a record of the members' decision at every node.
+The same tester found that [one member could halt all peers again](bug-discarded-chain-halts-peers.md).

@@ -48,6 +48,7 @@ public record Halt(String reason, SignedHeader conflictingHeader) {
                 .writeBytes(ByteString.copyFromUtf8(reason))
                 .writeBytes(conflictingHeader.toByteString())
                 .toByteArray());
+    new HaltResolution(environment).recordHalt();
   }
 
   /** Returns the reason and the remedy. */

@@ -286,6 +286,16 @@ public final class Ledger implements LedgerView, AutoCloseable {
     return Optional.ofNullable(halt);
   }
 
+  /**
+   * Returns when the operator ended the last halt, which is {@code nowMs} at the first call after
+   * that.
+   */
+  public synchronized Optional<Long> resolveLastHalt(long nowMs) {
+    return halt == null
+        ? new HaltResolution(environment).readOrRecordTimeMs(nowMs)
+        : Optional.empty();
+  }
+
   public NetworkConfiguration getGenesisConfiguration() {
     return environment.genesisConfiguration();
   }

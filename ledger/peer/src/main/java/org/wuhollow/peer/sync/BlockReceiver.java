@@ -65,6 +65,7 @@ final class BlockReceiver implements LocalPeer {
   private final KnownHead knownHead = new KnownHead();
   private final WaitClock waitClock;
   private final ForkDetector forkDetector;
+  private final DiscardedChainFilter discardedChains;
 
   /** Has no stream, and only receives the first replacement. */
   private final Subscription initialSubscription =
@@ -81,12 +82,14 @@ final class BlockReceiver implements LocalPeer {
       DeliveryClient client,
       LongSupplier clockMs,
       ForkDetector forkDetector,
+      DiscardedChainFilter discardedChains,
       Consumer<VerifiedBlock> onVerified,
       long maxBacklogBytes) {
     this.ledger = ledger;
     this.client = client;
     this.clockMs = clockMs;
     this.forkDetector = forkDetector;
+    this.discardedChains = discardedChains;
     this.onVerified = onVerified;
     this.maxBacklogBytes = maxBacklogBytes;
     verifier = ledger.createChainVerifier();
@@ -143,7 +146,11 @@ final class BlockReceiver implements LocalPeer {
   }
 
   @Override
-  public ChainVerifier.HeadVerdict verifyHead(SignedHeader head) {
+  public ChainVerifier.HeadVerdict verifyHead(int nodeId, SignedHeader head) {
+    if (!discardedChains.admitHead(nodeId, head)) {
+      ChainVerifier.HeadVerdict verdict = verifier.verifyHead(head);
+      return verdict instanceof ChainVerifier.FinalHead ? new ChainVerifier.InvalidHead() : verdict;
+    }
     forkDetector.checkHeader(head);
     NetworkConfiguration configuration = getConfiguration();
     ChainVerifier.HeadVerdict verdict = verifier.verifyHead(head);
@@ -255,7 +262,9 @@ final class BlockReceiver implements LocalPeer {
     try {
       verified = verifier.verifyNextBlock(block);
     } catch (InvalidBlockException e) {
-      forkDetector.checkHeader(block.getSignedHeader());
+      if (!discardedChains.mayBeDiscarded(block.getSignedHeader())) {
+        forkDetector.checkHeader(block.getSignedHeader());
+      }
       return new Failed(Reason.INVALID_BLOCK, String.valueOf(e.getMessage()));
     }
     lastBlockTimeMs = clockMs.getAsLong();

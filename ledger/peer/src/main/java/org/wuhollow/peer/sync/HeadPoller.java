@@ -64,18 +64,18 @@ final class HeadPoller {
                         () -> {
                           pendingNodeIds.remove(nodeId);
                           if (response != null && response.getNonce().equals(request.getNonce())) {
-                            verifyResponse(response, onHead);
+                            verifyResponse(nodeId, response, onHead);
                           }
                           onEnd.run();
                         }));
   }
 
-  private void verifyResponse(HeadResponse response, Consumer<Head> onHead) {
+  private void verifyResponse(int nodeId, HeadResponse response, Consumer<Head> onHead) {
     if (!response.hasHead()) {
       onHead.accept(new Head(0, response));
       return;
     }
-    switch (peer.verifyHead(response.getHead())) {
+    switch (peer.verifyHead(nodeId, response.getHead())) {
       case ChainVerifier.FinalHead(long height) -> onHead.accept(new Head(height, response));
       case ChainVerifier.LaterConfigurationHead _ -> onLaterConfiguration.run();
       case ChainVerifier.InvalidHead _ -> {}

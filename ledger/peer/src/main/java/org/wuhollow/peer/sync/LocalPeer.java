@@ -23,8 +23,8 @@ interface LocalPeer {
   /** Returns the total time spent waiting for sources, which excludes the ledger's backpressure. */
   long getWaitedMs();
 
-  /** Raises the known height if {@code head} is final. */
-  ChainVerifier.HeadVerdict verifyHead(SignedHeader head);
+  /** Raises the known height if the {@code head} of {@code nodeId} is final. */
+  ChainVerifier.HeadVerdict verifyHead(int nodeId, SignedHeader head);
 
   void setReady(boolean isReady);
 

@@ -113,6 +113,8 @@ public final class Synchronizer implements AutoCloseable {
             client,
             scheduler::getTimeMs,
             forkDetector,
+            new DiscardedChainFilter(
+                ledger.resolveLastHalt(scheduler.getWallTimeMs()), latestConfiguration),
             this::announceBlock,
             4 * maxRecentBytes);
     service =

@@ -157,7 +157,7 @@ final class SimulatedPeer implements LocalPeer, DeliveryClient, SyncScheduler {
   }
 
   @Override
-  public ChainVerifier.HeadVerdict verifyHead(SignedHeader head) {
+  public ChainVerifier.HeadVerdict verifyHead(int nodeId, SignedHeader head) {
     if (head.getHeader().equals(SimulatedNode.LATER_CONFIGURATION_HEADER)) {
       return new ChainVerifier.LaterConfigurationHead();
     }

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.block.Batches;
+import org.wuhollow.peer.commit.Halt;
 import org.wuhollow.peer.fixture.Conditions;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
@@ -418,7 +419,6 @@ class SynchronizerTest {
   }
 
   @Test
-  @ExpectedFailure("one member halts the peers again with a header of the discarded chain")
   void headerOfADiscardedChainDoesNotHaltThePeerAgain() throws Exception {
     appendBlocks(3);
     startCurrentPeer();
@@ -434,6 +434,94 @@ class SynchronizerTest {
     advanceTime(15_000);
 
     assertThat(ledger.get().findHalt()).isEmpty();
+  }
+
+  /** Restarts the peer as its operator does after a halt. */
+  private void resolveHalt() throws Exception {
+    ledger.get().haltPeer(new Halt("the chain has forked"));
+    var environment = ledger.createEnvironment();
+    environment.fileSystem().deleteIfExists(environment.dataDirectory().resolve("halt"));
+    restartPeer();
+  }
+
+  @Test
+  void longerDiscardedChainDoesNotDelayReadiness() throws Exception {
+    appendBlocks(3);
+    resolveHalt();
+    Block discardedBlock = createOtherChain(50).getBlock(50);
+    List.of(STANDBY_ID, 12).forEach(nodeId -> showHead(nodeId, discardedBlock));
+
+    startCurrentPeer();
+
+    assertThat(synchronizer.getStatus().knownHeight()).isEqualTo(3);
+  }
+
+  @Test
+  void peerThatKeepsTheDiscardedChainHaltsAgain() throws Exception {
+    appendBlocks(3);
+    startCurrentPeer();
+    resolveHalt();
+    Block keptBlock = createOtherChain(3).getBlock(3);
+    List.of(11, 12, 13, 14).forEach(ordererId -> showHead(ordererId, keptBlock));
+    synchronizer.start(HistorySource.NONE);
+
+    waitUntil(
+        "the start ends", () -> ledger.get().isReady() || ledger.get().findHalt().isPresent());
+
+    assertThat(ledger.get().findHalt()).isPresent();
+  }
+
+  @Test
+  void forkAfterAResolvedHaltHaltsThePeerAlsoAfterARestart() throws Exception {
+    appendBlocks(3);
+    resolveHalt();
+    restartPeer();
+    startCurrentPeer();
+    var other = new TestChain();
+    other.setClockOffsetMs(120_000);
+    other.appendEmptyBlocks(3);
+
+    showHead(STANDBY_ID, other.getBlock(3));
+
+    waitUntil("the peer halts", () -> ledger.get().findHalt().isPresent());
+  }
+
+  @Test
+  @ExpectedFailure(
+      "a peer that replays across a fork halts if its source sends the discarded blocks")
+  void emptiedPeerRefusesTheBlocksOfADiscardedChain() throws Exception {
+    appendBlocks(3);
+    resolveHalt();
+    Block discardedBlock = createOtherChain(1).getBlock(1);
+    network.getNode(PARENT_ID).blockFilter = _ -> discardedBlock;
+    synchronizer.start(HistorySource.NONE);
+
+    waitUntil("a block arrives", () -> ledger.get().getHeight() > 0);
+
+    assertThat(ledger.get().readBlock(1).getBlock()).isEqualTo(chain.getBlock(1));
+  }
+
+  /** Only orderers 11 and 12 have finalized block 3, and the peer has lost it. */
+  @Test
+  void peerIsNotReadyBelowABlockThatTheQuorumHasOnlyAccepted() throws Exception {
+    appendBlocks(2);
+    network.getNode(11).isDown = true;
+    // Orderer 12 lies, 13 missed the decision, and 14 voted for it and restarts with damaged files.
+    var restarted = network.getNode(14);
+    restarted.headFilter = head -> head.setIsCurrent(false);
+    synchronizer.start(HistorySource.NONE);
+    advanceTime(15_000);
+    assertThat(ledger.get().isReady()).isFalse();
+
+    restarted.headFilter = head -> head.setAcceptedSequence(3).setFinalSequence(2);
+    advanceTime(15_000);
+    assertThat(ledger.get().getHeight()).isEqualTo(2);
+    assertThat(ledger.get().isReady()).isFalse();
+
+    appendBlocks(1);
+    restarted.headFilter = head -> head.setAcceptedSequence(4).setFinalSequence(3);
+    waitUntil("the peer is ready", () -> ledger.get().isReady());
+    assertThat(ledger.get().getHeight()).isEqualTo(3);
   }
 
   @Test
