@@ -1,6 +1,8 @@
 package org.wuhollow.core.block;
 
+import com.google.protobuf.ByteString;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -105,6 +107,16 @@ public final class BlockVerifier {
     }
     verifyPayloads(header, block);
     return header;
+  }
+
+  /** Checks that {@code signed} is the final header of a block that installs {@code update}. */
+  public static void verifyOrderedUpdate(
+      NetworkConfiguration configuration, ByteString update, SignedHeader signed) {
+    BlockHeader header = verifyHeader(configuration, signed);
+    if (header.kind() != BlockHeader.Kind.CONFIGURATION
+        || !header.payloadDigests().equals(List.of(BlockHeader.computePayloadDigest(update)))) {
+      throw new MalformedDataException("block " + header.height() + " does not install the update");
+    }
   }
 
   public static void verifyPayloads(BlockHeader header, Block block) {

@@ -666,7 +666,8 @@ public final class Recovery {
       knownNumber = context.getConfiguration().getNumber();
       var answers = survey.describeLedgers(survey.listCandidates(), 0);
       context.setConfiguration(
-          UpdateSelector.applySupportedUpdates(context.getConfiguration(), answers));
+          UpdateSelector.applySupportedUpdates(
+              context.getConfiguration(), survey.getOwnOrganizationId(), answers));
     } while (context.getConfiguration().getNumber() > knownNumber);
   }
 

@@ -29,6 +29,12 @@ record TrustRule(OrganizationSet countedIds, int ownOrganizationId, boolean need
         >= Math.max(2, getMinOrganizationCount());
   }
 
+  /** Returns whether one of {@code peers} is of the own organization, or one must be correct. */
+  boolean includesTrustedPeer(Collection<NodeDefinition> peers) {
+    return peers.stream().anyMatch(peer -> peer.getOrganizationId() == ownOrganizationId)
+        || isSatisfiedWithoutOwnOrganization(peers);
+  }
+
   boolean isSatisfiedByOrganizations(Set<Integer> organizationIds) {
     return countOrganizations(organizationIds.stream()) >= getMinOrganizationCount()
         && (!needsOwnOrganization || organizationIds.contains(ownOrganizationId));

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.core.block.BlockVerifier;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.LedgerDescription;
@@ -15,8 +17,9 @@ import org.wuhollow.protocol.NodeDefinition;
 
 /**
  * Selects among the configuration updates that peers serve. Approvals do not prove that an update
- * was ordered: it may have lost to another one, or have been withdrawn. So each step follows the
- * most organizations, and a ready peer that serves no update counts against all updates.
+ * was ordered: it may have lost to another one, or have been withdrawn. So each step needs the
+ * final header of its block, or the word of enough organizations. Among those it follows the most
+ * organizations, and a ready peer that serves no update counts against all updates.
  */
 final class UpdateSelector {
   private static final Logger LOG = LoggerFactory.getLogger(UpdateSelector.class);
@@ -25,10 +28,14 @@ final class UpdateSelector {
 
   /** {@code answers} hold the updates after {@code known}. */
   static NetworkConfiguration applySupportedUpdates(
-      NetworkConfiguration known, Map<NodeDefinition, LedgerDescription> answers) {
+      NetworkConfiguration known,
+      int ownOrganizationId,
+      Map<NodeDefinition, LedgerDescription> answers) {
+    var rule = new TrustRule(known.getActiveOrganizationIds(), ownOrganizationId, true);
     NetworkConfiguration current = known;
     for (int index = 0; ; index++) {
-      NetworkConfiguration next = applyFirstValid(current, rankUpdates(answers, index));
+      NetworkConfiguration next =
+          applyFirstValid(current, listOrderedUpdates(current, rule, answers, index));
       if (next.getNumber() == current.getNumber()) {
         return current;
       }
@@ -36,8 +43,37 @@ final class UpdateSelector {
     }
   }
 
+  private static List<ByteString> listOrderedUpdates(
+      NetworkConfiguration current,
+      TrustRule rule,
+      Map<NodeDefinition, LedgerDescription> answers,
+      int index) {
+    List<ByteString> updates = new ArrayList<>();
+    for (Map.Entry<ByteString, List<NodeDefinition>> entry : rankUpdates(answers, index)) {
+      if (rule.includesTrustedPeer(entry.getValue())
+          || answers.values().stream()
+              .anyMatch(answer -> provesOrdering(current, entry.getKey(), answer, index))) {
+        updates.add(entry.getKey());
+      }
+    }
+    return updates;
+  }
+
+  private static boolean provesOrdering(
+      NetworkConfiguration current, ByteString update, LedgerDescription answer, int index) {
+    if (index >= answer.getConfigurationHeadersCount()) {
+      return false;
+    }
+    try {
+      BlockVerifier.verifyOrderedUpdate(current, update, answer.getConfigurationHeaders(index));
+      return true;
+    } catch (MalformedDataException _) {
+      return false;
+    }
+  }
+
   /** Returns the updates at {@code index} that are not outvoted, the best supported first. */
-  private static List<ByteString> rankUpdates(
+  private static List<Map.Entry<ByteString, List<NodeDefinition>>> rankUpdates(
       Map<NodeDefinition, LedgerDescription> answers, int index) {
     Map<ByteString, List<NodeDefinition>> peersByUpdate = new HashMap<>();
     List<NodeDefinition> peersWithoutUpdate = new ArrayList<>();
@@ -55,7 +91,6 @@ final class UpdateSelector {
     return peersByUpdate.entrySet().stream()
         .filter(entry -> countOrganizations(entry.getValue()) >= minCount)
         .sorted(Comparator.comparingLong(entry -> -countOrganizations(entry.getValue())))
-        .map(Map.Entry::getKey)
         .toList();
   }
 

@@ -37,6 +37,7 @@ import org.wuhollow.protocol.PrepareSnapshotRequest;
 import org.wuhollow.protocol.PrepareSnapshotResponse;
 import org.wuhollow.protocol.ReadChunkRequest;
 import org.wuhollow.protocol.RecoveryServiceGrpc;
+import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.StateChunkData;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.StoredBlockList;
@@ -98,25 +99,30 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
   public void describeLedger(
       DescribeLedgerRequest request, StreamObserver<LedgerDescription> responses) {
     int organizationId = CallerIdentity.getCurrent().organizationId();
-    submitRequest(
-        controlExecutor,
-        responses,
-        () ->
-            LedgerDescription.newBuilder()
-                .setIsReady(isSourceFor.test(organizationId))
-                .setHeight(ledger.getHeight())
-                .setFirstHeight(ledger.getFirstHeight())
-                .setStateBytes(stateBytes.getAsLong())
-                .setLaterBlockBytes(estimateBytesAbove(request.getCommittedHeight()))
-                .setWindowBlockBytes(
-                    estimateBytesAbove(ledger.getFirstWindowHeight(ledger.getHeight()) - 1))
-                .setMinBaseHeight(snapshots.getMinBaseHeight())
-                .setRequestedSnapshot(snapshots.findRequestedSnapshot(organizationId))
-                .addAllSnapshots(snapshots.listSnapshots())
-                .addAllConfigurationUpdates(
-                    ledger.getConfigurationUpdates(
-                        request.getKnownConfigurationNumber(), MAX_UPDATES_PER_RESPONSE))
-                .build());
+    submitRequest(controlExecutor, responses, () -> createDescription(request, organizationId));
+  }
+
+  private LedgerDescription createDescription(DescribeLedgerRequest request, int organizationId) {
+    var description =
+        LedgerDescription.newBuilder()
+            .setIsReady(isSourceFor.test(organizationId))
+            .setHeight(ledger.getHeight())
+            .setFirstHeight(ledger.getFirstHeight())
+            .setStateBytes(stateBytes.getAsLong())
+            .setLaterBlockBytes(estimateBytesAbove(request.getCommittedHeight()))
+            .setWindowBlockBytes(
+                estimateBytesAbove(ledger.getFirstWindowHeight(ledger.getHeight()) - 1))
+            .setMinBaseHeight(snapshots.getMinBaseHeight())
+            .setRequestedSnapshot(snapshots.findRequestedSnapshot(organizationId))
+            .addAllSnapshots(snapshots.listSnapshots());
+    long number = request.getKnownConfigurationNumber();
+    for (ByteString update : ledger.getConfigurationUpdates(number, MAX_UPDATES_PER_RESPONSE)) {
+      description
+          .addConfigurationUpdates(update)
+          .addConfigurationHeaders(
+              ledger.findConfigurationHeader(++number).orElse(SignedHeader.getDefaultInstance()));
+    }
+    return description.build();
   }
 
   @Override

@@ -1,12 +1,15 @@
 package org.wuhollow.peer.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.protocol.LedgerDescription;
@@ -39,7 +42,27 @@ class UpdateSelectorTest {
     List.of(1, 2).forEach(peerId -> addAnswer(peerId, false, secondUpdate));
     addAnswer(3, false);
     addAnswer(4, true, firstUpdate, secondUpdate);
+    addHeadersOfOrderedUpdates(4);
     assertThat(selectHash()).isEqualTo(chain.getConfiguration().getHash());
+  }
+
+  @Test
+  void ignoresAnUnorderedUpdateOfOneMemberWhileTheOthersAreDownOrNotReady() {
+    List.of(1, 5).forEach(peerId -> addAnswer(peerId, true, unorderedUpdate));
+    addHeadersOfOrderedUpdates(1);
+    addAnswer(2, false);
+
+    assertThat(selectHash()).isEqualTo(chain.getGenesis().getHash());
+  }
+
+  @Test
+  void unorderedUpdateForALaterReleaseDoesNotStopThePeer() {
+    var other = new TestChain();
+    assertThatThrownBy(() -> other.appendUpdate(next -> next.setRulesVersion(99)))
+        .isInstanceOf(UnsupportedVersionException.class);
+    addAnswer(1, true, other.getBlock(1).getPayloads(0));
+
+    assertThatCode(this::selectHash).doesNotThrowAnyException();
   }
 
   private void addAnswer(int peerId, boolean isReady, ByteString... updates) {
@@ -51,7 +74,17 @@ class UpdateSelectorTest {
             .build());
   }
 
+  private void addHeadersOfOrderedUpdates(int peerId) {
+    answers.computeIfPresent(
+        chain.getGenesis().findPeer(peerId),
+        (_, answer) ->
+            answer.toBuilder()
+                .addConfigurationHeaders(chain.getBlock(1).getSignedHeader())
+                .addConfigurationHeaders(chain.getBlock(2).getSignedHeader())
+                .build());
+  }
+
   private Hash selectHash() {
-    return UpdateSelector.applySupportedUpdates(chain.getGenesis(), answers).getHash();
+    return UpdateSelector.applySupportedUpdates(chain.getGenesis(), 0, answers).getHash();
   }
 }

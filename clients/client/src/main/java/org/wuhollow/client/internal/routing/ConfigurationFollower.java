@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.client.internal.runtime.EventLoop;
-import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.block.BlockVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
@@ -67,14 +66,6 @@ public final class ConfigurationFollower implements Peer.Listener {
     return topology.getConfiguration().getNumber();
   }
 
-  private void requireOrdered(ByteString update, SignedHeader signedHeader) {
-    BlockHeader header = BlockVerifier.verifyHeader(topology.getConfiguration(), signedHeader);
-    if (header.kind() != BlockHeader.Kind.CONFIGURATION
-        || !header.payloadDigests().equals(List.of(BlockHeader.computePayloadDigest(update)))) {
-      throw new MalformedDataException("block " + header.height() + " does not install the update");
-    }
-  }
-
   private final class Fetch extends RetryingCall {
     private final BooleanSupplier isNeeded;
     private final Runnable callback;
@@ -124,7 +115,8 @@ public final class ConfigurationFollower implements Peer.Listener {
         // A concurrent fetch can have applied some of them.
         for (int index = (int) (getNumber() - knownNumber); index < usableCount; index++) {
           if (!isTrusted) {
-            requireOrdered(updates.get(index), headers.get(index));
+            BlockVerifier.verifyOrderedUpdate(
+                topology.getConfiguration(), updates.get(index), headers.get(index));
           }
           topology.updateConfiguration(topology.getConfiguration().applyUpdate(updates.get(index)));
         }
