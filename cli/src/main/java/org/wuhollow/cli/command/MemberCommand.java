@@ -3,7 +3,6 @@ package org.wuhollow.cli.command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,7 +15,6 @@ import org.wuhollow.governance.Member;
 import org.wuhollow.governance.NetworkInstaller;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.transport.CertificateAuthority;
-import org.wuhollow.transport.TlsCredential;
 import org.wuhollow.transport.UpdatesFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -125,19 +123,11 @@ final class MemberCommand {
     }
     Duration validity =
         days == null ? CertificateAuthority.DEFAULT_VALIDITY : Duration.ofDays(days);
-    Member member = clientOptions.loadMember();
-    CertificateAuthority authority = member.organization().loadCertificateAuthority();
-    List<Path> files = new ArrayList<>(member.renewCertificates(authority, validity));
-    for (Path path : Objects.requireNonNullElse(nodePaths, List.<Path>of())) {
-      var node = new NodeDirectory(path);
-      if (!TlsCredential.read(node.getCredentialFile())
-          .getOrganizationName()
-          .equals(member.getName())) {
-        throw new IllegalArgumentException(path + " is not a node of " + member.getName());
-      }
-      Member.renewNodeCertificate(authority, validity, node);
-      files.add(node.getCredentialFile());
-    }
+    List<NodeDirectory> otherNodes =
+        Objects.requireNonNullElse(nodePaths, List.<Path>of()).stream()
+            .map(NodeDirectory::new)
+            .toList();
+    List<Path> files = clientOptions.loadMember().renewAllCertificates(otherNodes, validity);
     output.printResult(
         Map.of("renewed", files.stream().map(Path::toString).toList()),
         files.stream().map(file -> "Renewed " + file).collect(Collectors.joining("\n")));

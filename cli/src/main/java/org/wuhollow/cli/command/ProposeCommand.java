@@ -18,6 +18,7 @@ import org.wuhollow.peer.contract.ContractProcess;
 import org.wuhollow.peer.contract.ContractStore;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.transport.TlsCredential;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -188,6 +189,15 @@ final class ProposeCommand {
           List<ByteString> newest = entry.getTlsRootsList().reversed().stream().limit(1).toList();
           entry.clearTlsRoots().addAllTlsRoots(newest);
         });
+  }
+
+  @Command(name = "revoke-certificate", description = "Refuses all connections with one TLS key.")
+  void revokeCertificate(
+      @Parameters(paramLabel = "FILE", description = "A copy of the tls.pem to revoke.") Path file,
+      @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    TlsCredential credential = TlsCredential.read(file);
+    options.proposeChange((draft, _) -> draft.revokeCredential(credential));
   }
 
   @Command(

@@ -18,6 +18,7 @@ import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.Suspension;
+import org.wuhollow.transport.TlsCredential;
 
 /**
  * Edits a configuration by names. The result is validated when it becomes a genesis or an update.
@@ -54,7 +55,7 @@ public final class ConfigurationDraft {
   }
 
   public void suspendOrganization(String name, boolean mayTransact) {
-    requireSecondRules();
+    requireRulesVersion(2);
     endSuspension(name);
     builder
         .addSuspensionsBuilder()
@@ -72,7 +73,7 @@ public final class ConfigurationDraft {
   }
 
   public void setSuccessor(String name, @Nullable String successorName) {
-    requireSecondRules();
+    requireRulesVersion(2);
     if (name.equals(successorName)) {
       throw new IllegalArgumentException(name + " cannot be its own successor");
     }
@@ -80,10 +81,12 @@ public final class ConfigurationDraft {
         .setSuccessorId(successorName == null ? 0 : getOrganization(successorName).getId());
   }
 
-  private void requireSecondRules() {
-    if (builder.getRulesVersion() == 1) {
+  private void requireRulesVersion(int version) {
+    if (builder.getRulesVersion() < version) {
       throw new IllegalArgumentException(
-          "this change needs rules version 2; first approve 'wuhollow config propose upgrade'");
+          "this change needs rules version "
+              + version
+              + "; first approve 'wuhollow config propose upgrade'");
     }
   }
 
@@ -96,6 +99,16 @@ public final class ConfigurationDraft {
         .addAllAdminKeys(replacement.getAdminKeysList())
         .clearTlsRoots()
         .addAllTlsRoots(replacement.getTlsRootsList());
+  }
+
+  public void revokeCredential(TlsCredential credential) {
+    requireRulesVersion(3);
+    if (credential.certificate().getBasicConstraints() >= 0) {
+      throw new IllegalArgumentException(
+          "the certificate is a TLS root; propose 'rotate-keys --tls-root' and then 'retire-tls-roots'");
+    }
+    getOrganization(credential.getOrganizationName())
+        .addRevokedTlsKeys(TlsCredential.computeKeyHash(credential.certificate()));
   }
 
   public Organization.Builder getOrganization(String name) {

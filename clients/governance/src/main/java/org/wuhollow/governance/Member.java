@@ -1,5 +1,6 @@
 package org.wuhollow.governance;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.protocol.Organization;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.ApprovalFiles;
 import org.wuhollow.transport.CertificateAuthority;
@@ -182,7 +184,7 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
       throw new IOException(
           String.format(
               Locale.ROOT,
-              "cannot fetch the configuration (%s); if the peers of configuration %d have been replaced, ask a member for 'wuhollow member export' and run 'wuhollow member join'",
+              "cannot fetch the configuration (%s); if the peers of configuration %d have been replaced, or this member's TLS root has been retired, ask a member for 'wuhollow member export' and run 'wuhollow member join'",
               Objects.requireNonNullElse(e.getCause(), e).getMessage(),
               client.getConfiguration().getNumber()),
           e);
@@ -201,7 +203,11 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
       SigningKeyFiles.writeKey(node.getSigningKeyFile(), SigningKey.generate());
     }
     authority
-        .issueNodeCredential(name, Instant.now(), CertificateAuthority.DEFAULT_VALIDITY)
+        .issueNodeCredential(
+            name,
+            node.loadSigningKey().getVerifyingKey().getBytes(),
+            Instant.now(),
+            CertificateAuthority.DEFAULT_VALIDITY)
         .write(node.getCredentialFile());
     node.writeSettings(request.createSettings());
     var _ = node.loadSettings(); // Refuses a bad override now, not at the first start.
@@ -251,10 +257,52 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
     return files;
   }
 
-  public static void renewNodeCertificate(
+  /** Renews the credentials here and those of {@code otherNodes} under the member's root. */
+  public List<Path> renewAllCertificates(List<NodeDirectory> otherNodes, Duration validity)
+      throws IOException {
+    CertificateAuthority authority = organization.loadCertificateAuthority();
+    checkListedRoot(authority);
+    for (NodeDirectory node : otherNodes) {
+      if (!TlsCredential.read(node.getCredentialFile()).getOrganizationName().equals(getName())) {
+        throw new IllegalArgumentException(node.path() + " is not a node of " + getName());
+      }
+      if (Files.exists(node.path().resolve(GenesisFile.FILE_NAME))) {
+        checkNetwork(GenesisFile.readConfiguration(node.path()));
+      }
+    }
+    List<Path> files = new ArrayList<>(renewCertificates(authority, validity));
+    for (NodeDirectory node : otherNodes) {
+      renewNodeCertificate(authority, validity, node);
+      files.add(node.getCredentialFile());
+    }
+    return files;
+  }
+
+  private void checkListedRoot(CertificateAuthority authority) throws IOException {
+    Organization entry =
+        hasJoined() ? UpdatesFile.readConfiguration(getPath()).findOrganization(getName()) : null;
+    if (entry != null
+        && !entry
+            .getTlsRootsList()
+            .contains(ByteString.copyFrom(authority.root().encodeCertificate()))) {
+      throw new IOException(
+          "the configuration does not list %s; put the current root of %s there, or run 'wuhollow member sync'"
+              .formatted(getPath().resolve(OrganizationDirectory.AUTHORITY_FILE), getName()));
+    }
+  }
+
+  private static void renewNodeCertificate(
       CertificateAuthority authority, Duration validity, NodeDirectory node) throws IOException {
-    authority
-        .issueNodeCredential(node.loadSettings().name(), Instant.now(), validity)
-        .write(node.getCredentialFile());
+    Path file = node.getCredentialFile();
+    // The signing key and the settings may have been moved to the node's host.
+    TlsCredential credential =
+        Files.exists(node.getSigningKeyFile()) && Files.exists(node.getSettingsFile())
+            ? authority.issueNodeCredential(
+                node.loadSettings().name(),
+                node.loadSigningKey().getVerifyingKey().getBytes(),
+                Instant.now(),
+                validity)
+            : authority.renewCredential(TlsCredential.read(file), Instant.now(), validity);
+    credential.write(file);
   }
 }

@@ -17,9 +17,13 @@ import io.grpc.Status;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
+import java.util.Set;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.InspectionServiceGrpc;
+import org.wuhollow.protocol.RecoveryServiceGrpc;
 
 /**
  * Gives handlers their {@link CallerIdentity}. A connection's certificate is verified once per
@@ -31,6 +35,17 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
   private static final Status NOT_A_MEMBER =
       Status.UNAUTHENTICATED.withDescription(
           "the connection's certificate has another identity, or none, in the current configuration");
+
+  private static final Status NODE_REMOVED =
+      Status.PERMISSION_DENIED.withDescription(
+          "the certificate is that of a removed node; if a new node has its name, run 'wuhollow member renew'");
+
+  /** With these, a removed node learns of its removal. */
+  private static final Set<String> REMOVED_NODE_METHODS =
+      Set.of(
+          DeliveryServiceGrpc.getGetHeadMethod().getFullMethodName(),
+          RecoveryServiceGrpc.getDescribeLedgerMethod().getFullMethodName(),
+          InspectionServiceGrpc.getListConfigurationUpdatesMethod().getFullMethodName());
 
   private final CertificateVerifier verifier;
   private final ConnectionAcceptor acceptor;
@@ -53,6 +68,11 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
     CallerIdentity caller = connection.getIdentity();
     if (caller == null) {
       call.close(NOT_A_MEMBER, new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    if (caller.equals(CallerIdentity.REMOVED_NODE)
+        && !REMOVED_NODE_METHODS.contains(call.getMethodDescriptor().getFullMethodName())) {
+      call.close(NODE_REMOVED, new Metadata());
       return new ServerCall.Listener<>() {};
     }
     Objects.requireNonNull(CallMeter.CONTEXT_KEY.get()).chargeCall(connection.memory);

@@ -1,5 +1,6 @@
 package org.wuhollow.transport;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
@@ -33,22 +34,33 @@ public record CertificateAuthority(TlsCredential root) {
   public static CertificateAuthority generate(String organizationName, Instant now) {
     var subject =
         new CertificateSubject(
-            organizationName, CertificateSubject.AUTHORITY_UNIT, organizationName);
+            organizationName, CertificateSubject.AUTHORITY_UNIT, organizationName, "");
     return new CertificateAuthority(issueCredential(null, subject, now, ROOT_VALIDITY));
   }
 
-  public TlsCredential issueNodeCredential(String nodeName, Instant now, Duration validity) {
+  /** The certificate speaks only for a node with both {@code nodeName} and {@code signingKey}. */
+  public TlsCredential issueNodeCredential(
+      String nodeName, ByteString signingKey, Instant now, Duration validity) {
     return issueCredential(
-        root, createSubject(CertificateSubject.NODE_UNIT, nodeName), now, validity);
+        root,
+        createSubject(
+            CertificateSubject.NODE_UNIT, nodeName, CertificateSubject.formatKey(signingKey)),
+        now,
+        validity);
+  }
+
+  /** Issues a new key and certificate with the subject of {@code credential}. */
+  public TlsCredential renewCredential(TlsCredential credential, Instant now, Duration validity) {
+    return issueCredential(root, CertificateSubject.parse(credential.certificate()), now, validity);
   }
 
   public TlsCredential issueClientCredential(Instant now, Duration validity) {
     return issueCredential(
-        root, createSubject(CertificateSubject.CLIENT_UNIT, "client"), now, validity);
+        root, createSubject(CertificateSubject.CLIENT_UNIT, "client", ""), now, validity);
   }
 
-  private CertificateSubject createSubject(String unit, String commonName) {
-    return new CertificateSubject(root.getOrganizationName(), unit, commonName);
+  private CertificateSubject createSubject(String unit, String commonName, String signingKey) {
+    return new CertificateSubject(root.getOrganizationName(), unit, commonName, signingKey);
   }
 
   /** Issues a self-signed root if {@code issuer} is null. */

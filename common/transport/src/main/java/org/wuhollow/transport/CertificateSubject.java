@@ -1,6 +1,8 @@
 package org.wuhollow.transport;
 
+import com.google.protobuf.ByteString;
 import java.security.cert.X509Certificate;
+import java.util.HexFormat;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.ASN1String;
 import org.bouncycastle.asn1.x500.RDN;
@@ -8,8 +10,14 @@ import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
 
-/** What a certificate claims: {@code O=organizationName, OU=unit, CN=commonName}. */
-record CertificateSubject(String organizationName, String unit, String commonName) {
+/**
+ * What a certificate claims: {@code O=organizationName, OU=unit, CN=commonName, UID=signingKey}.
+ *
+ * @param signingKey the node's public key in hexadecimal. It is empty for other units, and in
+ *     certificates of releases up to 0.2.0.
+ */
+record CertificateSubject(
+    String organizationName, String unit, String commonName, String signingKey) {
   static final String AUTHORITY_UNIT = "authority";
   static final String NODE_UNIT = "node";
   static final String CLIENT_UNIT = "client";
@@ -22,7 +30,7 @@ record CertificateSubject(String organizationName, String unit, String commonNam
       return parseName(X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded()));
     } catch (IllegalArgumentException | IllegalStateException e) {
       // The JDK accepts names that BouncyCastle refuses, such as those with invalid UTF-8.
-      return new CertificateSubject("", "", "");
+      return new CertificateSubject("", "", "", "");
     }
   }
 
@@ -30,15 +38,21 @@ record CertificateSubject(String organizationName, String unit, String commonNam
     return new CertificateSubject(
         getAttribute(name, BCStyle.O),
         getAttribute(name, BCStyle.OU),
-        getAttribute(name, BCStyle.CN));
+        getAttribute(name, BCStyle.CN),
+        getAttribute(name, BCStyle.UID));
+  }
+
+  static String formatKey(ByteString signingKey) {
+    return HexFormat.of().formatHex(signingKey.toByteArray());
   }
 
   X500Name toX500Name() {
-    return new X500NameBuilder()
-        .addRDN(BCStyle.O, organizationName)
-        .addRDN(BCStyle.OU, unit)
-        .addRDN(BCStyle.CN, commonName)
-        .build();
+    X500NameBuilder name =
+        new X500NameBuilder()
+            .addRDN(BCStyle.O, organizationName)
+            .addRDN(BCStyle.OU, unit)
+            .addRDN(BCStyle.CN, commonName);
+    return (signingKey.isEmpty() ? name : name.addRDN(BCStyle.UID, signingKey)).build();
   }
 
   private static String getAttribute(X500Name name, ASN1ObjectIdentifier type) {

@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.NodeDefinition;
@@ -30,11 +32,15 @@ final class CertificateVerifier {
 
   private record Acceptance(Hash configurationHash, Instant expiry, CallerIdentity identity) {}
 
+  private record NodeHistory(
+      Hash configurationHash, Map<String, List<NodeDefinition>> definitionsByName) {}
+
   /** All clients of an organization present one certificate, twice for each connection. */
   private final Map<HashCode, Acceptance> acceptances = new ConcurrentHashMap<>();
 
   private final Supplier<NetworkConfiguration> configurationSupplier;
   private final Clock clock;
+  private volatile @Nullable NodeHistory nodeHistory;
 
   CertificateVerifier(Supplier<NetworkConfiguration> configurationSupplier, Clock clock) {
     this.configurationSupplier = configurationSupplier;
@@ -79,13 +85,51 @@ final class CertificateVerifier {
               .formatted(subject.organizationName()));
     }
     verifyIssuer(certificate, organization);
-    NodeDefinition node = configuration.findNode(subject.commonName());
-    if (node != null
-        && node.getOrganizationId() == organization.getId()
-        && subject.unit().equals(CertificateSubject.NODE_UNIT)) {
-      return new CallerIdentity(organization.getId(), node.getId());
+    if (organization.getRevokedTlsKeysList().contains(TlsCredential.computeKeyHash(certificate))) {
+      throw new CertificateException(
+          "certificate " + certificate.getSubjectX500Principal() + " is revoked");
     }
-    return new CallerIdentity(organization.getId(), 0);
+    return subject.unit().equals(CertificateSubject.NODE_UNIT)
+        ? identifyNode(subject, organization.getId(), configuration)
+        : new CallerIdentity(organization.getId(), 0);
+  }
+
+  /** A certificate without a signing key is a node's only while that name has had a single key. */
+  private CallerIdentity identifyNode(
+      CertificateSubject subject, int organizationId, NetworkConfiguration configuration) {
+    Set<ByteString> matchingKeys =
+        listDefinitions(subject.commonName(), configuration).stream()
+            .filter(definition -> definition.getOrganizationId() == organizationId)
+            .map(NodeDefinition::getSigningKey)
+            .filter(
+                key ->
+                    subject.signingKey().isEmpty()
+                        || subject.signingKey().equals(CertificateSubject.formatKey(key)))
+            .collect(Collectors.toSet());
+    if (matchingKeys.isEmpty()) {
+      // A later configuration can add it.
+      return new CallerIdentity(organizationId, 0);
+    }
+    NodeDefinition node = configuration.findNode(subject.commonName());
+    return node != null
+            && node.getOrganizationId() == organizationId
+            && matchingKeys.equals(Set.of(node.getSigningKey()))
+        ? new CallerIdentity(organizationId, node.getId())
+        : CallerIdentity.REMOVED_NODE;
+  }
+
+  private List<NodeDefinition> listDefinitions(
+      String nodeName, NetworkConfiguration configuration) {
+    NodeHistory history = nodeHistory;
+    if (history == null || !history.configurationHash().equals(configuration.getHash())) {
+      history =
+          new NodeHistory(
+              configuration.getHash(),
+              configuration.listAllNodes().stream()
+                  .collect(Collectors.groupingBy(NodeDefinition::getName)));
+      nodeHistory = history;
+    }
+    return history.definitionsByName().getOrDefault(nodeName, List.of());
   }
 
   private void verifyIssuer(X509Certificate certificate, Organization organization)

@@ -44,6 +44,7 @@ final class NodeChannel extends ManagedChannel {
           .build();
 
   private final NodeDefinition node;
+  private final CertificateVerifier verifier;
   private final ManagedChannel delegate;
   private final Consumer<NodeChannel> onShutdown;
   private final ClientStreamTracer.Factory tracerFactory;
@@ -58,9 +59,11 @@ final class NodeChannel extends ManagedChannel {
       NodeDefinition node,
       int windowBytes,
       SslContext sslContext,
+      CertificateVerifier verifier,
       TrafficTracing tracing,
       Consumer<NodeChannel> onShutdown) {
     this.node = node;
+    this.verifier = verifier;
     this.onShutdown = onShutdown;
     this.tracerFactory = tracing.createClientTracerFactory();
     this.delegate =
@@ -96,8 +99,8 @@ final class NodeChannel extends ManagedChannel {
   }
 
   /**
-   * A connection keeps the certificate of its handshake, and so does one that resumes its TLS
-   * session. Once the server refuses it, only a new channel presents the renewed certificate.
+   * A connection keeps the certificate of its handshake. Once the server refuses it, only a new
+   * channel presents the renewed certificate.
    */
   boolean isCertificateRefused() {
     return isCertificateRefused;
@@ -130,7 +133,9 @@ final class NodeChannel extends ManagedChannel {
   private SocketChannel createSocketChannel() {
     SocketChannel socket = EventLoops.createSocketChannel();
     AllocationFailureHandler.installOn(socket);
-    socket.pipeline().addFirst(new SilenceDetector());
+    socket
+        .pipeline()
+        .addFirst(new SilenceDetector(), new ServerCertificateHandler(verifier, node.getId()));
     return socket;
   }
 

@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
@@ -19,6 +22,10 @@ import org.bouncycastle.util.io.pem.PemWriter;
 public final class PemFiles {
   static final String PRIVATE_KEY = "PRIVATE KEY";
   static final String CERTIFICATE = "CERTIFICATE";
+
+  /** Group 1 is the ID of the writing process. */
+  private static final Pattern TEMPORARY_NAME =
+      Pattern.compile("\\.key-([0-9]{1,18})-[0-9]+\\.tmp");
 
   private PemFiles() {}
 
@@ -63,10 +70,16 @@ public final class PemFiles {
 
   private static void writeBytes(Path file, boolean mayReplace, byte[] bytes) throws IOException {
     Path directory = PublicFiles.createParentDirectories(file);
+    deleteAbandonedFiles(directory);
     // A temporary file is created with mode 0600.
-    Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
+    Path temporaryFile =
+        Files.createTempFile(directory, ".key-" + ProcessHandle.current().pid() + "-", ".tmp");
     try {
       Files.write(temporaryFile, bytes);
+      if (mayReplace && Files.exists(file)) {
+        // Otherwise a node could not read a file that root has renewed.
+        Files.setOwner(temporaryFile, Files.getOwner(file));
+      }
       PublicFiles.forceToDisk(temporaryFile);
       if (mayReplace) {
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
@@ -77,5 +90,19 @@ public final class PemFiles {
       Files.deleteIfExists(temporaryFile);
     }
     PublicFiles.forceToDisk(directory);
+  }
+
+  /**
+   * A killed command can leave a copy of a key, which would stay when that key is moved offline.
+   */
+  private static void deleteAbandonedFiles(Path directory) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        Matcher name = TEMPORARY_NAME.matcher(file.getFileName().toString());
+        if (name.matches() && ProcessHandle.of(Long.parseLong(name.group(1))).isEmpty()) {
+          Files.deleteIfExists(file);
+        }
+      }
+    }
   }
 }

@@ -1,5 +1,7 @@
 package org.wuhollow.transport;
 
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,6 +40,15 @@ public record TlsCredential(PrivateKey privateKey, X509Certificate certificate) 
 
   public String getOrganizationName() {
     return CertificateSubject.parse(certificate).organizationName();
+  }
+
+  /**
+   * Returns the hash that revokes a certificate. Anyone can change an ECDSA signature, so it covers
+   * only the key.
+   */
+  public static ByteString computeKeyHash(X509Certificate certificate) {
+    return ByteString.copyFrom(
+        Hashing.sha256().hashBytes(certificate.getPublicKey().getEncoded()).asBytes());
   }
 
   /** Returns the certificate in DER. */

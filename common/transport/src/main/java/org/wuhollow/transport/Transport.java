@@ -5,6 +5,7 @@ import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.GrpcSslContexts;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -194,7 +195,12 @@ public final class Transport implements AutoCloseable {
   private NodeChannel openChannel(NodeDefinition node, int windowBytes) {
     SslContext sslContext =
         buildSslContext(SslContextBuilder.forClient().keyManager(keyManager), node.getId());
-    var channel = new NodeChannel(node, windowBytes, sslContext, tracing, openChannels::remove);
+    // A resumed session would skip the verification of the server's certificate.
+    if (sslContext.sessionContext() instanceof OpenSslSessionContext sessions) {
+      sessions.setSessionCacheEnabled(false);
+    }
+    var channel =
+        new NodeChannel(node, windowBytes, sslContext, verifier, tracing, openChannels::remove);
     openChannels.add(channel);
     if (isClosed) {
       channel.shutdownNow();

@@ -31,6 +31,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -180,7 +181,9 @@ class TransportTest {
 
   @Test
   void renewedCertificateIsUsedWithoutARestart() throws IOException {
-    startServer(north.issueNodeCredential("orderer1", now.minus(Duration.ofDays(3)), VALIDITY));
+    startServer(
+        north.renewCredential(
+            issueNode(north, "orderer1"), now.minus(Duration.ofDays(3)), VALIDITY));
     Channel channel = openTransport(issueNode(south, "south-peer1")).getChannel(1);
     assertThatThrownBy(() -> getIdentity(channel, false)).hasStackTraceContaining("valid until");
 
@@ -218,6 +221,65 @@ class TransportTest {
 
     assertThatThrownBy(blocks::next).hasMessageStartingWith("UNAUTHENTICATED");
     assertThatThrownBy(() -> getIdentity(channel, false)).hasMessageStartingWith("UNAUTHENTICATED");
+  }
+
+  @Test
+  void removedNodesCertificateIsNeitherItsReplacementNorAClient() throws IOException {
+    startServer(issueNode(north, "orderer1"));
+    TlsCredential bound = issueNode(south, "south-peer1");
+    TlsCredential ofEarlierRelease =
+        south.issueNodeCredential("south-peer1", ByteString.EMPTY, now, VALIDITY);
+    assertThat(callAs(ofEarlierRelease)).isEqualTo(new CallerIdentity(2, 3));
+
+    applyUpdate(
+        next -> next.setPeers(1, defineNode(4, "south-peer1", 2, port + 2)).setNextNodeId(5));
+
+    assertThat(callAs(issueNode(south, "south-peer1"))).isEqualTo(new CallerIdentity(2, 4));
+    for (TlsCredential removed : List.of(bound, ofEarlierRelease)) {
+      Channel channel = openTransport(removed).getChannel(1);
+      assertThat(getIdentity(channel, false)).isEqualTo(new CallerIdentity(0, 0));
+      Iterator<Block> blocks =
+          DeliveryServiceGrpc.newBlockingStub(channel)
+              .withDeadlineAfter(60, SECONDS)
+              .deliver(DeliverRequest.getDefaultInstance());
+      assertThatThrownBy(blocks::hasNext).hasMessageStartingWith("PERMISSION_DENIED");
+    }
+  }
+
+  @Test
+  void revokedKeyIsRefusedAndItsOrganizationsOthersAreNot() throws IOException {
+    startServer(issueNode(north, "orderer1"));
+    TlsCredential leaked = south.issueClientCredential(now, VALIDITY);
+    Channel channel = openTransport(leaked).getChannel(1);
+    assertThat(getIdentity(channel, false)).isEqualTo(new CallerIdentity(2, 0));
+
+    applyUpdate(
+        next ->
+            next.getOrganizationsBuilder(1)
+                .addRevokedTlsKeys(TlsCredential.computeKeyHash(leaked.certificate())));
+
+    assertThatThrownBy(() -> getIdentity(channel, false)).hasMessageStartingWith("UNAUTHENTICATED");
+    assertThatThrownBy(() -> callAs(leaked)).hasMessageStartingWith("UNAVAILABLE");
+    assertThat(callAs(south.renewCredential(leaked, now, VALIDITY)))
+        .isEqualTo(new CallerIdentity(2, 0));
+  }
+
+  @Test
+  void clientLeavesAServerUnderARetiredRootUntilItIsRenewed() throws IOException {
+    startServer(issueNode(north, "orderer1"));
+    Channel channel = openTransport(issueNode(south, "south-peer1")).getChannel(1);
+    assertThat(getIdentity(channel, false).nodeId()).isEqualTo(3);
+    CertificateAuthority newAuthority = CertificateAuthority.generate("north", now);
+
+    replaceRoot(0, newAuthority);
+
+    // The later calls connect again, and must not resume the first TLS session.
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThatThrownBy(() -> getIdentity(channel, false))
+          .isInstanceOf(StatusRuntimeException.class);
+    }
+    issueNode(newAuthority, "orderer1").write(directory.resolve("0.pem"));
+    assertThat(getIdentity(channel, true).nodeId()).isEqualTo(3);
   }
 
   @Test
@@ -465,12 +527,20 @@ class TransportTest {
   }
 
   private void replaceRootOfSouth() {
-    Configuration.Builder next = configuration.getMessage().toBuilder().setNumber(1);
-    next.getOrganizationsBuilder(1)
-        .setTlsRoots(
-            0,
-            ByteString.copyFrom(
-                CertificateAuthority.generate("south", now).root().encodeCertificate()));
+    replaceRoot(1, CertificateAuthority.generate("south", now));
+  }
+
+  private void replaceRoot(int organizationIndex, CertificateAuthority authority) {
+    applyUpdate(
+        next ->
+            next.getOrganizationsBuilder(organizationIndex)
+                .setTlsRoots(0, ByteString.copyFrom(authority.root().encodeCertificate())));
+  }
+
+  private void applyUpdate(Consumer<Configuration.Builder> change) {
+    Configuration.Builder next =
+        configuration.getMessage().toBuilder().setNumber(configuration.getNumber() + 1);
+    change.accept(next);
     ByteString update =
         ConfigurationUpdate.newBuilder()
             .setPreviousConfigurationHash(configuration.getHash().toByteString())
@@ -545,7 +615,8 @@ class TransportTest {
   }
 
   private TlsCredential issueNode(CertificateAuthority authority, String name) {
-    return authority.issueNodeCredential(name, now, VALIDITY);
+    return authority.issueNodeCredential(
+        name, configuration.findNode(name).getSigningKey(), now, VALIDITY);
   }
 
   private Organization defineOrganization(int id, String name, CertificateAuthority authority) {

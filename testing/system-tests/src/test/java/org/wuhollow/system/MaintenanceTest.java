@@ -86,7 +86,8 @@ class MaintenanceTest {
     cluster
         .loadOrganization(TlsCredential.read(file).getOrganizationName())
         .loadCertificateAuthority()
-        .issueNodeCredential(nodeName, Instant.now().minus(Duration.ofDays(2)), Duration.ofDays(1))
+        .renewCredential(
+            TlsCredential.read(file), Instant.now().minus(Duration.ofDays(2)), Duration.ofDays(1))
         .write(file);
   }
 

@@ -29,6 +29,7 @@ import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.transport.OrganizationDirectory;
+import org.wuhollow.transport.TlsCredential;
 
 /** Checks {@code doctor}, and the files in deploy/, against a cluster of real processes. */
 @SuppressWarnings("NullAway.Init") // JUnit initializes the fields.
@@ -208,12 +209,13 @@ final class MonitoringTest {
   }
 
   private static void issuePeerCertificate(Instant start, Duration validity) throws IOException {
+    Path file = cluster.getDirectory().getNode(PEER).getCredentialFile();
     cluster
         .getDirectory()
         .loadOrganization("bank1")
         .loadCertificateAuthority()
-        .issueNodeCredential(PEER, start, validity)
-        .write(cluster.getDirectory().getNode(PEER).getCredentialFile());
+        .renewCredential(TlsCredential.read(file), start, validity)
+        .write(file);
   }
 
   /** Returns each finding as "severity subject check message". */

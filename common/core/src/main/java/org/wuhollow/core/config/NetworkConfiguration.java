@@ -188,11 +188,23 @@ public final class NetworkConfiguration {
             .reduce(getOrganizationName(id), (earlier, later) -> later);
   }
 
+  /** Returns every definition of a present or former peer or orderer. */
+  public List<NodeDefinition> listAllNodes() {
+    return streamAllConfigurations()
+        .flatMap(configuration -> ConfigurationValidator.getNodes(configuration).stream())
+        .distinct()
+        .toList();
+  }
+
   private Stream<Organization> streamAllOrganizations() {
-    return Stream.concat(
-            Stream.of(genesis.getConfiguration()),
-            listUpdates().stream().map(NetworkConfiguration::parseConfiguration))
+    return streamAllConfigurations()
         .flatMap(configuration -> configuration.getOrganizationsList().stream());
+  }
+
+  private Stream<Configuration> streamAllConfigurations() {
+    return Stream.concat(
+        Stream.of(genesis.getConfiguration()),
+        listUpdates().stream().map(NetworkConfiguration::parseConfiguration));
   }
 
   private static Configuration parseConfiguration(SignedConfigurationUpdate applied) {

@@ -147,7 +147,8 @@ public final class NetworkGenerator {
     SigningKeyFiles.writeKey(directory.getSigningKeyFile(), signingKey);
     authorities
         .get(organizationIndex)
-        .issueNodeCredential(name, now, CertificateAuthority.DEFAULT_VALIDITY)
+        .issueNodeCredential(
+            name, getPublicKey(signingKey), now, CertificateAuthority.DEFAULT_VALIDITY)
         .write(directory.getCredentialFile());
     Files.createDirectories(directory.getDataDirectory());
     Files.createDirectories(directory.getLogDirectory());

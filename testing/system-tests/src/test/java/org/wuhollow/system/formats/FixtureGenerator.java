@@ -147,7 +147,7 @@ final class FixtureGenerator {
       cluster
           .loadOrganization(TlsCredential.read(file).getOrganizationName())
           .loadCertificateAuthority()
-          .issueNodeCredential(name, START_TIME, CERTIFICATE_VALIDITY)
+          .renewCredential(TlsCredential.read(file), START_TIME, CERTIFICATE_VALIDITY)
           .write(file);
     }
   }
