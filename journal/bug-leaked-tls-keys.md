@@ -13,4 +13,4 @@
 **Cost.** `Organization` has a further field. A reconnection is a full handshake. A node of 0.2.0 that reuses a removed node's
 name needs `member renew`. Applications share one `tls.pem`, so a revocation makes each of them need the renewed file.
 
-**Tests.** The removed-node, revoked-key and retired-root cases of `TransportTest`. The guide's commands run in its system test.
+**Tests.** The removed-node, revoked-key and retired-root cases of `TransportTest`.

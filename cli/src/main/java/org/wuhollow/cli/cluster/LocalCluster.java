@@ -1,6 +1,8 @@
 package org.wuhollow.cli.cluster;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -126,14 +128,20 @@ public final class LocalCluster {
 
   /** Sends SIGTERM, and SIGKILL to a node that does not exit in time. Returns once all have. */
   public void stopNodes(Collection<String> names) throws IOException, InterruptedException {
-    if (!signalAndWait(names, ProcessHandle::destroy)) {
-      killNodes(names);
+    List<ProcessHandle> processes = listProcesses(names);
+    if (!signalAndWait(names, processes, ProcessHandle::destroy)) {
+      killProcesses(names, processes);
     }
   }
 
   /** Sends SIGKILL, and returns once the nodes have exited. */
   public void killNodes(Collection<String> names) throws IOException, InterruptedException {
-    if (!signalAndWait(names, ProcessHandle::destroyForcibly)) {
+    killProcesses(names, listProcesses(names));
+  }
+
+  private void killProcesses(Collection<String> names, List<ProcessHandle> processes)
+      throws IOException, InterruptedException {
+    if (!signalAndWait(names, processes, ProcessHandle::destroyForcibly)) {
       throw new IOException("not all of " + names + " exited after SIGKILL; check who owns them");
     }
   }
@@ -223,21 +231,28 @@ public final class LocalCluster {
         .collect(Collectors.joining(", "));
   }
 
-  private boolean signalAndWait(Collection<String> names, Consumer<ProcessHandle> signal)
-      throws IOException, InterruptedException {
+  private List<ProcessHandle> listProcesses(Collection<String> names) throws IOException {
     checkNames(names);
+    List<ProcessHandle> processes = new ArrayList<>();
     for (String name : names) {
       NodeProcess launched = launchedProcesses.get(name);
-      if (launched != null && launched.process().isAlive()) {
+      if (launched != null) {
         // It may not hold its lock yet.
-        signal.accept(launched.process().toHandle());
-      } else {
-        findPid(name).ifPresent(pid -> ProcessHandle.of(pid).ifPresent(signal));
+        processes.add(launched.process().toHandle());
       }
+      findPid(name).ifPresent(pid -> ProcessHandle.of(pid).ifPresent(processes::add));
     }
+    return processes.stream().distinct().toList();
+  }
+
+  /** A node releases its lock before its process has ended. */
+  private boolean signalAndWait(
+      Collection<String> names, List<ProcessHandle> processes, Consumer<ProcessHandle> signal)
+      throws IOException, InterruptedException {
+    processes.forEach(signal);
     long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
     for (String name : names) {
-      while (isRunning(name)) {
+      while (isRunning(name) || !processes.stream().allMatch(LocalCluster::hasExited)) {
         if (System.nanoTime() - deadlineNanos > 0) {
           return false;
         }
@@ -251,6 +266,17 @@ public final class LocalCluster {
   private boolean isRunning(String name) throws IOException {
     NodeProcess launched = launchedProcesses.get(name);
     return (launched != null && launched.process().isAlive()) || findPid(name).isPresent();
+  }
+
+  /** Java calls a zombie alive, and a container's first process may never reap one. */
+  private static boolean hasExited(ProcessHandle process) {
+    try {
+      return !process.isAlive()
+          || Files.readAllLines(Path.of("/proc/" + process.pid() + "/status"))
+              .containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
+    } catch (IOException e) {
+      return !process.isAlive();
+    }
   }
 
   private void checkNames(Collection<String> names) throws IOException {

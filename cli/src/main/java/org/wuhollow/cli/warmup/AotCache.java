@@ -61,6 +61,7 @@ final class AotCache {
       Path trainingDirectory =
           Files.createTempDirectory(Files.createDirectories(directory), "training");
       try {
+        DiskReserve.DEFAULT.checkFreeSpace(trainingDirectory);
         Path output = trainingDirectory.resolve("output.aot");
         if (runTraining(trainingDirectory, output, isCancelled)) {
           try (FileChannel channel = FileChannel.open(output)) {

@@ -48,6 +48,7 @@ final class ScratchNetwork {
   private static final int BLOCK_TIMEOUT_MS = 5;
 
   private final Path path;
+  private final DiskReserve diskReserve;
   private final WarmUpPlan plan;
   private final String orderingPlugin;
   private final Duration duration;
@@ -57,12 +58,14 @@ final class ScratchNetwork {
 
   ScratchNetwork(
       Path path,
+      DiskReserve diskReserve,
       WarmUpPlan plan,
       String orderingPlugin,
       Duration duration,
       Supplier<List<ContractDefinition>> contracts) {
     this.contracts = contracts;
     this.path = path;
+    this.diskReserve = diskReserve;
     this.plan = plan;
     this.orderingPlugin = orderingPlugin;
     this.duration = duration;
@@ -86,6 +89,7 @@ final class ScratchNetwork {
     try (var resources = new ResourceStack()) {
       deleteDirectory();
       resources.push(this::deleteDirectory);
+      diskReserve.checkFreeSpace(Files.createDirectories(path));
       Path workloadFile = writeWorkload(Math.max(1, maxDuration.toSeconds()));
       excludeOtherRolesFromOptimization();
       ClusterDirectory cluster = generateNetwork(workloadFile);

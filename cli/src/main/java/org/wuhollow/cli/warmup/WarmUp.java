@@ -62,6 +62,7 @@ public final class WarmUp {
     var network =
         new ScratchNetwork(
             context.getDirectory().path().resolve("warm-up"),
+            DiskReserve.DEFAULT,
             context.getSettings().role() == NodeRole.PEER ? WarmUpPlan.PEER : WarmUpPlan.ORDERER,
             context.getConfiguration().getMessage().getOrderingPlugin(),
             duration,
@@ -75,7 +76,12 @@ public final class WarmUp {
   /** Loads the classes for an {@link AotCache}, in a process of its own. */
   public static void runTraining(Path directory, Supplier<List<ContractDefinition>> contracts) {
     new ScratchNetwork(
-            directory.resolve("warm-up"), WarmUpPlan.PEER, "bft", TRAINING_DURATION, contracts)
+            directory.resolve("warm-up"),
+            DiskReserve.DEFAULT,
+            WarmUpPlan.PEER,
+            "bft",
+            TRAINING_DURATION,
+            contracts)
         .runLoad(TRAINING_DURATION, () -> false);
   }
 
@@ -90,11 +96,13 @@ public final class WarmUp {
       Path path = Files.createTempDirectory("wuhollow-warm-up");
       // Unlike a node, a client would not find these files at its next start.
       Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteQuietly(path)));
-      var network = new ScratchNetwork(path.resolve("scratch"), plan, "raft", duration, contracts);
+      var network =
+          new ScratchNetwork(
+              path.resolve("scratch"), DiskReserve.DEFAULT, plan, "raft", duration, contracts);
       new WarmUp(network, callCounter).runNetworkUntilLoaded(() -> {});
       deleteQuietly(path);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      LOG.warn("Skipping the warm-up, which needs a temporary directory: {}", e.toString());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -10,6 +10,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.Policies;
@@ -19,6 +21,7 @@ import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.FunctionDefinition;
+import org.wuhollow.protocol.GuardRule;
 import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
@@ -89,7 +92,50 @@ public final class ConfigurationText {
             .ifPresent(value -> lines.add("+ " + name + ": " + value));
       }
     }
+    lines.addAll(
+        formatOrderChange(
+            "organizations",
+            current.getOrganizationsList(),
+            next.getOrganizationsList(),
+            Organization::getName));
+    lines.addAll(
+        formatOrderChange(
+            "peers", current.getPeersList(), next.getPeersList(), NodeDefinition::getName));
+    lines.addAll(
+        formatOrderChange(
+            "contracts",
+            current.getContractsList(),
+            next.getContractsList(),
+            ContractDefinition::getName));
+    for (ContractDefinition oldContract : current.getContractsList()) {
+      for (ContractDefinition newContract : next.getContractsList()) {
+        if (oldContract.getId() == newContract.getId()) {
+          lines.addAll(
+              formatOrderChange(
+                  newContract.getName() + " guard rules",
+                  oldContract.getGuardRulesList(),
+                  newContract.getGuardRulesList(),
+                  GuardRule::getKeyType));
+        }
+      }
+    }
     return lines;
+  }
+
+  /** Returns no lines if {@code newItems} only removes items and appends others. */
+  private static <T> List<String> formatOrderChange(
+      String listName, List<T> oldItems, List<T> newItems, Function<T, String> getName) {
+    List<String> oldNames = oldItems.stream().map(getName).toList();
+    List<String> newNames = newItems.stream().map(getName).toList();
+    List<String> expectedNames =
+        Stream.concat(oldNames.stream().filter(Set.copyOf(newNames)::contains), newNames.stream())
+            .distinct()
+            .toList();
+    return newNames.equals(expectedNames)
+        ? List.of()
+        : List.of(
+            escapeText("- order of " + listName + ": " + oldNames),
+            escapeText("+ order of " + listName + ": " + newNames));
   }
 
   private void putOrganization(Organization organization) {
@@ -103,6 +149,9 @@ public final class ConfigurationText {
           prefix + " successor",
           formatPolicy(Policies.requireOrganization(organization.getSuccessorId())));
     }
+    organization
+        .getRevokedTlsKeysList()
+        .forEach(hash -> putValue(prefix + " tls_key " + formatBytes(hash), "revoked"));
     putValue(prefix + " recovery_key", formatBytes(organization.getRecoveryKey()));
     putValue(
         prefix + " tls_roots",

@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.ConfigurationValidator;
@@ -83,7 +85,7 @@ public final class GenesisAssembler {
     ByteString genesis =
         Genesis.newBuilder()
             .setFormatVersion(NetworkConfiguration.GENESIS_FORMAT_VERSION)
-            .setNetworkName(settings.name())
+            .setNetworkName(Normalizer.normalize(settings.name(), Normalizer.Form.NFC))
             .setConfiguration(configuration)
             .setInitialStateHash(OpeningState.prepareStateFile(directory, configuration))
             .build()
@@ -119,7 +121,8 @@ public final class GenesisAssembler {
     Path file = directory.resolve(SETTINGS_FILE);
     try {
       return YamlDocuments.bindRecord(
-          YamlDocuments.parseMapping(Files.readString(file)), Settings.class);
+          YamlDocuments.parseMapping(Files.readString(file), Set.of("name", "governance_policy")),
+          Settings.class);
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }

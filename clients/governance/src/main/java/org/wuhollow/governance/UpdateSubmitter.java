@@ -3,10 +3,12 @@ package org.wuhollow.governance;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.transport.Transport;
 
@@ -58,7 +61,7 @@ public final class UpdateSubmitter {
             "the certificate of %s is not valid under this update, so no answer could reach it; another member must submit it"
                 .formatted(member.getName()));
       }
-      checkRunningOrderers(current, updated);
+      checkRunningOrderers(current, updated, PROBE_TIMEOUT);
     }
     long height = orderUpdate(update);
 
@@ -94,18 +97,32 @@ public final class UpdateSubmitter {
     }
   }
 
-  /** The update rules count the unchanged orderers, but cannot know whether they run. */
-  private void checkRunningOrderers(NetworkConfiguration current, NetworkConfiguration next)
+  /**
+   * The update rules count the unchanged orderers, but know neither their certificates nor whether
+   * they run.
+   */
+  void checkRunningOrderers(
+      NetworkConfiguration current, NetworkConfiguration next, Duration timeout)
       throws IOException, InterruptedException {
-    if (current.getOrderers().equals(next.getOrderers())) {
+    if (current.getOrderers().equals(next.getOrderers())
+        && next.getOrderers().stream()
+            .noneMatch(
+                orderer ->
+                    canRefuseCertificate(getOwner(current, orderer), getOwner(next, orderer)))) {
       return;
     }
     List<NodeDefinition> unready =
         new ArrayList<>(
             next.getOrderers().stream().filter(current.getOrderers()::contains).toList());
-    int toleratedCount = unready.size() - next.getOrdererQuorum();
-    long deadlineNanos = System.nanoTime() + PROBE_TIMEOUT.toNanos();
-    try (Transport transport = member.organization().openTransport(() -> current)) {
+    // An orderer whose roots are all replaced can get its new certificate only after the update.
+    unready.removeIf(
+        orderer ->
+            Collections.disjoint(
+                getOwner(current, orderer).getTlsRootsList(),
+                getOwner(next, orderer).getTlsRootsList()));
+    int toleratedCount = Math.max(0, unready.size() - next.getOrdererQuorum());
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    try (Transport transport = member.organization().openTransport(() -> next)) {
       while (true) {
         unready.removeAll(findCurrentOrderers(transport, unready));
         if (unready.size() <= toleratedCount) {
@@ -115,13 +132,22 @@ public final class UpdateSubmitter {
           throw new IOException(
               String.format(
                   Locale.ROOT,
-                  "the update would lose the quorum: it needs %d running orderers that it does not change, but %s are not ready; start or replace those first",
+                  "the update would lose the quorum: it needs %d running orderers that it does not change, but %s are not ready, or have a certificate that it refuses; start, renew or replace those first",
                   next.getOrdererQuorum(),
                   unready.stream().map(NodeDefinition::getName).toList()));
         }
         Thread.sleep(PROBE_INTERVAL);
       }
     }
+  }
+
+  private static boolean canRefuseCertificate(Organization current, Organization next) {
+    return !next.getTlsRootsList().containsAll(current.getTlsRootsList())
+        || !next.getRevokedTlsKeysList().equals(current.getRevokedTlsKeysList());
+  }
+
+  private static Organization getOwner(NetworkConfiguration configuration, NodeDefinition node) {
+    return Objects.requireNonNull(configuration.findOrganization(node.getOrganizationId()));
   }
 
   private static List<NodeDefinition> findCurrentOrderers(

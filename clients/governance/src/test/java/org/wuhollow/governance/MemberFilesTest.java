@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.text.Normalizer;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +30,15 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeRole;
-import org.wuhollow.testsupport.ExpectedFailure;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.Genesis;
+import org.wuhollow.protocol.HeadRequest;
+import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.transport.CertificateAuthority;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.SigningKeyFiles;
+import org.wuhollow.transport.Transport;
 
 /** The offline steps of a network whose only founder is alder. */
 final class MemberFilesTest {
@@ -158,10 +168,105 @@ final class MemberFilesTest {
   }
 
   @Test
-  @ExpectedFailure("two encodings of an accent in the network's name give two network IDs")
   void networkIdDoesNotDependOnTheEncodingOfAnAccent() throws IOException {
     assertThat(computeNetworkId(Normalizer.Form.NFD))
         .isEqualTo(computeNetworkId(Normalizer.Form.NFC));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2026.10", "1e3", "yes", "2026_10", "0x1f", "007"})
+  void networkNameIsTheTextAsWritten(String name) throws IOException {
+    Files.writeString(
+        publicDirectory.resolve("network.yaml"), "name: " + name + "\nordering: raft\n");
+
+    assertThat(
+            new GenesisAssembler(publicDirectory, List.of())
+                .assembleGenesis()
+                .getGenesis()
+                .getNetworkName())
+        .isEqualTo(name);
+  }
+
+  @Test
+  void differenceShowsAChangedOrder() {
+    Configuration current = configuration.getMessage();
+
+    assertThat(
+            ConfigurationText.formatDifference(
+                current,
+                current.toBuilder()
+                    .clearPeers()
+                    .addAllPeers(current.getPeersList().reversed())
+                    .build()))
+        .containsExactly("- order of peers: [p1, p2]", "+ order of peers: [p2, p1]");
+    assertThat(
+            ConfigurationText.formatDifference(current, current.toBuilder().removePeers(0).build()))
+        .noneMatch(line -> line.contains("order of"));
+  }
+
+  @Test
+  void writingAKeyDeletesOnlyTheTemporaryFilesOfEndedProcesses() throws IOException {
+    Path abandoned = Files.copy(getFile("keys/recovery.key"), getFile("keys/.key-999999999-1.tmp"));
+    Path inUse = Files.createFile(getFile("keys/.key-" + ProcessHandle.current().pid() + "-1.tmp"));
+
+    member.renewCertificates(member.organization().loadCertificateAuthority(), Duration.ofDays(1));
+
+    assertThat(abandoned).doesNotExist();
+    assertThat(inUse).exists();
+  }
+
+  @Test
+  void renewalRefusesARootThatTheConfigurationDoesNotList() throws IOException {
+    byte[] credential = Files.readAllBytes(getFile("keys/tls.pem"));
+    CertificateAuthority.generate("alder", Instant.now()).root().write(getFile("keys/tls-ca.pem"));
+
+    assertThatThrownBy(() -> member.renewAllCertificates(List.of(), Duration.ofDays(1)))
+        .hasMessageContaining("does not list");
+    assertThat(getFile("keys/tls.pem")).hasBinaryContent(credential);
+  }
+
+  @Test
+  void renewalRefusesANodeOfAnotherNetwork() throws IOException {
+    NodeDirectory node = member.nodes().getNode("p2");
+    byte[] credential = Files.readAllBytes(node.getCredentialFile());
+    Files.write(
+        node.path().resolve("genesis.bin"),
+        configuration.getGenesis().toBuilder().setNetworkName("other").build().toByteArray());
+
+    assertThatThrownBy(() -> member.renewAllCertificates(List.of(node), Duration.ofDays(1)))
+        .hasMessageContaining("has joined network");
+    assertThat(node.getCredentialFile()).hasBinaryContent(credential);
+  }
+
+  @Test
+  void retiringARootNeedsAQuorumOfRenewedOrderers() throws Exception {
+    Genesis.Builder genesis = configuration.getGenesis().toBuilder();
+    Path credentialFile = member.nodes().getNode("o1").getCredentialFile();
+    var service =
+        new DeliveryServiceGrpc.DeliveryServiceImplBase() {
+          @Override
+          public void getHead(HeadRequest request, StreamObserver<HeadResponse> responses) {
+            responses.onNext(HeadResponse.newBuilder().setIsCurrent(true).build());
+            responses.onCompleted();
+          }
+        };
+    try (var orderer = new Transport(credentialFile, () -> configuration, Clock.systemUTC())) {
+      int port = orderer.startServer("127.0.0.1", 0, List.of(service)).getPort();
+      var authority = CertificateAuthority.generate("alder", Instant.now());
+      ByteString root = ByteString.copyFrom(authority.root().encodeCertificate());
+      genesis.getConfigurationBuilder().getOrderersBuilder(0).setPort(port);
+      genesis.getConfigurationBuilder().getOrganizationsBuilder(0).addTlsRoots(root);
+      configuration = NetworkConfiguration.fromGenesis(genesis.build().toByteString());
+      var draft = new ConfigurationDraft(configuration.getMessage());
+      draft.getOrganization("alder").clearTlsRoots().addTlsRoots(root);
+      NetworkConfiguration next = approveDraft(draft);
+      var submitter = new UpdateSubmitter(member);
+
+      assertThatThrownBy(() -> submitter.checkRunningOrderers(configuration, next, Duration.ZERO))
+          .hasMessageContaining("would lose the quorum");
+      member.renewCertificates(authority, Duration.ofDays(1));
+      submitter.checkRunningOrderers(configuration, next, Duration.ofMinutes(1));
+    }
   }
 
   private Hash computeNetworkId(Normalizer.Form nameForm) throws IOException {
@@ -180,11 +285,14 @@ final class MemberFilesTest {
   }
 
   private void applyDraft(ConfigurationDraft draft) throws IOException {
-    configuration =
-        configuration.applyUpdate(
-            UpdateProposal.create(configuration, draft.build())
-                .approve("alder", member.organization().loadAdminKey())
-                .toSignedUpdate());
+    configuration = approveDraft(draft);
+  }
+
+  private NetworkConfiguration approveDraft(ConfigurationDraft draft) throws IOException {
+    return configuration.applyUpdate(
+        UpdateProposal.create(configuration, draft.build())
+            .approve("alder", member.organization().loadAdminKey())
+            .toSignedUpdate());
   }
 
   private void installConfiguration() throws IOException {
@@ -207,7 +315,7 @@ final class MemberFilesTest {
                 directory
                     .relativize(Path.of(event.getString("path")))
                     .toString()
-                    .replaceAll("\\.\\d+\\.tmp", ".tmp"))
+                    .replaceAll("\\.(key-\\d+-)?\\d+\\.tmp", ".tmp"))
         .toList();
   }
 

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.wuhollow.transport.PublicFiles;
@@ -26,7 +27,9 @@ final class NodeSettingsFile {
 
   static NodeSettings read(Path file) throws IOException {
     try {
-      JsonNode values = YamlDocuments.parseMapping(Files.readString(file));
+      JsonNode values =
+          YamlDocuments.parseMapping(
+              Files.readString(file), Set.of("name", "listen_host", "monitoring_host"));
       return YamlDocuments.bindRecord(mergeWithDefaults(values, file), NodeSettings.class);
     } catch (CharacterCodingException e) {
       throw new IOException(file + " is not UTF-8 text", e);

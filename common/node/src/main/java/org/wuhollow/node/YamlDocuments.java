@@ -2,6 +2,7 @@ package org.wuhollow.node;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -10,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -40,9 +43,15 @@ public final class YamlDocuments {
 
   /** Returns the document's top-level mapping, which is empty for an empty document. */
   public static JsonNode parseMapping(String text) {
+    return parseMapping(text, Set.of());
+  }
+
+  /** Keeps the values of the top-level {@code textKeys} as written, also one like 2026.10. */
+  public static JsonNode parseMapping(String text, Set<String> textKeys) {
     JsonNode document;
+    ObjectNode textValues;
     try {
-      checkNoOctalIntegers(text);
+      textValues = scanScalars(text, textKeys);
       document = MAPPER.readTree(text);
     } catch (MismatchedInputException e) {
       throw new IllegalArgumentException(
@@ -56,7 +65,9 @@ public final class YamlDocuments {
       throw new IllegalArgumentException(
           "the file must be a mapping: lines of the form 'name: value', with an ASCII space after the colon");
     }
-    return document.isObject() ? document : MAPPER.createObjectNode();
+    return document instanceof ObjectNode mapping
+        ? mapping.setAll(textValues)
+        : MAPPER.createObjectNode();
   }
 
   /** Binds the snake_case names of {@code mapping} to the components of a record. */
@@ -80,11 +91,20 @@ public final class YamlDocuments {
     }
   }
 
-  /** YAML 1.1 reads 060 as 48. */
-  private static void checkNoOctalIntegers(String text) throws IOException {
+  /**
+   * Returns the values of {@code textKeys}. Refuses any other like 060, which YAML 1.1 reads as 48.
+   */
+  private static ObjectNode scanScalars(String text, Set<String> textKeys) throws IOException {
+    ObjectNode textValues = MAPPER.createObjectNode();
     try (JsonParser parser = MAPPER.createParser(text)) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-        if (token == JsonToken.VALUE_NUMBER_INT
+        JsonStreamContext context = parser.getParsingContext();
+        if ((token.isNumeric() || token.isBoolean())
+            && context.inObject()
+            && context.getParent().inRoot()
+            && textKeys.contains(parser.currentName())) {
+          textValues.put(parser.currentName(), parser.getText());
+        } else if (token == JsonToken.VALUE_NUMBER_INT
             && LEADING_ZERO.matcher(parser.getText()).matches()) {
           throw new IllegalArgumentException(
               String.format(
@@ -95,6 +115,7 @@ public final class YamlDocuments {
         }
       }
     }
+    return textValues;
   }
 
   private static String describeType(Class<?> type) {
