@@ -14,9 +14,9 @@ import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.Organization;
 
 /**
- * The keys under which each organization's admin can have signed a transaction. A replaced key
- * counts for one more expiry window, in which a transaction that was endorsed earlier can still be
- * ordered.
+ * The keys under which each organization's admin can have signed a transaction. Before rules
+ * version 3, a replaced key counts for one more expiry window, in which a transaction that was
+ * endorsed earlier can still be ordered.
  */
 final class AdminKeyHistory {
   /** {@code keys} includes replaced keys, which count up to block {@code lastHeight}. */
@@ -33,9 +33,11 @@ final class AdminKeyHistory {
       List<ByteString> keys = organization.getAdminKeysList();
       if (!keys.equals(currentByOrganization.get(organization.getId()))) {
         List<ByteString> accepted =
-            Stream.concat(keys.stream(), listKeys(organization.getId(), height).stream())
-                .distinct()
-                .toList();
+            configuration.getRulesVersion() >= 3
+                ? keys
+                : Stream.concat(keys.stream(), listKeys(organization.getId(), height).stream())
+                    .distinct()
+                    .toList();
         acceptedByOrganization.put(
             organization.getId(), new AcceptedKeys(accepted, height + 1 + windowBlocks));
         currentByOrganization.put(organization.getId(), keys);

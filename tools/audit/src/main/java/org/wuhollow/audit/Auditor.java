@@ -26,6 +26,7 @@ import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.SignatureVerifier;
 import org.wuhollow.audit.grain.GrainInvariants;
 import org.wuhollow.audit.log.PeerLedger;
+import org.wuhollow.audit.log.StoredNode;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.RunStore;
 import org.wuhollow.audit.validate.Epoch;
@@ -41,6 +42,7 @@ public final class Auditor {
   private final ByteString genesisBytes;
   private final ByteString networkId;
   private final SignatureVerifier verifier;
+  private final StoredStates states;
   private final List<PeerLedger> peers;
   private final List<OrdererChain> orderers;
 
@@ -54,8 +56,15 @@ public final class Auditor {
     genesisBytes = ByteString.copyFrom(Files.readAllBytes(genesisFile));
     networkId = Digest.compute(Digest.NETWORK_ID, genesisBytes);
     verifier = new SignatureVerifier(networkId);
-    peers = PeerLedger.findAll(options.directory());
-    orderers = OrdererChain.readAll(options.directory());
+    List<StoredNode> peerNodes = PeerLedger.findNodes(options.directory());
+    states = new StoredStates(peerNodes, findings);
+    try {
+      peers = PeerLedger.listLedgers(peerNodes);
+      orderers = OrdererChain.readAll(options.directory());
+    } catch (IOException e) {
+      states.close();
+      throw e;
+    }
   }
 
   /**
@@ -67,7 +76,8 @@ public final class Auditor {
     Auditor auditor = new Auditor(options);
     auditor.requirePeer();
     Path checkpointDirectory = options.checkpointDirectory();
-    try (var _ =
+    try (var _ = auditor.states;
+        var _ =
             checkpointDirectory == null ? null : CheckpointLock.acquireLock(checkpointDirectory);
         var store = new RunStore(checkpointDirectory);
         var delegationStore = new RunStore(checkpointDirectory, "delegations-");
@@ -99,16 +109,22 @@ public final class Auditor {
     if (auditor.orderers.isEmpty()) {
       auditor.requirePeer();
     }
-    auditor.compareGenesisCopies();
-    for (PeerLedger peer : auditor.peers) {
-      PeerComparison.checkRequiredHeight(peer, auditor.findings);
-      auditor.checkInitialState(peer);
-    }
-    try (ExecutorService executor = createExecutor()) {
+    try (var _ = auditor.states;
+        ExecutorService executor = createExecutor()) {
+      auditor.compareGenesisCopies();
+      for (PeerLedger peer : auditor.peers) {
+        auditor.checkRequiredHeight(peer);
+        auditor.checkInitialState(peer);
+      }
+      List<LedgerSummary.State> states =
+          LedgerSummary.summarizeStates(auditor.states, auditor.findings);
+      List<ReferenceSpan> references = auditor.readReferenceSpans(1);
       LedgerSummary.create(
               auditor.networkId,
               auditor.peers,
               auditor.orderers,
+              states,
+              references,
               auditor.findings.getFailures(),
               executor)
           .write(summaryFile);
@@ -130,9 +146,13 @@ public final class Auditor {
       throws IOException {
     List<LedgerSummary.Peer> remotePeers = new ArrayList<>();
     List<OrdererChain> allOrderers = new ArrayList<>(orderers);
+    List<LedgerSummary.State> remoteStates = new ArrayList<>();
+    List<ReferenceSpan> remoteSpans = new ArrayList<>();
     for (Path file : options.summaryFiles()) {
       LedgerSummary summary = LedgerSummary.read(file, networkId);
       remotePeers.addAll(summary.peers());
+      remoteSpans.addAll(summary.references());
+      remoteStates.addAll(summary.states());
       allOrderers.addAll(summary.orderers());
     }
     Genesis genesis = parseGenesis();
@@ -143,7 +163,8 @@ public final class Auditor {
         checkpointDirectory == null
             ? null
             : new Checkpoint(checkpointDirectory, networkId, store, delegationStore, invariants);
-    List<AuditObserver> observers = new ArrayList<>(List.of(invariants));
+    var references = new ReferenceComparison(findings);
+    List<AuditObserver> observers = new ArrayList<>(List.of(invariants, references));
     observers.addAll(options.observers());
     var delegations = new DelegationHistory(new ReplayState(delegationStore));
     Replay replay =
@@ -158,9 +179,21 @@ public final class Auditor {
                     delegations,
                     verifier,
                     observers,
+                    new StateComparison(states.getEntries(), remoteStates, findings),
                     findings,
                     executor));
     long startHeight = replay.getPosition().height();
+    if (startHeight > 0) {
+      options.progress().accept("checking the blocks up to the checkpoint");
+      for (PeerLedger peer : peers) {
+        checkInitialState(peer);
+        new CheckpointedBlocks(startHeight, findings, executor).checkPeer(peer);
+      }
+    }
+    readReferenceSpans(startHeight + 1).forEach(references::addSpan);
+    remoteSpans.stream()
+        .filter(span -> span.firstHeight() > startHeight)
+        .forEach(references::addSpan);
     var comparison =
         new PeerComparison(peers, remotePeers, startHeight, verifier, findings, executor);
     var ordererComparison = new OrdererComparison(allOrderers, findings);
@@ -170,6 +203,13 @@ public final class Auditor {
     SummaryComparison.compareSummaries(remotePeers, startHeight, end.height(), findings);
     new LaggingNodeComparison(peers, startHeight, findings).compareNodes(remotePeers, allOrderers);
     SortedMap<String, Long> peerHeights = comparison.finishComparison(end.height());
+    for (PeerLedger peer : peers) {
+      checkRequiredHeight(peer);
+      for (Path file : peer.listShortOffsetFiles()) {
+        findings.addWarning(
+            peer.name(), file + " lacks entries, which a peer rebuilds from the segment");
+      }
+    }
     if (checkpoint != null && findings.getFailures().isEmpty() && end.height() > startHeight) {
       options.progress().accept("writing the checkpoint");
       checkpoint.saveReplay(replay);
@@ -255,6 +295,29 @@ public final class Auditor {
           Files.readAllBytes(peer.directory().resolve(GENESIS_FILE)), genesisBytes.toByteArray())) {
         findings.addFailure(peer.name(), 0L, "its " + GENESIS_FILE + " differs from the cluster's");
       }
+    }
+  }
+
+  private List<ReferenceSpan> readReferenceSpans(long minHeight) throws IOException {
+    long maxHeight = peers.stream().mapToLong(PeerLedger::getHeight).max().orElse(0);
+    List<ReferenceSpan> spans = new ArrayList<>();
+    for (PeerLedger peer : peers) {
+      spans.addAll(new ReferenceIndexReader(peer, minHeight, maxHeight).readSpans(findings));
+    }
+    return spans;
+  }
+
+  private void checkRequiredHeight(PeerLedger peer) {
+    try {
+      long requiredHeight = Math.max(peer.readRequiredHeight(), states.getHeight(peer.name()));
+      if (peer.getHeight() < requiredHeight) {
+        findings.addFailure(
+            peer.name(),
+            peer.getHeight() + 1,
+            "it is missing: other files show that the log must reach block " + requiredHeight);
+      }
+    } catch (IOException e) {
+      findings.addFailure(peer.name(), null, "its marker cannot be read: " + e.getMessage());
     }
   }
 

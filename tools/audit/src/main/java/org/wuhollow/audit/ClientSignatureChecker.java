@@ -32,7 +32,6 @@ import org.wuhollow.protocol.ValidityFlag;
  */
 final class ClientSignatureChecker implements AuditObserver {
   private static final long DELEGATION_LIFETIME_MS = 3_600_000;
-  private static final long POSITIONS_PER_BLOCK = 65_536;
 
   /** {@code delegation} is null for a direct signature, and for a position that holds none. */
   private record Check(
@@ -82,8 +81,7 @@ final class ClientSignatureChecker implements AuditObserver {
               delegations.findDelegation(position);
           case Authorization.InlineDelegation inline -> {
             if (validated.verdict().flag().getNumber() < ValidityFlag.DUPLICATE_VALUE) {
-              delegations.addDelegation(
-                  validated.height() * POSITIONS_PER_BLOCK + validated.index() + 1, inline);
+              delegations.addDelegation(validated.getPosition(), inline);
             }
             yield inline;
           }

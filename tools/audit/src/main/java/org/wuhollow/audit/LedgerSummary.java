@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.wuhollow.audit.check.Finding;
+import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Header;
@@ -33,7 +34,12 @@ import org.wuhollow.protocol.StoredBlock;
 
 /** One host's nodes, reduced to a short digest per block, so that another host can compare them. */
 record LedgerSummary(
-    int formatVersion, String networkId, List<Peer> peers, List<OrdererChain> orderers) {
+    int formatVersion,
+    String networkId,
+    List<Peer> peers,
+    List<OrdererChain> orderers,
+    List<State> states,
+    List<ReferenceSpan> references) {
   private static final int FORMAT_VERSION = 1;
   static final int DIGEST_BYTES = 16;
   private static final ObjectMapper MAPPER =
@@ -42,6 +48,9 @@ record LedgerSummary(
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
   record Peer(String name, List<Run> runs, List<Failure> failures) {}
+
+  /** The digest of a peer's state store or a backup's snapshot. */
+  record State(String peer, long height, String digest) {}
 
   /** A damaged or missing block, or at height 0 another damaged file. */
   record Failure(long height, String message) {}
@@ -70,21 +79,40 @@ record LedgerSummary(
       ByteString networkId,
       List<PeerLedger> peers,
       List<OrdererChain> orderers,
+      List<State> states,
+      List<ReferenceSpan> references,
       List<Finding> fileFailures,
       Executor executor) {
     return new LedgerSummary(
         FORMAT_VERSION,
         formatHash(networkId),
         peers.parallelStream().map(peer -> summarizePeer(peer, fileFailures, executor)).toList(),
-        orderers);
+        orderers,
+        states,
+        references);
+  }
+
+  static List<State> summarizeStates(StoredStates storedStates, Findings findings) {
+    List<State> states = new ArrayList<>();
+    for (StoredStates.Entry entry : storedStates.getEntries()) {
+      entry.runCheck(
+          findings,
+          state ->
+              states.add(
+                  new State(
+                      entry.peerName(), state.getHeight(), formatHash(state.computeDigest()))));
+    }
+    return states;
   }
 
   static LedgerSummary read(Path file, ByteString expectedNetworkId) throws IOException {
     LedgerSummary summary;
     try {
       JsonNode json = MAPPER.readValue(file.toFile(), JsonNode.class);
-      if (json instanceof ObjectNode fields && !fields.has("orderers")) {
-        fields.putArray("orderers"); // Release 0.1.0 omits it.
+      if (json instanceof ObjectNode fields) {
+        // Earlier releases omit these.
+        List.of("orderers", "states", "references")
+            .forEach(name -> fields.putIfAbsent(name, fields.arrayNode()));
       }
       summary = MAPPER.treeToValue(json, LedgerSummary.class);
     } catch (JacksonException e) {

@@ -13,11 +13,19 @@ import org.wuhollow.audit.log.BlockReader;
 import org.wuhollow.audit.log.StoredNode;
 import org.wuhollow.protocol.replication.HeaderRecord;
 
-/** The block hashes of one orderer's stored headers, each shortened to a summary's digest. */
+/**
+ * The block hashes of one orderer's stored headers, each shortened to a summary's digest.
+ *
+ * @param warnings why later headers could not be read
+ */
 record OrdererChain(String name, LedgerSummary.Run hashes, List<String> warnings) {
+  private static final int MAX_READ_ATTEMPTS = 3;
+
   /** Reads the orderers of a cluster's directory, or the one whose directory this is. */
   static List<OrdererChain> readAll(Path directory) throws IOException {
-    return StoredNode.findAll(directory, "orderer").stream().map(OrdererChain::readChain).toList();
+    return StoredNode.findAll(directory, "orderer").stream()
+        .map(OrdererChain::readChainWithRetries)
+        .toList();
   }
 
   /** Returns whether this chain has a block other than {@code blockHash} at {@code height}. */
@@ -27,12 +35,21 @@ record OrdererChain(String name, LedgerSummary.Run hashes, List<String> warnings
         && !blockHash.startsWith(hashes.getDigest(height));
   }
 
+  /** An orderer prunes and repairs its log while it runs. */
+  private static OrdererChain readChainWithRetries(StoredNode orderer) {
+    OrdererChain chain = readChain(orderer);
+    for (int attempt = 1; attempt < MAX_READ_ATTEMPTS && !chain.warnings().isEmpty(); attempt++) {
+      chain = readChain(orderer);
+    }
+    return chain;
+  }
+
   private static OrdererChain readChain(StoredNode orderer) {
     long firstHeight = 1;
     ByteArrayOutputStream digests = new ByteArrayOutputStream();
     List<String> warnings = List.of();
     try {
-      BlockLog log = BlockLog.findHeaders(orderer).orElse(null);
+      BlockLog log = BlockLog.findLog(orderer.directory().resolve("data/headers")).orElse(null);
       if (log != null) {
         firstHeight = log.getFirstHeight();
         try (BlockReader reader = new BlockReader(log, firstHeight)) {
@@ -43,7 +60,6 @@ record OrdererChain(String name, LedgerSummary.Run hashes, List<String> warnings
         }
       }
     } catch (BadDataException | IOException e) {
-      // An orderer prunes and repairs its log while it runs.
       warnings = List.of("not all of its headers were compared: " + e.getMessage());
     }
     return new OrdererChain(

@@ -15,7 +15,7 @@ final class OrdererComparison {
   OrdererComparison(List<OrdererChain> chains, Findings findings) {
     agreeingChains = new ArrayList<>(chains);
     this.findings = findings;
-    chains.forEach(chain -> chain.warnings().forEach(warning -> addWarning(chain, warning)));
+    chains.forEach(chain -> chain.warnings().forEach(warning -> addFailure(chain, warning)));
   }
 
   void compareBlocks(List<ChainPosition> positions) {
@@ -64,7 +64,8 @@ final class OrdererComparison {
             + " hold different blocks");
   }
 
-  private void addWarning(OrdererChain chain, String message) {
-    findings.addWarning(null, "orderer " + chain.name() + ": " + message);
+  private void addFailure(OrdererChain chain, String message) {
+    findings.addFailure(
+        null, chain.hashes().computeEndHeight(), "orderer " + chain.name() + ": " + message);
   }
 }

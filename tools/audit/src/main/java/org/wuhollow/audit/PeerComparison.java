@@ -82,27 +82,8 @@ final class PeerComparison {
                 "this and later blocks were not compared with a re-validated ledger; repeat the audit once a peer here holds them");
           }
         });
-    localPeers.forEach(
-        (peer, progress) -> {
-          heights.put(peer.name(), progress.equalHeight);
-          checkRequiredHeight(peer, findings);
-        });
+    localPeers.forEach((peer, progress) -> heights.put(peer.name(), progress.equalHeight));
     return heights;
-  }
-
-  static void checkRequiredHeight(PeerLedger peer, Findings findings) {
-    try {
-      long requiredHeight = peer.readRequiredHeight();
-      if (peer.getHeight() < requiredHeight) {
-        findings.addFailure(
-            peer.name(),
-            peer.getHeight() + 1,
-            "it is missing: the backup must reach block " + requiredHeight);
-      }
-    } catch (IOException e) {
-      findings.addFailure(
-          peer.name(), null, "its marker or snapshot manifest cannot be read: " + e);
-    }
   }
 
   /** A summary of release 0.2.0 or earlier lists no failure for a gap between its runs. */

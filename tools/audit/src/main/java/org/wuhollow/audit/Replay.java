@@ -46,6 +46,7 @@ final class Replay {
   private final StatefulValidator statefulValidator;
   private final ClientSignatureChecker signatureChecker;
   private final List<AuditObserver> observers = new ArrayList<>();
+  private final StateComparison stateComparison;
   private final Findings findings;
   private final Executor executor;
   private final SortedMap<String, Long> flagCounts = new TreeMap<>();
@@ -68,11 +69,13 @@ final class Replay {
       DelegationHistory delegations,
       SignatureVerifier verifier,
       List<AuditObserver> otherObservers,
+      StateComparison stateComparison,
       Findings findings,
       Executor executor) {
     this.position = start;
     this.state = state;
     this.delegations = delegations;
+    this.stateComparison = stateComparison;
     this.findings = findings;
     this.executor = executor;
     statelessValidator = new StatelessValidator(verifier.getNetworkId(), verifier);
@@ -85,6 +88,7 @@ final class Replay {
       observer.onConfiguration(start.epoch().getConfiguration());
       observer.onBlockEnd(start.height());
     }
+    stateComparison.compareAtStart(start, state);
   }
 
   ChainPosition getPosition() {
@@ -202,6 +206,7 @@ final class Replay {
       }
       observer.onBlockEnd(header.height());
     }
+    stateComparison.compareAtPosition(position, state);
     uncheckedBytes += prepared.block.countPayloadBytes();
     if (uncheckedBytes >= ReadAhead.MAX_PENDING_BYTES) {
       uncheckedBytes = 0;

@@ -33,6 +33,16 @@ class AdminKeyHistoryTest {
     }
   }
 
+  @Test
+  void replacedKeyEndsAtOnceUnderRulesVersion3() {
+    var history = new AdminKeyHistory();
+    history.applyConfiguration(createConfiguration(OLD_KEY), 0);
+    history.applyConfiguration(
+        createConfiguration(NEW_KEY).toBuilder().setRulesVersion(3).build(), 50);
+
+    assertThat(history.listKeys(1, 51)).containsExactly(NEW_KEY);
+  }
+
   private static Configuration createConfiguration(ByteString adminKey) {
     Configuration.Builder configuration = Configuration.newBuilder();
     configuration.getLimitsBuilder().setExpiryWindowBlocks(10);

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 class DamageBelowCheckpointTest extends AuditTestBase {
   @TempDir Path checkpoint;
@@ -25,7 +24,6 @@ class DamageBelowCheckpointTest extends AuditTestBase {
   }
 
   @Test
-  @ExpectedFailure("an audit from a checkpoint misses new damage in earlier blocks")
   void auditFromTheCheckpointReportsTheDamage() throws IOException {
     assertThat(auditWithCheckpoint().failures()).as("failures").isNotEmpty();
   }

@@ -64,6 +64,21 @@ class OrdererComparisonTest extends AuditTestBase {
             "block 6: the last header of orderer restored differs from the checkpoint's ledger");
   }
 
+  @Test
+  void unreadableHeadersFail() throws IOException {
+    storePeer("only");
+    Path segment =
+        storeOrderer(cluster, "restored", 6, 5).resolve("data/headers/00000000000000000001.log");
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[40] ^= 1;
+    Files.write(segment, bytes);
+
+    assertThat(runAudit().failures())
+        .singleElement()
+        .asString()
+        .startsWith("block 1: orderer restored: not all of its headers were compared");
+  }
+
   private Path storeOrderer(Path host, String name, int lastHeight, int forkHeight)
       throws IOException {
     Path directory = Files.createDirectories(host.resolve("nodes").resolve(name));

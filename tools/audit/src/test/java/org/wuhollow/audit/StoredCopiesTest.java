@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.audit.format.Digest;
+import org.wuhollow.audit.format.FieldWriter;
+import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.LocalFileSystem;
@@ -91,6 +95,81 @@ class StoredCopiesTest extends AuditTestBase {
   }
 
   @Test
+  void deletedLastSegmentFails() throws IOException {
+    storePeer("intact");
+    Files.delete(segments.getLast());
+
+    assertThat(runAudit().failures())
+        .singleElement()
+        .asString()
+        .endsWith("the log must reach block 19");
+  }
+
+  @Test
+  void truncatedOffsetFileIsReportedAndHidesNoDamage() throws IOException {
+    Path segment = archiveSegment(0);
+    String name = "00000000000000000001.offsets";
+    Files.write(
+        archiveDirectory.resolve(name),
+        Arrays.copyOf(Files.readAllBytes(blockDirectory.resolve(name)), 12));
+    assertThat(runAudit().failures()).isEmpty();
+    assertThat(runAudit().warnings()).singleElement().asString().contains(name + " lacks entries");
+
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(segment, bytes);
+
+    assertThat(runAudit().failures()).first().asString().contains("fails its checksum");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.chunk", "manifest", "complete"})
+  void backupWithoutAFileOfItsSnapshotFails(String fileName) throws IOException {
+    Path backup = cluster.resolve("nodes/archiving");
+    Files.delete(backup.resolve("node.yaml"));
+    Path snapshot = Files.createDirectory(backup.resolve("data/snapshot"));
+    new AtomicFile(LocalFileSystem.INSTANCE, snapshot.resolve("manifest"))
+        .write(writeSnapshot(snapshot).toByteArray());
+    assertThat(Auditor.audit(AuditOptions.of(backup)).failures()).isEmpty();
+
+    Files.delete(snapshot.resolve(fileName));
+
+    assertThat(Auditor.audit(AuditOptions.of(backup)).failures())
+        .singleElement()
+        .asString()
+        .contains(fileName);
+  }
+
+  /** Writes the network's state as one chunk of format version 1, and returns its manifest. */
+  private SnapshotManifest writeSnapshot(Path directory) throws IOException {
+    var chunk = new FieldWriter();
+    IntStream.range(0, 256)
+        .forEach(
+            contractId ->
+                network.state.scan(
+                    contractId,
+                    new byte[0],
+                    new byte[0],
+                    (key, value) -> {
+                      chunk
+                          .writeBytes(ReplayState.buildStateKey(contractId, key))
+                          .writeUvarint(value.version())
+                          .writeUvarint(value.guards().size());
+                      value.guards().forEach(chunk::writeUvarint);
+                      chunk.writeBytes(value.value());
+                      return true;
+                    }));
+    Files.write(directory.resolve("0.chunk"), chunk.toByteString().toByteArray());
+    Files.createFile(directory.resolve("complete"));
+    return SnapshotManifest.newBuilder()
+        .setFormatVersion(1)
+        .setHeight(network.blocks.size())
+        .setCommitHash(network.blocks.getLast().getCommitHash())
+        .addStateChunkHashes(Digest.compute(Digest.STATE_CHUNK, chunk.toByteString()))
+        .build();
+  }
+
+  @Test
   void summaryAboveTheLocalLedgerFails() throws IOException {
     assertThat(auditSummary(10).failures())
         .singleElement()
@@ -109,7 +188,7 @@ class StoredCopiesTest extends AuditTestBase {
     } else {
       Path snapshot = Files.createDirectory(backup.resolve("data/snapshot"));
       new AtomicFile(LocalFileSystem.INSTANCE, snapshot.resolve("manifest"))
-          .write(SnapshotManifest.newBuilder().setHeight(19).build().toByteArray());
+          .write(writeSnapshot(snapshot).toByteArray());
     }
     assertThat(Auditor.audit(AuditOptions.of(backup)).failures()).isEmpty();
 
@@ -120,7 +199,7 @@ class StoredCopiesTest extends AuditTestBase {
     assertThat(Auditor.audit(AuditOptions.of(backup)).failures())
         .singleElement()
         .asString()
-        .endsWith("the backup must reach block 19");
+        .endsWith("the log must reach block 19");
 
     Path summary = otherHost.resolve("summary.json");
     Auditor.writeSummary(backup, summary);
@@ -129,6 +208,6 @@ class StoredCopiesTest extends AuditTestBase {
             Auditor.audit(AuditOptions.of(otherHost).withSummaryFiles(List.of(summary))).failures())
         .singleElement()
         .asString()
-        .endsWith("the backup must reach block 19");
+        .endsWith("the log must reach block 19");
   }
 }

@@ -21,10 +21,12 @@ public final class Digest {
   public static final int COMMIT = 0x0a;
   public static final int STATE_CHUNK = 0x0b;
   public static final int STATE_FILE = 0x0c;
+  public static final int BLOCK_SUMMARY = 0x10;
   public static final int SESSION_IDS = 0x11;
   public static final int SESSION = 0x12;
   public static final int SESSION_SUBSET = 0x13;
   public static final int DELEGATED_LEAF = 0x14;
+  public static final int REFERENCE_KEY = 0x16;
 
   /** Used only in the audit's own summary files. */
   public static final int AUDIT_SUMMARY = 0xff;

@@ -35,16 +35,22 @@ public record BlockLog(
 
   private static final Pattern SEGMENT_NAME = Pattern.compile("0[0-9]{19}\\.log");
 
+  private static final Pattern OFFSETS_NAME = Pattern.compile("0[0-9]{19}\\.offsets");
+
   static NavigableSet<Long> listSegmentHeights(Path directory, long minHeight) throws IOException {
+    return listHeights(directory, SEGMENT_NAME).tailSet(minHeight, true);
+  }
+
+  private static NavigableSet<Long> listHeights(Path directory, Pattern fileName)
+      throws IOException {
     if (!Files.isDirectory(directory)) {
       return new TreeSet<>();
     }
     try (Stream<Path> files = Files.list(directory)) {
       return files
           .map(file -> file.getFileName().toString())
-          .filter(SEGMENT_NAME.asMatchPredicate())
+          .filter(fileName.asMatchPredicate())
           .map(name -> Long.valueOf(name.substring(0, name.indexOf('.'))))
-          .filter(height -> height >= minHeight)
           .collect(Collectors.toCollection(TreeSet::new));
     }
   }
@@ -68,13 +74,21 @@ public record BlockLog(
     return new BlockLog(directory, segmentHeights, requiredHeight, archiveDirectory, true);
   }
 
-  /** Finds an orderer's log of {@code HeaderRecord}. */
-  public static Optional<BlockLog> findHeaders(StoredNode orderer) throws IOException {
-    Path headerDirectory = orderer.directory().resolve("data/headers");
-    List<Long> heights = List.copyOf(listSegmentHeights(headerDirectory, 0));
+  /**
+   * Returns the last height that an offset file lists. A peer deletes that file before its segment.
+   */
+  static long readSyncedHeight(Path directory) throws IOException {
+    Long last = listHeights(directory, OFFSETS_NAME).floor(Long.MAX_VALUE);
+    long syncedCount = last == null ? 0 : countSyncedRecords(directory, last).orElse(0);
+    return last == null || syncedCount == 0 ? 0 : last + syncedCount - 1;
+  }
+
+  /** Finds a log that has no archive. */
+  public static Optional<BlockLog> findLog(Path directory) throws IOException {
+    List<Long> heights = List.copyOf(listSegmentHeights(directory, 0));
     return heights.isEmpty()
         ? Optional.empty()
-        : Optional.of(measureSegments(headerDirectory, heights, headerDirectory));
+        : Optional.of(measureSegments(directory, heights, directory));
   }
 
   public long getFirstHeight() {
@@ -89,11 +103,14 @@ public record BlockLog(
     return directory.resolve(String.format(Locale.ROOT, "%020d.log", firstHeight));
   }
 
+  static Path getOffsetsPath(Path directory, long firstHeight) {
+    return directory.resolve(String.format(Locale.ROOT, "%020d.offsets", firstHeight));
+  }
+
   /** The offset file gains an entry after each record's fsync. Returns nothing if it is missing. */
   static OptionalLong countSyncedRecords(Path directory, long firstHeight) throws IOException {
     try {
-      long size =
-          Files.size(directory.resolve(String.format(Locale.ROOT, "%020d.offsets", firstHeight)));
+      long size = Files.size(getOffsetsPath(directory, firstHeight));
       return OptionalLong.of(Math.max(0, size - FILE_HEADER_BYTES) / Long.BYTES);
     } catch (NoSuchFileException e) {
       return OptionalLong.empty();

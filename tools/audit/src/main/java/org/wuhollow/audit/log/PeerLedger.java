@@ -1,33 +1,40 @@
 package org.wuhollow.audit.log;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.wuhollow.protocol.SnapshotManifest;
+import org.wuhollow.audit.format.AtomicFiles;
+import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.Decoder;
 
-/** A peer's directory and its block logs, by first height. */
-public record PeerLedger(String name, Path directory, List<BlockLog> logs) {
-
-  private static final int ATOMIC_FILE_HEADER_BYTES = 12;
-
+/**
+ * A peer's directory and its block logs, by first height.
+ *
+ * @param syncedHeight the last height in its offset files, before the logs were listed
+ */
+public record PeerLedger(String name, Path directory, long syncedHeight, List<BlockLog> logs) {
   /**
    * Finds the peers of a cluster's directory, or the one peer whose directory or backup this is.
    */
-  public static List<PeerLedger> findAll(Path directory) throws IOException {
-    Path dataDirectory = directory.resolve("data");
-    if (!Files.exists(directory.resolve(StoredNode.SETTINGS_FILE))
-        && Files.isDirectory(dataDirectory.resolve("blocks"))) {
-      return List.of(new PeerLedger("backup", directory, findLogs(dataDirectory)));
-    }
+  public static List<StoredNode> findNodes(Path directory) throws IOException {
+    var node = new StoredNode("backup", directory);
+    return node.isBackup() && Files.isDirectory(directory.resolve("data/blocks"))
+        ? List.of(node)
+        : StoredNode.findAll(directory, "peer");
+  }
+
+  public static List<PeerLedger> listLedgers(List<StoredNode> nodes) throws IOException {
     List<PeerLedger> peers = new ArrayList<>();
-    for (StoredNode node : StoredNode.findAll(directory, "peer")) {
+    for (StoredNode node : nodes) {
+      long syncedHeight = BlockLog.readSyncedHeight(node.directory().resolve("data/blocks"));
       peers.add(
           new PeerLedger(
-              node.name(), node.directory(), findLogs(node.directory().resolve("data"))));
+              node.name(),
+              node.directory(),
+              syncedHeight,
+              findLogs(node.directory().resolve("data"))));
     }
     return peers;
   }
@@ -36,17 +43,28 @@ public record PeerLedger(String name, Path directory, List<BlockLog> logs) {
     return logs.stream().mapToLong(BlockLog::lastHeight).max().orElse(0);
   }
 
-  /**
-   * Returns the height that a backup's marker and snapshot require of its log. It is 0 for a peer.
-   */
+  /** Returns the height that the offset files and a backup's marker require of the log. */
   public long readRequiredHeight() throws IOException {
-    if (Files.exists(directory.resolve(StoredNode.SETTINGS_FILE))) {
-      return 0;
+    return Math.max(syncedHeight, readHeight(directory.resolve("backup-complete-1")));
+  }
+
+  /** Returns the offset files that lack entries of a sealed segment. */
+  public List<Path> listShortOffsetFiles() throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (BlockLog log : logs) {
+      List<Long> heights = new ArrayList<>(log.segmentHeights());
+      if (log.isSealed()) {
+        heights.add(log.lastHeight() + 1);
+      }
+      for (int index = 0; index + 1 < heights.size(); index++) {
+        long recordCount = heights.get(index + 1) - heights.get(index);
+        if (BlockLog.countSyncedRecords(log.directory(), heights.get(index)).orElse(recordCount)
+            < recordCount) {
+          files.add(BlockLog.getOffsetsPath(log.directory(), heights.get(index)));
+        }
+      }
     }
-    return Math.max(
-        readHeight(directory.resolve("backup-complete-1")),
-        SnapshotManifest.parseFrom(readAtomicFile(directory.resolve("data/snapshot/manifest")))
-            .getHeight());
+    return files;
   }
 
   private static List<BlockLog> findLogs(Path dataDirectory) throws IOException {
@@ -58,16 +76,12 @@ public record PeerLedger(String name, Path directory, List<BlockLog> logs) {
 
   /** Returns 0 if the file is missing or has no content. */
   private static long readHeight(Path file) throws IOException {
-    ByteString content = readAtomicFile(file);
-    return content.isEmpty() ? 0 : content.newCodedInput().readUInt64();
-  }
 
-  private static ByteString readAtomicFile(Path file) throws IOException {
     try {
-      ByteString bytes = ByteString.copyFrom(Files.readAllBytes(file));
-      return bytes.substring(Math.min(bytes.size(), ATOMIC_FILE_HEADER_BYTES));
-    } catch (NoSuchFileException e) {
-      return ByteString.EMPTY;
+      var content = new Decoder(AtomicFiles.readPayload(file));
+      return content.hasRemaining() ? content.readUvarint() : 0;
+    } catch (BadDataException e) {
+      throw new IOException(e.getMessage(), e);
     }
   }
 }

@@ -30,6 +30,10 @@ public record StoredNode(String name, Path directory) {
     return nodes;
   }
 
+  public boolean isBackup() {
+    return !Files.exists(directory.resolve(SETTINGS_FILE));
+  }
+
   private static List<Path> listDirectories(Path parent) throws IOException {
     if (!Files.isDirectory(parent)) {
       return List.of();

@@ -168,6 +168,12 @@ public final class ReplayState implements StateView {
                     visitor));
   }
 
+  /** Returns the rows of all contracts, and deletions. */
+  RowCursor createCursor() {
+    return RowCursor.merge(
+        new ChangeCursor(new byte[0], shards.size() - 1), store.createCursor(new byte[0]));
+  }
+
   /** Visits a contract's rows between two state keys, of which the second is excluded or null. */
   private void scanRange(int contractId, byte[] start, byte @Nullable [] end, RowVisitor visitor) {
     RowCursor rows =

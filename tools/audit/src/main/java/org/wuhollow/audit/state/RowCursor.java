@@ -1,6 +1,7 @@
 package org.wuhollow.audit.state;
 
 import java.util.Arrays;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads rows in ascending order of their keys. */
@@ -10,6 +11,23 @@ interface RowCursor {
 
   /** Returns null at the end. */
   @Nullable StateRow readRow();
+
+  /** Returns the rows of one cursor after another. */
+  static RowCursor concatenate(Iterator<? extends RowCursor> cursors) {
+    return new RowCursor() {
+      private RowCursor current = EMPTY;
+
+      @Override
+      public @Nullable StateRow readRow() {
+        StateRow row = current.readRow();
+        while (row == null && cursors.hasNext()) {
+          current = cursors.next();
+          row = current.readRow();
+        }
+        return row;
+      }
+    };
+  }
 
   /** Returns the rows of both cursors. Of two with one key, it returns that of {@code newer}. */
   static RowCursor merge(RowCursor newer, RowCursor older) {

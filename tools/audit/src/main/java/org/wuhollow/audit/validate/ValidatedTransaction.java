@@ -18,4 +18,9 @@ public record ValidatedTransaction(
     Verdict verdict,
     @Nullable Transaction transaction,
     @Nullable StateValue identity,
-    List<AppliedChange> changes) {}
+    List<AppliedChange> changes) {
+  /** Returns the height and the index in the form of a version. */
+  public long getPosition() {
+    return height * StateValue.VERSIONS_PER_BLOCK + index + 1;
+  }
+}

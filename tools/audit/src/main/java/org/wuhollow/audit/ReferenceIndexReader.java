@@ -1,0 +1,124 @@
+package org.wuhollow.audit;
+
+import static org.wuhollow.audit.format.BadDataException.require;
+
+import com.google.protobuf.ByteString;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.wuhollow.audit.check.Findings;
+import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.Digest;
+import org.wuhollow.audit.log.PeerLedger;
+import org.wuhollow.audit.state.StateValue;
+
+/** Verifies the checksums of a peer's reference index, and sums its holders between two heights. */
+record ReferenceIndexReader(PeerLedger peer, long minHeight, long maxHeight) {
+  private static final Pattern RUN_NAME = Pattern.compile("00([0-9]{18})-00([0-9]{18})\\.run");
+  private static final long MAGIC_AND_VERSION = 0x57485246_00000001L; // "WHRF"
+  private static final int PAGE_BYTES = 4_096;
+  private static final int CONTENT_BYTES = PAGE_BYTES - Integer.BYTES;
+  private static final int HOLDERS_PER_PAGE = 63;
+  private static final int KEYS_PER_FILTER_LINE = 32;
+  private static final int FILTER_LINE_BYTES = 64;
+
+  List<ReferenceSpan> readSpans(Findings findings) throws IOException {
+    List<ReferenceSpan> spans = new ArrayList<>();
+    Set<Path> readFiles = new HashSet<>();
+    for (boolean needsListing = true; needsListing; ) {
+      needsListing = false;
+      for (Path file : listFiles()) {
+        Matcher name = RUN_NAME.matcher(file.getFileName().toString());
+        try {
+          if (name.matches() && readFiles.add(file)) {
+            spans.add(readRun(file, Long.parseLong(name.group(1)), Long.parseLong(name.group(2))));
+          }
+        } catch (NoSuchFileException e) {
+          // A running peer has merged it into a new run.
+          needsListing = true;
+        } catch (BadDataException | IOException e) {
+          findings.addFailure(peer.name(), null, file + " is damaged: " + e.getMessage());
+        }
+      }
+    }
+    return spans.stream().filter(span -> span.firstHeight() <= span.lastHeight()).toList();
+  }
+
+  private List<Path> listFiles() throws IOException {
+    try (Stream<Path> files = Files.list(peer.directory().resolve("data/reference-index"))) {
+      return files.sorted().toList();
+    } catch (NoSuchFileException e) {
+      return List.of();
+    }
+  }
+
+  private ReferenceSpan readRun(Path file, long firstHeight, long lastHeight) throws IOException {
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(file), 1 << 18)) {
+      ByteBuffer header = readPage(input, firstHeight, lastHeight, 0);
+      require(header.getLong() == MAGIC_AND_VERSION, "it is not a run of version 1");
+      long remainingCount = header.getLong();
+      long filterBytes = (header.getLong() / KEYS_PER_FILTER_LINE + 1) * FILTER_LINE_BYTES;
+      int organizationId = header.getInt(header.position() + Digest.BYTES);
+      long lastPageNumber =
+          Math.ceilDiv(remainingCount, HOLDERS_PER_PAGE) + Math.ceilDiv(filterBytes, CONTENT_BYTES);
+      long holderSum = 0;
+      for (long pageNumber = 1; pageNumber <= lastPageNumber; pageNumber++) {
+        ByteBuffer page = readPage(input, firstHeight, lastHeight, pageNumber);
+        for (int index = 0;
+            index < HOLDERS_PER_PAGE && remainingCount > 0;
+            index++, remainingCount--) {
+          holderSum += hashNextHolder(page);
+        }
+      }
+      return new ReferenceSpan(
+          peer.name(),
+          organizationId,
+          Math.max(firstHeight, minHeight),
+          Math.min(lastHeight, maxHeight),
+          holderSum);
+    }
+  }
+
+  /** Returns 0 for a holder outside the heights. */
+  private long hashNextHolder(ByteBuffer page) {
+    ByteString key = ByteString.copyFrom(page, ReferenceSpan.KEY_BYTES);
+    long outcome = page.getLong();
+    ByteString transactionId =
+        ByteString.copyFrom(page.position(page.position() + Long.BYTES), Digest.BYTES);
+    long position = outcome >>> Byte.SIZE;
+    long height = position / StateValue.VERSIONS_PER_BLOCK;
+    return height < minHeight || height > maxHeight
+        ? 0
+        : ReferenceSpan.hashHolder(key, position, (int) (outcome & 0xff), transactionId);
+  }
+
+  private static ByteBuffer readPage(
+      InputStream input, long firstHeight, long lastHeight, long pageNumber) throws IOException {
+    ByteBuffer page = ByteBuffer.wrap(input.readNBytes(PAGE_BYTES));
+    require(page.limit() == PAGE_BYTES, "it is truncated");
+    var checksum = new CRC32C();
+    checksum.update(
+        ByteBuffer.allocate(3 * Long.BYTES)
+            .putLong(firstHeight)
+            .putLong(lastHeight)
+            .putLong(pageNumber)
+            .flip());
+    checksum.update(page.array(), 0, CONTENT_BYTES);
+    require(
+        (int) checksum.getValue() == page.getInt(CONTENT_BYTES),
+        "page " + pageNumber + " fails its checksum");
+    return page;
+  }
+}

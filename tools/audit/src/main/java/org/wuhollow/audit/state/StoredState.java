@@ -1,0 +1,118 @@
+package org.wuhollow.audit.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.Digest;
+import org.wuhollow.audit.format.FieldWriter;
+
+/**
+ * The state that a peer or a backup holds for one height. Reading damage throws {@link
+ * BadDataException}.
+ */
+public abstract sealed class StoredState implements AutoCloseable
+    permits TableState, SnapshotState {
+
+  private final String description;
+  private final long height;
+  private final ByteString commitHash;
+
+  StoredState(String description, long height, ByteString commitHash) {
+    this.description = description;
+    this.height = height;
+    this.commitHash = commitHash;
+  }
+
+  abstract RowCursor createCursor();
+
+  @Override
+  public abstract void close() throws IOException;
+
+  public String getDescription() {
+    return description;
+  }
+
+  public long getHeight() {
+    return height;
+  }
+
+  public ByteString getCommitHash() {
+    return commitHash;
+  }
+
+  /** Covers the commit hash and all rows. */
+  public ByteString computeDigest() {
+    return digestRows(commitHash, createCursor());
+  }
+
+  public static ByteString computeDigest(ByteString commitHash, ReplayState state) {
+    return digestRows(commitHash, state.createCursor());
+  }
+
+  /**
+   * Throws at the first row that differs from {@code expected}, the state at {@code
+   * expectedHeight}. If that height is above this one, it skips the keys that can have changed or
+   * been deleted since.
+   */
+  public void compareRows(ReplayState expected, long expectedHeight) {
+    RowCursor storedRows = createCursor();
+    RowCursor expectedRows = expected.createCursor();
+    StateRow storedRow = readLiveRow(storedRows);
+    StateRow expectedRow = readLiveRow(expectedRows);
+    while (storedRow != null || expectedRow != null) {
+      int order =
+          storedRow == null
+              ? 1
+              : expectedRow == null
+                  ? -1
+                  : Arrays.compareUnsigned(storedRow.key(), expectedRow.key());
+      StateRow row = Objects.requireNonNull(order < 0 ? storedRow : expectedRow);
+      boolean isComparable =
+          expectedHeight == height
+              || (order >= 0 && row.value().version() / StateValue.VERSIONS_PER_BLOCK <= height);
+      if (isComparable
+          && (order != 0 || !isEqual(row.value(), Objects.requireNonNull(storedRow).value()))) {
+        throw new BadDataException(
+            "key %s of contract %s differs from the re-validated state"
+                .formatted(
+                    TextFormat.escapeBytes(ByteString.copyFrom(row.key()).substring(1)),
+                    Byte.toUnsignedInt(row.key()[0])));
+      }
+      if (order <= 0) {
+        storedRow = readLiveRow(storedRows);
+      }
+      if (order >= 0) {
+        expectedRow = readLiveRow(expectedRows);
+      }
+    }
+  }
+
+  private static boolean isEqual(StateValue first, StateValue second) {
+    return first.version() == second.version()
+        && first.guards().equals(second.guards())
+        && Arrays.equals(first.value(), second.value());
+  }
+
+  private static @Nullable StateRow readLiveRow(RowCursor rows) {
+    StateRow row = rows.readRow();
+    while (row != null && row.isDeletion()) {
+      row = rows.readRow();
+    }
+    return row;
+  }
+
+  private static ByteString digestRows(ByteString commitHash, RowCursor rows) {
+    var digest = new Digest(Digest.AUDIT_SUMMARY);
+    digest.addRaw(commitHash);
+    for (StateRow row = readLiveRow(rows); row != null; row = readLiveRow(rows)) {
+      var fields = new FieldWriter();
+      row.encodeTo(fields);
+      digest.addRaw(fields.toByteString());
+    }
+    return digest.finish();
+  }
+}
