@@ -12,5 +12,6 @@
 | A killed command left a key in `keys/.N.tmp`. | Nothing deleted it. | The next write in that directory does, if the writer has ended. |
 | `cluster down` returned before the processes had ended. | It waited for their locks. | It waits for the processes too. `LocalClusterTest` |
 | A warm-up could take a disk's last free space. `bench` failed without a temporary directory for it. | No check. | It needs 1 GiB, and is skipped otherwise. `ScratchNetworkTest` |
+| `contract list` called a damaged JAR installed. | It read only file names. | It checks the hash, and says `missing`. `ContractStoreTest` |
 | Under the systemd unit, a linked archive was read-only. | `ProtectSystem=strict` | `ReadWritePaths=` names the link. Not run under systemd. |
 | The alerts' test did not run in CI. | No promtool. | `bin/test` unpacks Debian's. conda-forge's `prometheus` does not include it. |

@@ -5,6 +5,7 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.jar.JarFile;
@@ -42,6 +43,10 @@ public final class ContractStore {
     } catch (ZipException e) {
       throw new IOException(jarFile + " is not a JAR: " + e.getMessage(), e);
     }
+    return computeHash(jarFile);
+  }
+
+  private static Hash computeHash(Path jarFile) throws IOException {
     return Hash.fromBytes(MoreFiles.asByteSource(jarFile).hash(Hashing.sha256()).asBytes());
   }
 
@@ -52,18 +57,28 @@ public final class ContractStore {
     return hash;
   }
 
+  /** Omits a JAR whose content does not have the hash in its name. */
   public List<Hash> listHashes() throws IOException {
     if (!Files.isDirectory(directory)) {
       return List.of();
     }
+    List<Hash> namedHashes;
     try (Stream<Path> files = Files.list(directory)) {
-      return files
-          .map(file -> String.valueOf(file.getFileName()))
-          .filter(name -> name.matches("[0-9a-f]{64}\\.jar"))
-          .sorted()
-          .map(name -> Hash.fromHex(name.replace(".jar", "")))
-          .toList();
+      namedHashes =
+          files
+              .map(file -> String.valueOf(file.getFileName()))
+              .filter(name -> name.matches("[0-9a-f]{64}\\.jar"))
+              .sorted()
+              .map(name -> Hash.fromHex(name.replace(".jar", "")))
+              .toList();
     }
+    List<Hash> intactHashes = new ArrayList<>();
+    for (Hash hash : namedHashes) {
+      if (computeHash(getFile(hash)).equals(hash)) {
+        intactHashes.add(hash);
+      }
+    }
+    return intactHashes;
   }
 
   /** Returns the file with {@code hash}, after checking its contents. */
