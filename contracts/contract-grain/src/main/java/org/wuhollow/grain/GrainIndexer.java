@@ -162,20 +162,6 @@ final class GrainIndexer implements Indexer {
     Shortfalls.addInvariants(entry, sums);
   }
 
-  /** Version 1 did not record the sum of its adjustments. */
-  @Override
-  public int getFirstInvariantVersion() {
-    return 2;
-  }
-
-  @Override
-  public void addInvariantChanges(KeyEffect effect, ObjLongConsumer<String> changes) {
-    if (effect.function().equals("adjust_stock")) {
-      byte[] difference = IntegerValues.encode(parseDifference(effect.returnValue()));
-      Shortfalls.addInvariants(new StateEntry(effect.key(), difference, List.of()), changes);
-    }
-  }
-
   static String buildOfferTerm(int buyerId) {
     return "offer/" + buyerId + "/";
   }

@@ -18,7 +18,7 @@ import org.wuhollow.grain.model.Shipment;
 
 /** Reports on the records that concern one member in any role, across all banks and shippers. */
 final class PartyReports {
-  private static final int MAX_ACCOUNT_COUNT = 10_000;
+  private static final int ACCOUNTS_PER_PAGE = 10_000;
   private static final List<String> LOAN_STATUSES =
       List.of("requested", "withdrawn", "open", "overdue", "repaid", "enforced");
   private static final List<String> CREDIT_STATUSES =
@@ -30,35 +30,22 @@ final class PartyReports {
 
   private PartyReports() {}
 
-  /** The answer is one page, because each later page would undo the deltas since the first. */
   static void listAccounts(Request request, ReportSource source, JsonObject json) {
     GrainArguments arguments = request.arguments();
     int partyId = GrainReports.getOrganizationIdOrCaller(request, "party");
-    List<StateEntry> accounts = new ArrayList<>();
+    List<String> prefixes = new ArrayList<>();
     for (Organization bank : Parties.listParties(request.context())) {
       int ownerId = arguments.isPresent("owner") ? arguments.getOrganizationId("owner") : partyId;
       if (!matchesArgument(request, "bank", bank.id())
           || (bank.id() != partyId && ownerId != partyId)) {
         continue;
       }
-      String prefix =
+      prefixes.add(
           bank.id() == partyId && !arguments.isPresent("owner")
               ? "account/" + partyId + "/"
-              : GrainKeys.buildAccountPrefix(bank.id(), ownerId);
-      accounts.addAll(
-          request
-              .context()
-              .scan(
-                  prefix,
-                  GrainKeys.buildPrefixEnd(prefix),
-                  MAX_ACCOUNT_COUNT + 1 - accounts.size()));
-      if (accounts.size() > MAX_ACCOUNT_COUNT) {
-        throw new ContractRejection(
-            "more than "
-                + MAX_ACCOUNT_COUNT
-                + " accounts match; give the arguments bank and owner, or use the query list_accounts");
-      }
+              : GrainKeys.buildAccountPrefix(bank.id(), ownerId));
     }
+    List<StateEntry> accounts = new ArrayList<>(source.listEntries(prefixes, ACCOUNTS_PER_PAGE));
     accounts.removeIf(
         entry ->
             entry.value().length != Long.BYTES

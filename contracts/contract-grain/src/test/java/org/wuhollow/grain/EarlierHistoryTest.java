@@ -2,12 +2,8 @@ package org.wuhollow.grain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.wuhollow.contract.report.Indexer;
 
 /** Reports about the opening balances, and about the time of contract version 1. */
 class EarlierHistoryTest extends GrainTestBase {
@@ -29,25 +25,5 @@ class EarlierHistoryTest extends GrainTestBase {
           .contains("live")
           .isEqualTo(runReport(seller, "successors warehouse=elevator " + serial));
     }
-  }
-
-  @Test
-  void adjustmentChangesTheInvariantOnlyWithoutItsRecordedSum() {
-    byte[] returnValue =
-        commit(elevator, "adjust_stock site=ames commodity=corn measured=279999 reason=count")
-            .result()
-            .returnValue();
-    Map<String, Long> changes = new HashMap<>();
-    Consumer<String> addChange =
-        key ->
-            new GrainIndexer()
-                .addInvariantChanges(
-                    new Indexer.KeyEffect("adjust_stock", key, null, 0, returnValue),
-                    (name, amount) -> changes.merge(name, amount, Long::sum));
-
-    addChange.accept("balance/1/ames/corn");
-    assertThat(changes).isEqualTo(Map.of("1/ames/corn", 1_000L));
-    addChange.accept("adjustment/1/ames/corn");
-    assertThat(changes).isEqualTo(Map.of("1/ames/corn", 0L));
   }
 }

@@ -113,6 +113,13 @@ final class MemoryReportSource implements ReportSource {
   }
 
   @Override
+  public List<StateEntry> listEntries(List<String> keyPrefixes, int rowCount) {
+    return keyPrefixes.stream()
+        .flatMap(prefix -> scanEntries(prefix, _ -> true, _ -> true).stream())
+        .toList();
+  }
+
+  @Override
   public List<String> listKeysChangedWith(String key) {
     return companionsByKey.getOrDefault(key, List.of());
   }

@@ -146,4 +146,13 @@ class ReportsTest extends GrainTestBase {
         new CommittedEffects(words[0], List.of(changedKeys), endorserIds),
         Arrays.copyOfRange(words, 1, words.length));
   }
+
+  @Test
+  void accountsAtARivalBankDoNotFailTheReport() {
+    for (int index = 0; index <= 10_000; index++) {
+      invoke(otherBank, "open_account owner=buyer account=a" + index);
+    }
+
+    assertThat(runReport(buyer, "accounts")).contains(formatFields("balance=30000.00"));
+  }
 }

@@ -48,19 +48,11 @@ public interface Indexer {
     return List.of();
   }
 
-  /** Adds an entry's amounts to named sums over the whole state, which no function changes. */
-  default void addInvariants(StateEntry entry, ObjLongConsumer<String> sums) {}
-
   /**
-   * Returns the first of the bundled contract's versions that all keep the current invariants. The
-   * default, {@link Integer#MAX_VALUE}, means the version in force.
+   * Adds an entry's amounts to named sums over the whole state, which few transactions should
+   * change. The amounts of an integer must be proportional to it, whatever its guards.
    */
-  default int getFirstInvariantVersion() {
-    return Integer.MAX_VALUE;
-  }
-
-  /** Adds by how much a transaction, of any version of the bundled contract, changed the sums. */
-  default void addInvariantChanges(KeyEffect effect, ObjLongConsumer<String> changes) {}
+  default void addInvariants(StateEntry entry, ObjLongConsumer<String> sums) {}
 
   /**
    * Returns the integer that a write replaced. Without it, a key that both writes and deltas change

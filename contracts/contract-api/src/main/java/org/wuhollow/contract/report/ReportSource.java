@@ -46,13 +46,17 @@ public interface ReportSource {
   List<StateEntry> scanEntries(
       String keyPrefix, Predicate<String> keyFilter, Predicate<StateEntry> entryFilter);
 
+  /**
+   * Returns a page of the entries with each of {@code keyPrefixes} in turn. It has {@code
+   * pageRowCount} rows whatever the caller's row limit, because each page undoes the deltas since
+   * the report's height.
+   */
+  List<StateEntry> listEntries(List<String> keyPrefixes, int pageRowCount);
+
   /** Returns the keys that were changed together with {@code key} when it got its value. */
   List<String> listKeysChangedWith(String key);
 
-  /**
-   * Returns a sum of {@link Indexer#addInvariants}, or 0. It is the same at every height, so the
-   * peer takes it from an earlier scan of its state.
-   */
+  /** Returns a sum of {@link Indexer#addInvariants} at the report's height, or 0. */
   BigInteger getInvariant(String name);
 
   /** Returns a page of the values that {@code key} has had, newest first. */

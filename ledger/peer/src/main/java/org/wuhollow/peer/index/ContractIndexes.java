@@ -2,38 +2,28 @@ package org.wuhollow.peer.index;
 
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
-import java.io.UncheckedIOException;
 import java.math.BigInteger;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Indexer;
-import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.config.UpdateRules;
-import org.wuhollow.core.transaction.StateKeys;
-import org.wuhollow.peer.ledger.LedgerView;
-import org.wuhollow.protocol.Configuration;
-import org.wuhollow.protocol.ContractDefinition;
-import org.wuhollow.protocol.SignedConfigurationUpdate;
 
 /**
  * Searches the indexes of one contract, on one thread. The searches throw {@link
  * IndexNotReadyException} while their index is built.
  */
-public final class ContractIndexes {
+public final class ContractIndexes implements AutoCloseable {
   /** A key that has had a term, and may still have it. Also a position in the index. */
   public record Candidate(String term, ByteString key) {}
+
+  /** A sum over the state at {@code height}. */
+  public record Invariant(long height, BigInteger sum) {}
 
   /** Receives the positions of a search. Each method returns false to end it. */
   public interface Visitor {
@@ -43,26 +33,27 @@ public final class ContractIndexes {
     boolean visitCandidate(Candidate candidate);
   }
 
-  private final IndexEnvironment environment;
-  private final int contractId;
+  private final InvariantTracker tracker;
   private final Indexer indexer;
   private final LazyIndex terms;
   private final LazyIndex totals;
   private final LazyIndex invariants;
 
   public ContractIndexes(IndexEnvironment environment, int contractId, Indexer indexer) {
-    this.environment = environment;
-    this.contractId = contractId;
+    tracker = new InvariantTracker(environment, indexer);
     this.indexer = indexer;
     terms =
         new LazyIndex(
-            environment, new IndexDefinition(IndexDefinition.Kind.TERMS, contractId, indexer));
+            environment,
+            new IndexDefinition(IndexDefinition.Kind.TERMS, contractId, indexer, tracker));
     totals =
         new LazyIndex(
-            environment, new IndexDefinition(IndexDefinition.Kind.TOTALS, contractId, indexer));
+            environment,
+            new IndexDefinition(IndexDefinition.Kind.TOTALS, contractId, indexer, tracker));
     invariants =
         new LazyIndex(
-            environment, new IndexDefinition(IndexDefinition.Kind.INVARIANTS, contractId, indexer));
+            environment,
+            new IndexDefinition(IndexDefinition.Kind.INVARIANTS, contractId, indexer, tracker));
   }
 
   public boolean hasTerm(String key, byte[] value, String term) {
@@ -76,39 +67,6 @@ public final class ContractIndexes {
   /** Returns the prefixes of the keys that have terms, in ascending order. */
   public List<String> listTermKeyPrefixes() {
     return indexer.getTermKeyPrefixes().stream().sorted().toList();
-  }
-
-  /** Returns whether every version of the contract above {@code height} keeps the invariants. */
-  public boolean hasInvariantsAt(long height) {
-    LedgerView ledger = environment.ledger();
-    if (height >= ledger.getHeight()) {
-      return true;
-    }
-    long number =
-        BlockSource.decodeHeader(environment.blocks().readBlock(height + 1)).configurationNumber();
-    NetworkConfiguration current = ledger.getConfiguration();
-    Configuration earlier =
-        number == 0 ? current.getGenesis().getConfiguration() : readConfiguration(number);
-    ContractDefinition latest = Objects.requireNonNull(current.findContract(contractId));
-    // Until the members approve a release's upgrade, the latest version can be below this one.
-    int firstVersion = indexer.getFirstInvariantVersion();
-    int minVersion =
-        latest.getCodeHash().isEmpty() && firstVersion != Integer.MAX_VALUE
-            ? firstVersion
-            : latest.getVersion();
-    return earlier.getContractsList().stream()
-        .anyMatch(
-            contract -> contract.getId() == contractId && contract.getVersion() >= minVersion);
-  }
-
-  private Configuration readConfiguration(long number) {
-    ByteString update = environment.ledger().getConfigurationUpdates(number - 1, 1).getFirst();
-    try {
-      return UpdateRules.parseUpdate(SignedConfigurationUpdate.parseFrom(update).getUpdate())
-          .getConfiguration();
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException("cannot read configuration " + number, e);
-    }
   }
 
   /**
@@ -130,22 +88,6 @@ public final class ContractIndexes {
           visitTerms(generation.listSources(), termPrefix, termFilter, start, visitor);
           return true;
         });
-  }
-
-  /** As {@link #searchTerms}, in a temporary index of {@code entries}. */
-  public void searchEntries(
-      Stream<StateEntry> entries,
-      String termPrefix,
-      Predicate<String> termFilter,
-      Candidate start,
-      Visitor visitor) {
-    var buffer = new TermBuffer(contractId, indexer);
-    entries.forEach(
-        entry ->
-            buffer.addEntry(
-                StateKeys.create(contractId, entry.key()),
-                UnsafeByteOperations.unsafeWrap(entry.value())));
-    visitTerms(List.of(buffer), termPrefix, termFilter, start, visitor);
   }
 
   private static void visitTerms(
@@ -188,28 +130,28 @@ public final class ContractIndexes {
     if (generation.getHeight() != height) {
       throw totals.createNotReadyException();
     }
-    if (generation.getMinHeight() > 1 && startMs < generation.getMinTimeMs()) {
-      if (environment.blocks().getFirstHeight() < generation.getMinHeight()) {
-        throw totals.startRebuild();
-      }
-      throw new HistoryUnavailableException(
-          "the peer holds no blocks before " + Instant.ofEpochMilli(generation.getMinTimeMs()));
-    }
     return totals.runSearch(() -> sumPostings(generation, namePrefix, startMs, endMs));
   }
 
-  public BigInteger getInvariant(String name) {
-    Generation generation = invariants.acquireGeneration(0);
-    if (!generation.hasCurrentContractVersion()) {
-      throw invariants.startRebuild();
-    }
-    return invariants
-        .runSearch(() -> sumPostings(generation, name, 0, Long.MAX_VALUE))
-        .getOrDefault(name, BigInteger.ZERO);
+  /** Returns the sum at {@code height}, or at the start of the index if that is higher. */
+  public Invariant getInvariant(long height, String name) {
+    Generation generation = invariants.acquireGeneration(height);
+    long sumHeight = Math.max(height, generation.getMinHeight());
+    return new Invariant(
+        sumHeight,
+        invariants
+            .runSearch(() -> sumPostings(generation, name, 0, sumHeight + 1))
+            .getOrDefault(name, BigInteger.ZERO));
+  }
+
+  /** Call this after the builder has ended. */
+  @Override
+  public void close() {
+    tracker.close();
   }
 
   private static Map<String, BigInteger> sumPostings(
-      Generation generation, String namePrefix, long startMs, long endMs) {
+      Generation generation, String namePrefix, long startPosition, long endPosition) {
     Map<String, BigInteger> sums = new TreeMap<>();
     for (PostingSource source : generation.listSources()) {
       for (Iterator<PostingSource.Term> names = source.iterateTerms(namePrefix);
@@ -219,8 +161,8 @@ public final class ContractIndexes {
           break;
         }
         for (byte[] posting : total.postings()) {
-          long timeMs = TotalBuffer.decodeTimeMs(posting);
-          if (timeMs >= startMs && timeMs < endMs) {
+          long position = TotalBuffer.decodePosition(posting);
+          if (position >= startPosition && position < endPosition) {
             sums.merge(total.name(), TotalBuffer.decodeSum(posting), BigInteger::add);
           }
         }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -39,14 +38,6 @@ final class Generation {
   /** Below this many runs' worth of postings, stale ones cost too little for a new scan to pay. */
   private static final int MIN_RUN_COUNT_FOR_RESCAN = 2;
 
-  /**
-   * The guards of a record can together break an invariant, so its scan is repeated: at most
-   * hourly, and for at most a thousandth of the time.
-   */
-  private static final Duration MIN_INVARIANT_LIFETIME = Duration.ofHours(1);
-
-  private static final int INVARIANT_LIFETIME_PER_SCAN_TIME = 1_000;
-
   private final IndexEnvironment environment;
   private final IndexDefinition definition;
   private final Path directory;
@@ -54,16 +45,10 @@ final class Generation {
   private IndexBuffer buffer;
   private long height;
   private long minHeight;
-  private long minTimeMs;
+
   private long scannedPostingCount;
   private long sealedPostingCount;
   private long bufferedTransactionCount;
-
-  /** Applies only to invariants, as do {@link #scanStartMs} and {@link #expiryMs}. */
-  private int contractVersion;
-
-  private long scanStartMs;
-  private long expiryMs = Long.MAX_VALUE;
 
   private Generation(IndexEnvironment environment, IndexDefinition definition, Path directory) {
     this.environment = environment;
@@ -82,7 +67,7 @@ final class Generation {
     var generation = new Generation(environment, definition, directory);
     switch (definition.kind()) {
       case TERMS -> generation.scanState(progress);
-      case TOTALS -> generation.startAtFirstBlock();
+      case TOTALS -> {}
       case INVARIANTS -> generation.sumInvariants(progress);
     }
     generation.writeManifest();
@@ -104,13 +89,15 @@ final class Generation {
     if (Math.max(generation.height, generation.minHeight - 1) > environment.ledger().getHeight()) {
       throw new IOException(directory + " includes blocks that the ledger does not have");
     }
-    generation.minTimeMs = manifest.readUvarint();
+    boolean hasPartialTotals = manifest.readUvarint() != 0;
     generation.scannedPostingCount = manifest.readUvarint();
     generation.sealedPostingCount = manifest.readUvarint();
-    generation.contractVersion = manifest.readInt();
-    generation.expiryMs = manifest.readUvarint();
+    boolean hasSumsWithoutHeight = manifest.readInt() != 0;
+    if (hasPartialTotals || hasSumsWithoutHeight) {
+      throw new IOException(directory + " has sums of an earlier release that can be incomplete");
+    }
+    var _ = manifest.readUvarint();
     int runCount = manifest.readInt();
-    generation.scanStartMs = manifest.getRemaining() > 0 ? manifest.readUvarint() : 0;
     while (generation.runs.size() < runCount) {
       generation.runs.add(Run.open(generation.getNextRunPath()));
     }
@@ -126,34 +113,30 @@ final class Generation {
     return height;
   }
 
-  /** Returns the lowest height that is complete: for terms of the state, for totals of a block. */
+  /** Returns the lowest height whose state is included. Totals have none. */
   long getMinHeight() {
     return minHeight;
   }
 
-  /** Returns the time from which the totals are complete. */
-  long getMinTimeMs() {
-    return minTimeMs;
-  }
-
-  /** Returns false if the peer has archived the next block. */
+  /**
+   * Returns false if only a new scan can reach a later height. Totals wait for their next block.
+   */
   boolean canAdvance() {
-    return height + 1 >= environment.blocks().getFirstHeight();
-  }
-
-  boolean hasCurrentContractVersion() {
-    return contractVersion == getContract(environment.ledger().getConfiguration()).getVersion();
+    boolean hasNextBlock = height + 1 >= environment.blocks().getFirstHeight();
+    return switch (definition.kind()) {
+      case TERMS -> hasNextBlock;
+      case TOTALS -> true;
+      case INVARIANTS -> hasNextBlock && definition.tracker().canContinueFrom(height);
+    };
   }
 
   /** For terms, a new scan is due once dropping the stale postings costs less than keeping them. */
   boolean needsRescan() {
-    if (definition.kind() != IndexDefinition.Kind.TERMS) {
-      long nowMs = environment.clock().millis();
-      return nowMs >= expiryMs || nowMs < scanStartMs;
-    }
-    return sealedPostingCount - scannedPostingCount
-        > Math.max(
-            scannedPostingCount, (long) MIN_RUN_COUNT_FOR_RESCAN * environment.runPostingCount());
+    return definition.kind() == IndexDefinition.Kind.TERMS
+        && sealedPostingCount - scannedPostingCount
+            > Math.max(
+                scannedPostingCount,
+                (long) MIN_RUN_COUNT_FOR_RESCAN * environment.runPostingCount());
   }
 
   List<PostingSource> listSources() {
@@ -166,8 +149,29 @@ final class Generation {
   void addNextBlock() throws IOException {
     environment.checkOpen();
     StoredBlock block = environment.blocks().readBlock(height + 1);
-    long timeMs = BlockSource.decodeHeader(block).timeMs();
     ContractDefinition contract = getContract(environment.ledger().getConfiguration());
+    if (definition.kind() == IndexDefinition.Kind.INVARIANTS
+        && buffer instanceof TotalBuffer sums) {
+      definition
+          .tracker()
+          .addBlock(block, contract)
+          .forEach((name, change) -> sums.addAmount(name, height + 1, change));
+    } else {
+      addTransactions(block, contract);
+    }
+    height++;
+    bufferedTransactionCount += block.getFlags().size();
+    if (buffer.getPostingCount() >= environment.runPostingCount()
+        || bufferedTransactionCount >= MAX_BUFFERED_TRANSACTION_COUNT) {
+      sealBuffer(buffer);
+      buffer = definition.createBuffer();
+      bufferedTransactionCount = 0;
+      writeManifest();
+    }
+  }
+
+  private void addTransactions(StoredBlock block, ContractDefinition contract) {
+    long timeMs = BlockSource.decodeHeader(block).timeMs();
     for (StoredTransaction stored : StoredTransaction.decodeAll(block)) {
       BundleEntry.Transaction entry = stored.findValidEntry();
       if (entry != null && buffer.mayCover(entry.result())) {
@@ -179,15 +183,6 @@ final class Generation {
               timeMs);
         }
       }
-    }
-    height++;
-    bufferedTransactionCount += block.getFlags().size();
-    if (buffer.getPostingCount() >= environment.runPostingCount()
-        || bufferedTransactionCount >= MAX_BUFFERED_TRANSACTION_COUNT) {
-      sealBuffer(buffer);
-      buffer = definition.createBuffer();
-      bufferedTransactionCount = 0;
-      writeManifest();
     }
   }
 
@@ -230,37 +225,52 @@ final class Generation {
 
   /** Unlike terms, sums need all their rows from one snapshot. */
   private void sumInvariants(Consumer<String> progress) throws IOException {
-    scanStartMs = environment.clock().millis();
-    long startNanos = System.nanoTime();
+    LedgerSnapshot snapshot = environment.ledger().acquireSnapshot();
+    try {
+      height = snapshot.getHeight();
+      minHeight = height;
+      sumRows(snapshot, progress);
+    } catch (IOException | RuntimeException e) {
+      snapshot.close();
+      throw e;
+    }
+    definition.tracker().startTracking(snapshot);
+  }
+
+  private void sumRows(LedgerSnapshot snapshot, Consumer<String> progress) throws IOException {
+    var amounts = new InvariantAmounts(definition.indexer());
     var sums = new TotalBuffer(definition.contractId(), definition.indexer());
     long keyCount = 0;
-    try (LedgerSnapshot snapshot = environment.ledger().acquireSnapshot()) {
-      contractVersion = getContract(snapshot.getConfiguration()).getVersion();
-      for (String keyPrefix : definition.indexer().getInvariantKeyPrefixes()) {
-        ByteString prefix = StateKeys.create(definition.contractId(), keyPrefix);
-        ByteString endKey = createEndKey(prefix);
-        List<StateRow> rows = snapshot.scan(prefix, endKey, SCAN_ROW_COUNT);
-        while (!rows.isEmpty()) {
-          environment.checkOpen();
-          rows.forEach(sums::addInvariants);
-          keyCount += rows.size();
-          progress.accept("summed " + keyCount + " keys of the state");
-          if (sums.getPostingCount() >= environment.runPostingCount()) {
-            sealBuffer(sums);
-            sums = new TotalBuffer(definition.contractId(), definition.indexer());
+
+    for (String keyPrefix : definition.indexer().getInvariantKeyPrefixes()) {
+      ByteString prefix = StateKeys.create(definition.contractId(), keyPrefix);
+      ByteString endKey = createEndKey(prefix);
+      List<StateRow> rows = snapshot.scan(prefix, endKey, SCAN_ROW_COUNT);
+      while (!rows.isEmpty()) {
+        environment.checkOpen();
+        for (StateRow row : rows) {
+          for (var amount :
+              amounts
+                  .computeAmounts(
+                      row.stateKey(),
+                      row.entry().value().toByteArray(),
+                      row.entry().storedGuards().toList())
+                  .entrySet()) {
+            sums.addAmount(amount.getKey(), height, amount.getValue());
           }
-          rows =
-              snapshot.scan(
-                  StateKeys.createSuccessor(rows.getLast().stateKey()), endKey, SCAN_ROW_COUNT);
         }
+        keyCount += rows.size();
+        progress.accept("summed " + keyCount + " keys of the state");
+        if (sums.getPostingCount() >= environment.runPostingCount()) {
+          sealBuffer(sums);
+          sums = new TotalBuffer(definition.contractId(), definition.indexer());
+        }
+        rows =
+            snapshot.scan(
+                StateKeys.createSuccessor(rows.getLast().stateKey()), endKey, SCAN_ROW_COUNT);
       }
     }
     sealBuffer(sums);
-    long scanMs = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
-    expiryMs =
-        scanStartMs
-            + Math.max(
-                MIN_INVARIANT_LIFETIME.toMillis(), INVARIANT_LIFETIME_PER_SCAN_TIME * scanMs);
   }
 
   private ContractDefinition getContract(NetworkConfiguration configuration) {
@@ -270,15 +280,6 @@ final class Generation {
   /** No UTF-8 text has the byte 0xff. */
   private static ByteString createEndKey(ByteString prefix) {
     return prefix.concat(ByteString.fromHex("ff"));
-  }
-
-  private void startAtFirstBlock() {
-    minHeight = environment.blocks().getFirstHeight();
-    height = minHeight - 1;
-    if (minHeight > 1) {
-      // A block that the peer lacks can have the same time as the first one that it holds.
-      minTimeMs = BlockSource.decodeHeader(environment.blocks().readBlock(minHeight)).timeMs() + 1;
-    }
   }
 
   private void sealBuffer(IndexBuffer full) throws IOException {
@@ -291,17 +292,17 @@ final class Generation {
   private void writeManifest() throws IOException {
     ByteWriter writer = ChecksummedFile.createWriter();
     environment.ledger().getConfiguration().getNetworkId().encode(writer);
+    // The zeros are fields that only earlier releases used.
     LongStream.of(
             definition.indexer().getVersion(),
             height,
             minHeight,
-            minTimeMs,
+            0,
             scannedPostingCount,
             sealedPostingCount,
-            contractVersion,
-            expiryMs,
-            runs.size(),
-            scanStartMs)
+            0,
+            0,
+            runs.size())
         .forEach(writer::writeUvarint);
     ChecksummedFile.writeFile(directory.resolve(MANIFEST_NAME), writer);
   }

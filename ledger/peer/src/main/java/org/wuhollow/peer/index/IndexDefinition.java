@@ -3,19 +3,17 @@ package org.wuhollow.peer.index;
 import java.util.Locale;
 import org.wuhollow.contract.report.Indexer;
 
-/** One of a contract's three indexes. */
-record IndexDefinition(Kind kind, int contractId, Indexer indexer) {
+/** One of a contract's three indexes. Only the invariants use {@code tracker}. */
+record IndexDefinition(Kind kind, int contractId, Indexer indexer, InvariantTracker tracker) {
   enum Kind {
     /** Starts from a scan of the state, and starts again when the log has doubled it. */
     TERMS,
-    /** Starts from the first block that the peer holds. */
+    /**
+     * Starts from block 1, since block time can step back and so any block can be in any period.
+     */
     TOTALS,
-    /** Is one scan of the state, and does not follow the blocks. */
+    /** Starts from a scan of the state, and starts again when its tracker cannot continue. */
     INVARIANTS
-  }
-
-  boolean followsBlocks() {
-    return kind != Kind.INVARIANTS;
   }
 
   IndexBuffer createBuffer() {

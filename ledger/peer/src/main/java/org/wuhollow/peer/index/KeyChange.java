@@ -17,7 +17,8 @@ import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.StoredBlock;
 
 /** The change of one key by a valid transaction. */
-public record KeyChange(String function, KeyEntry entry, ByteString returnValue) {
+public record KeyChange(
+    int transactionIndex, String function, KeyEntry entry, ByteString returnValue) {
   /** Returns, in order, the block's changes of the contract's keys with {@code keyPrefix}. */
   public static List<KeyChange> listChanges(
       StoredBlock block, ContractDefinition contract, byte[] keyPrefix) {
@@ -34,7 +35,11 @@ public record KeyChange(String function, KeyEntry entry, ByteString returnValue)
       for (KeyEntry entry : result.keys()) {
         if (entry.change() != null && entry.stateKey().startsWith(stateKeyPrefix)) {
           changes.add(
-              new KeyChange(getFunctionName(contract, proposal), entry, result.returnValue()));
+              new KeyChange(
+                  stored.index(),
+                  getFunctionName(contract, proposal),
+                  entry,
+                  result.returnValue()));
         }
       }
     }
@@ -49,13 +54,25 @@ public record KeyChange(String function, KeyEntry entry, ByteString returnValue)
   }
 
   public Indexer.KeyEffect toEffect() {
+    return createEffect(function, entry, returnValue);
+  }
+
+  static Indexer.KeyEffect createEffect(String function, KeyEntry entry, ByteString returnValue) {
     return new Indexer.KeyEffect(
         function,
         StateKeys.getContractKey(entry.stateKey()).toStringUtf8(),
         entry.change() instanceof Change.Write write ? write.value().toByteArray() : null,
-        entry.change() instanceof Change.Add add
-            ? add.deltas().stream().mapToLong(Delta::amount).sum()
-            : 0,
+        sumDeltas(entry),
         returnValue.toByteArray());
+  }
+
+  public long sumDeltas() {
+    return sumDeltas(entry);
+  }
+
+  private static long sumDeltas(KeyEntry entry) {
+    return entry.change() instanceof Change.Add add
+        ? add.deltas().stream().mapToLong(Delta::amount).sum()
+        : 0;
   }
 }

@@ -138,6 +138,9 @@ final class LazyIndex {
     }
     build = null;
     if (finished.isCompletedExceptionally()) {
+      if (finished.exceptionNow() instanceof HistoryUnavailableException e) {
+        throw e;
+      }
       throw new IllegalStateException(
           "building the index failed: " + finished.exceptionNow(), finished.exceptionNow());
     }
@@ -160,7 +163,7 @@ final class LazyIndex {
     // A second rescan could repeat without end while the peer commits faster than it indexes.
     boolean hasRescanned = false;
     for (long target = environment.ledger().getHeight();
-        definition.followsBlocks() && generation.getHeight() < target;
+        generation.getHeight() < target;
         target = environment.ledger().getHeight()) {
       if (!generation.canAdvance() || (generation.needsRescan() && !hasRescanned)) {
         generation = createGeneration();

@@ -14,15 +14,16 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
-import org.wuhollow.peer.state.StateRow;
 
-/** Buffers the sums of each total by interval. A posting is the interval's start and the sum. */
+/**
+ * Buffers sums by name and position, which is an interval's start for a total, and a height for an
+ * invariant. A posting is the position and the sum.
+ */
 final class TotalBuffer implements IndexBuffer {
   private static final Logger LOG = LoggerFactory.getLogger(TotalBuffer.class);
 
@@ -42,7 +43,7 @@ final class TotalBuffer implements IndexBuffer {
             .toList();
   }
 
-  static long decodeTimeMs(byte[] posting) {
+  static long decodePosition(byte[] posting) {
     if (posting.length <= Long.BYTES) {
       throw new MalformedRunException("a total's posting has " + posting.length + " bytes");
     }
@@ -67,11 +68,14 @@ final class TotalBuffer implements IndexBuffer {
 
   @Override
   public void addTransaction(String function, TransactionResult result, long blockTimeMs) {
+    long intervalStartMs = blockTimeMs - blockTimeMs % ReportSource.TOTAL_INTERVAL_MS;
     for (KeyEntry entry : result.keys()) {
       if (entry.change() != null && IndexBuffer.hasAnyPrefix(entry.stateKey(), keyPrefixes)) {
-        var effect = new KeyChange(function, entry, result.returnValue()).toEffect();
+        var effect = KeyChange.createEffect(function, entry, result.returnValue());
         try {
-          indexer.addTotals(effect, (name, amount) -> addAmount(name, blockTimeMs, amount));
+          indexer.addTotals(
+              effect,
+              (name, amount) -> addAmount(name, intervalStartMs, BigInteger.valueOf(amount)));
         } catch (RuntimeException e) {
           LOG.warn(
               "The totals leave out a change of {} by {}: {}",
@@ -100,27 +104,10 @@ final class TotalBuffer implements IndexBuffer {
                         total.getValue().entrySet().iterator(), TotalBuffer::encodePosting)));
   }
 
-  /** Leaves out a value that the contract cannot decode, which its guards can write. */
-  void addInvariants(StateRow row) {
-    var entry =
-        new StateEntry(
-            StateKeys.getContractKey(row.stateKey()).toStringUtf8(),
-            row.entry().value().toByteArray(),
-            row.entry().storedGuards().toList());
-    try {
-      indexer.addInvariants(entry, (name, amount) -> addAmount(name, 0, amount));
-    } catch (RuntimeException e) {
-      LOG.debug("The invariants leave out {}: {}", entry.key(), e.toString());
-    }
-  }
-
-  private void addAmount(String name, long timeMs, long amount) {
+  void addAmount(String name, long position, BigInteger amount) {
     NavigableMap<Long, BigInteger> sums = sumsByName.computeIfAbsent(name, _ -> new TreeMap<>());
     int previousSize = sums.size();
-    sums.merge(
-        timeMs - timeMs % ReportSource.TOTAL_INTERVAL_MS,
-        BigInteger.valueOf(amount),
-        BigInteger::add);
+    sums.merge(position, amount, BigInteger::add);
     postingCount += sums.size() - previousSize;
   }
 

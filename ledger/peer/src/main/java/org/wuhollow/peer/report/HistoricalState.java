@@ -12,8 +12,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.report.Revision;
@@ -29,7 +33,9 @@ import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.endorse.SnapshotStateReader;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.index.IndexNotReadyException;
+import org.wuhollow.peer.index.KeyChange;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.peer.state.StateRow;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.StoredBlock;
@@ -38,7 +44,7 @@ import org.wuhollow.storage.StateRecord;
 /**
  * One contract's state at a height at or below a snapshot's. It needs no index: a transaction that
  * read a key before writing it names the previous version, and a version names a transaction.
- * Deltas are undone by {@link IntegerRollback}.
+ * Deltas are undone by {@link IntegerRollback}, and deletions by {@link DeletedKeys}.
  */
 final class HistoricalState implements StateReader {
   /**
@@ -97,15 +103,23 @@ final class HistoricalState implements StateReader {
         snapshot, contract, indexer, snapshot.getHeight(), blocks, initialValues, cache);
   }
 
-  /** Returns keys with {@code prefix}: a superset of those at the height, since none is deleted. */
-  List<ByteString> listCurrentKeys(ByteString prefix, ByteString startKey, int rowLimit) {
-    // No UTF-8 text has the byte 0xff.
-    ByteString endKey = prefix.concat(ByteString.copyFrom(new byte[] {(byte) 0xff}));
-    return snapshot
-        .scan(toStateKey(startKey.toByteArray()), toStateKey(endKey.toByteArray()), rowLimit)
-        .stream()
-        .map(row -> StateKeys.getContractKey(row.stateKey()))
+  /** Returns a superset of the keys with {@code prefix} at the height, from {@code startKey} on. */
+  List<ByteString> listKeys(ByteString prefix, ByteString startKey, int rowLimit) {
+    byte[] endKey = createEndKey(prefix);
+    return Stream.concat(
+            snapshot.scan(toStateKey(startKey.toByteArray()), toStateKey(endKey), rowLimit).stream()
+                .map(StateRow::stateKey),
+            findDeletions(startKey.toByteArray(), endKey).keySet().stream())
+        .sorted(StateKeys::compare)
+        .distinct()
+        .limit(rowLimit)
+        .map(StateKeys::getContractKey)
         .toList();
+  }
+
+  /** No UTF-8 text has the byte 0xff. */
+  static byte[] createEndKey(ByteString prefix) {
+    return prefix.concat(ByteString.fromHex("ff")).toByteArray();
   }
 
   long getHeight() {
@@ -115,6 +129,10 @@ final class HistoricalState implements StateReader {
   /** Returns true once a page should end, so that its next row stays within the limit. */
   boolean hasReadManyBlocks() {
     return blockReadCount > MAX_BLOCK_READS / 2;
+  }
+
+  void resetBlockReadCount() {
+    blockReadCount = 0;
   }
 
   boolean isCurrent() {
@@ -137,19 +155,40 @@ final class HistoricalState implements StateReader {
     return totals.getSums();
   }
 
-  /** Returns by how much the blocks above the height changed the invariant {@code name}. */
-  BigInteger sumInvariantChanges(String name) {
-    if (!contract.getCodeHash().isEmpty()) {
-      throw new ContractRejection(
-          "the report needs sums that an installed version of the contract need not keep; give a height from its last upgrade on, not "
-              + height);
+  /**
+   * Returns by how much the blocks above the height, up to {@code endHeight}, changed an invariant.
+   */
+  BigInteger sumInvariantChanges(String name, long endHeight) {
+    return cache
+        .getInvariantChanges(
+            new HistoryCache.InvariantTarget(contract.getId(), endHeight, height),
+            () -> new InvariantRollback(contract, indexer, endHeight, height))
+        .computeChange(name, blocks, this);
+  }
+
+  /**
+   * Returns what a write or deletion replaced, or null for an absent key. An integer has no guards.
+   */
+  @Nullable Row findReplacedRow(KeyChange change) {
+    byte[] key = StateKeys.getContractKey(change.entry().stateKey()).toByteArray();
+    long version = requireRead(key, change.entry().readVersion());
+    if (version == Versions.ABSENT) {
+      return null;
     }
-    InvariantRollback rollback =
-        cache.getInvariantChanges(
-            new HistoryCache.Target(toStateKey(new byte[0]), height),
-            () -> new InvariantRollback(contract, indexer, snapshot.getHeight(), height));
-    rollback.readRemainingBlocks(blocks, this::isRollbackBudgetSpent);
-    return rollback.getChange(name);
+    LinkedRevision linked = findRevision(key, version);
+    if (linked == null) {
+      long integer =
+          IntegerRollback.findReplacedInteger(indexer, change)
+              .orElseThrow(() -> rejectVersion(key, version));
+      return new Row(key, version, List.of(), IntegerValues.encode(integer));
+    }
+    byte[] value = linked.revision().entry().value();
+    List<Integer> guards = value.length == Long.BYTES ? List.of() : linked.guards();
+    while (guards == null && linked.previousVersion() != Versions.ABSENT) {
+      linked = readRevision(key, getPreviousVersion(key, linked));
+      guards = linked.guards();
+    }
+    return new Row(key, version, Objects.requireNonNullElse(guards, List.of()), value);
   }
 
   private boolean isRollbackBudgetSpent() {
@@ -159,14 +198,42 @@ final class HistoricalState implements StateReader {
   @Override
   public StateReader.@Nullable Row get(byte[] key) {
     Row current = new SnapshotStateReader(snapshot, contract.getId()).get(key);
-    if (current == null || !hasChanged(current)) {
+    if (current != null && !hasChanged(current)) {
       return current;
     }
-    var target = new HistoryCache.Target(toStateKey(key), height);
+    Row row = current == null ? null : searchHistory(key, current.version(), current);
+    if (row != null) {
+      return row;
+    }
+    Long deletedVersion = findDeletions(key, createSuccessor(key)).get(toStateKey(key));
+    return deletedVersion == null
+        ? null
+        : searchHistory(key, requireRead(key, deletedVersion), null);
+  }
+
+  private Map<ByteString, Long> findDeletions(byte[] startKey, byte[] endKey) {
+    if (isCurrent() || Arrays.compareUnsigned(startKey, endKey) >= 0) {
+      return Map.of();
+    }
+    return cache
+        .getDeletedKeys(contract.getId())
+        .findDeletions(
+            blocks,
+            contract,
+            height,
+            snapshot.getHeight(),
+            toStateKey(startKey),
+            toStateKey(endKey));
+  }
+
+  /** {@code current} is null if a deletion replaced {@code newestVersion}. */
+  private @Nullable Row searchHistory(byte[] key, long newestVersion, @Nullable Row current) {
+    var target = new HistoryCache.Target(toStateKey(key), height, current == null);
     HistoryCache.Search search =
         Objects.requireNonNullElse(
             cache.findSearch(target),
-            new HistoryCache.Search(current.version(), Versions.ABSENT, null, current.guards()));
+            new HistoryCache.Search(
+                newestVersion, Versions.ABSENT, null, current == null ? null : current.guards()));
     while (search.nextVersion() != Versions.ABSENT) {
       if (blockReadCount >= MAX_BLOCK_READS) {
         throw new IndexNotReadyException(
@@ -177,6 +244,9 @@ final class HistoricalState implements StateReader {
       }
       LinkedRevision linked = findRevision(key, search.nextVersion());
       if (linked == null) {
+        if (current == null) {
+          throw rejectVersion(key, search.nextVersion());
+        }
         IntegerRollback rollback = rollBackRange(key, createSuccessor(key), List.of(current));
         if (!rollback.hasResult(key)) {
           throw rejectVersion(key, search.nextVersion());
@@ -228,8 +298,14 @@ final class HistoricalState implements StateReader {
           page.stream().anyMatch(row -> hasChanged(row) && IntegerRollback.isInteger(row))
               ? rollBackRange(pageStartKey, pageEndKey, page)
               : null;
-      page.stream()
-          .map(row -> findEarlierRow(row, rollback))
+      Map<byte[], Supplier<@Nullable Row>> readersByKey = new TreeMap<>(Arrays::compareUnsigned);
+      for (ByteString stateKey : findDeletions(pageStartKey, pageEndKey).keySet()) {
+        byte[] key = StateKeys.getContractKey(stateKey).toByteArray();
+        readersByKey.put(key, () -> get(key));
+      }
+      page.forEach(row -> readersByKey.putIfAbsent(row.key(), () -> findEarlierRow(row, rollback)));
+      readersByKey.values().stream()
+          .map(Supplier::get)
           .filter(Objects::nonNull)
           .limit(rowLimit - rows.size())
           .forEach(rows::add);
@@ -337,13 +413,17 @@ final class HistoricalState implements StateReader {
   }
 
   static long getPreviousVersion(byte[] key, LinkedRevision revision) {
-    if (revision.previousVersion() == KeyEntry.NOT_READ) {
+    return requireRead(key, revision.previousVersion());
+  }
+
+  private static long requireRead(byte[] key, long readVersion) {
+    if (readVersion == KeyEntry.NOT_READ) {
       throw new ContractRejection(
           "key "
               + new String(key, UTF_8)
               + " was written without a read, so its earlier values are unknown");
     }
-    return revision.previousVersion();
+    return readVersion;
   }
 
   private ByteString toStateKey(byte[] key) {

@@ -4,6 +4,8 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class HistoryCache {
   private static final long MAX_BYTES = 16 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 200;
+  private static final int MAX_INVARIANT_ROLLBACK_COUNT = 16;
 
-  record Target(ByteString stateKey, long height) {}
+  /**
+   * {@code isFromDeletion} tells whether the search starts at a deletion or at the current value.
+   */
+  record Target(ByteString stateKey, long height, boolean isFromDeletion) {}
 
   /**
    * A search, from the newest version backwards. It can pass the value, since a write stores guards
@@ -38,13 +44,22 @@ final class HistoryCache {
   /** The range from {@code startKey} up to but excluding {@code endKey}, both state keys. */
   record RangeTarget(ByteString startKey, ByteString endKey, long height) {}
 
+  record InvariantTarget(int contractId, long startHeight, long height) {}
+
   record TotalsTarget(int contractId, String namePrefix, long startMs, long endMs, long height) {}
 
   private final Cache<RangeTarget, IntegerRollback> rollbacks = createRollbackCache();
   private final Cache<TotalsTarget, TotalsRollback> totals = createRollbackCache();
-  private final Cache<Target, InvariantRollback> invariantChanges = createRollbackCache();
+  private final Cache<InvariantTarget, InvariantRollback> invariantChanges =
+      CacheBuilder.newBuilder().maximumSize(MAX_INVARIANT_ROLLBACK_COUNT).build();
+  private final Map<Integer, DeletedKeys> deletedKeysByContractId = new ConcurrentHashMap<>();
 
-  InvariantRollback getInvariantChanges(Target target, Supplier<InvariantRollback> factory) {
+  DeletedKeys getDeletedKeys(int contractId) {
+    return deletedKeysByContractId.computeIfAbsent(contractId, _ -> new DeletedKeys());
+  }
+
+  InvariantRollback getInvariantChanges(
+      InvariantTarget target, Supplier<InvariantRollback> factory) {
     return invariantChanges.asMap().computeIfAbsent(target, _ -> factory.get());
   }
 

@@ -158,6 +158,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
     reportExecutor.close();
     lookupExecutor.close();
     builder.close();
+    runner.close();
     initialValues.close();
   }
 

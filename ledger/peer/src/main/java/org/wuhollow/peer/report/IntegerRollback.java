@@ -109,6 +109,10 @@ final class IntegerRollback extends BlockRollback {
       return OptionalLong.of(
           IntegerValues.decode(row.value()) - add.deltas().stream().mapToLong(Delta::amount).sum());
     }
+    return findReplacedInteger(indexer, change);
+  }
+
+  static OptionalLong findReplacedInteger(Indexer indexer, KeyChange change) {
     try {
       return change.entry().change() instanceof Change.Write write && write.guards() == null
           ? indexer.findReplacedInteger(change.toEffect())

@@ -6,9 +6,12 @@ import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -31,22 +34,26 @@ final class PageSource implements ReportSource {
   private static final long MAX_PAGE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final int SCAN_ROW_COUNT = 256;
-  private static final int MAX_UNINDEXED_KEY_COUNT = 20_000;
+  private static final Comparator<ContractIndexes.Candidate> INDEX_ORDER =
+      Comparator.comparing(ContractIndexes.Candidate::term)
+          .thenComparing(ContractIndexes.Candidate::key, StateKeys::compare);
 
-  /** The progress of {@link #reduceEntries}: it has added all candidates before {@code next}. */
-  record Reduction(Object accumulator, ContractIndexes.Candidate next) {}
+  /**
+   * The progress of a reduction: it has added all candidates before {@code next}, in the order of
+   * the index or else of the keys.
+   */
+  record Reduction(Object accumulator, ContractIndexes.Candidate next, boolean isIndexed) {}
 
   private final HistoricalState state;
   private final @Nullable ContractIndexes indexes;
 
   private final PageCursor cursor;
   private final int rowLimit;
-  private final long startNanos = System.nanoTime();
+  private long startNanos = System.nanoTime();
 
   /** For each row of the page, the cursor of a page that would start with it. */
   private final List<PageCursor> rowCursors = new ArrayList<>();
 
-  private @Nullable Boolean hasInvariants;
   private @Nullable Reduction reduction;
   private long valueBytes;
 
@@ -89,13 +96,9 @@ final class PageSource implements ReportSource {
     }
     if (!cursor.term().isEmpty()) {
       // The earlier pages came from another index, so this one must have the same order.
-      searchUnindexedTerms(termPrefix, termFilter, start, collector);
-      return collector.entries;
+      return findUnindexedEntries(termPrefix, termFilter, entryFilter, start);
     }
-    Predicate<StateEntry> hasTerm =
-        entry ->
-            requireIndexes().listTerms(entry.key(), entry.value()).stream()
-                .anyMatch(term -> term.startsWith(termPrefix) && termFilter.test(term));
+    Predicate<StateEntry> hasTerm = entry -> !listTerms(entry, termPrefix, termFilter).isEmpty();
     scanKeys(
         requireIndexes().listTermKeyPrefixes(), key -> findEntry(key).filter(hasTerm), collector);
     return collector.entries;
@@ -108,61 +111,140 @@ final class PageSource implements ReportSource {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // A reduction is resumed only by the handler that began it.
   public <T> T reduceEntries(
       String termPrefix, Predicate<String> termFilter, T initial, BiConsumer<T, StateEntry> adder) {
-    if (reduction == null) {
-      reduction =
-          new Reduction(initial, new ContractIndexes.Candidate(termPrefix, ByteString.EMPTY));
-    }
-    T accumulator = (T) reduction.accumulator();
-    ContractIndexes.Candidate start = reduction.next();
-    var candidateVisitor =
-        new ContractIndexes.Visitor() {
-          @Override
-          public boolean visitTerm(String term) {
-            return true;
-          }
+    if (reduction == null || reduction.isIndexed()) {
+      Reduction start = startReduction(initial, termPrefix, true);
+      T accumulator = getAccumulator(start, initial);
+      var candidateVisitor =
+          new ContractIndexes.Visitor() {
+            @Override
+            public boolean visitTerm(String term) {
+              return true;
+            }
 
-          @Override
-          public boolean visitCandidate(ContractIndexes.Candidate candidate) {
-            findEntryWithTerm(candidate).ifPresent(entry -> adder.accept(accumulator, entry));
-            reduction =
-                new Reduction(
-                    accumulator,
-                    new ContractIndexes.Candidate(
-                        candidate.term(), StateKeys.createSuccessor(candidate.key())));
-            return true;
-          }
-        };
-    if (!searchTerms(termPrefix, termFilter, start, candidateVisitor)) {
-      searchUnindexedTerms(termPrefix, termFilter, start, candidateVisitor);
+            @Override
+            public boolean visitCandidate(ContractIndexes.Candidate candidate) {
+              findEntryWithTerm(candidate).ifPresent(entry -> adder.accept(accumulator, entry));
+              advanceReduction(start, candidate.term(), candidate.key());
+              return true;
+            }
+          };
+      if (searchTerms(termPrefix, termFilter, start.next(), candidateVisitor)) {
+        return accumulator;
+      }
     }
+    return reduceUnindexedEntries(
+        initial,
+        (accumulator, entry) ->
+            listTerms(entry, termPrefix, termFilter)
+                .forEach(_ -> adder.accept(accumulator, entry)));
+  }
+
+  /** Replaces the index below its start: adds every entry that can have terms, in key order. */
+  private <T> T reduceUnindexedEntries(T initial, BiConsumer<T, StateEntry> adder) {
+    Reduction start = startReduction(initial, "", false);
+    T accumulator = getAccumulator(start, initial);
+    visitKeys(
+        requireIndexes().listTermKeyPrefixes(),
+        start.next().key(),
+        key -> {
+          findEntry(key.toStringUtf8()).ifPresent(entry -> adder.accept(accumulator, entry));
+          advanceReduction(start, "", key);
+          return true;
+        });
     return accumulator;
   }
 
-  /** Replaces the index below its start, for a state whose history fits in the cache. */
-  private void searchUnindexedTerms(
+  /** Discards an interrupted reduction in the other order. */
+  private Reduction startReduction(Object initial, String firstTerm, boolean isIndexed) {
+    return reduction != null && reduction.isIndexed() == isIndexed
+        ? reduction
+        : new Reduction(
+            initial, new ContractIndexes.Candidate(firstTerm, ByteString.EMPTY), isIndexed);
+  }
+
+  @SuppressWarnings("unchecked") // A reduction is resumed only by the handler that began it.
+  private static <T> T getAccumulator(Reduction start, T initial) {
+    return (T) initial.getClass().cast(start.accumulator());
+  }
+
+  private void advanceReduction(Reduction start, String term, ByteString key) {
+    reduction =
+        new Reduction(
+            start.accumulator(),
+            new ContractIndexes.Candidate(term, StateKeys.createSuccessor(key)),
+            start.isIndexed());
+    // The next request for the current state can have another height, and could not resume.
+    if (!state.isCurrent() && System.nanoTime() - startNanos > MAX_PAGE_NANOS) {
+      throw new IndexNotReadyException(
+          "reading the state at height " + state.getHeight() + ": at " + key.toStringUtf8());
+    }
+  }
+
+  /** Returns the page from {@code start} in the order of the index, by reading every entry. */
+  private List<StateEntry> findUnindexedEntries(
       String termPrefix,
       Predicate<String> termFilter,
-      ContractIndexes.Candidate start,
-      ContractIndexes.Visitor visitor) {
-    List<ByteString> keys = new ArrayList<>();
-    boolean isComplete =
-        visitKeys(
-            requireIndexes().listTermKeyPrefixes(),
-            ByteString.EMPTY,
-            key -> keys.add(key) && keys.size() <= MAX_UNINDEXED_KEY_COUNT);
-    if (!isComplete) {
-      throw rejectUnindexedHeight();
+      Predicate<StateEntry> entryFilter,
+      ContractIndexes.Candidate start) {
+    NavigableSet<ContractIndexes.Candidate> firstCandidates =
+        reduceUnindexedEntries(
+            new TreeSet<>(INDEX_ORDER),
+            (candidates, entry) -> {
+              for (String term : listTerms(entry, termPrefix, termFilter)) {
+                var candidate =
+                    new ContractIndexes.Candidate(term, ByteString.copyFromUtf8(entry.key()));
+                if (INDEX_ORDER.compare(candidate, start) >= 0 && entryFilter.test(entry)) {
+                  candidates.add(candidate);
+                }
+                if (candidates.size() > rowLimit + 1) {
+                  candidates.pollLast();
+                }
+              }
+            });
+    // The page is too costly to end early because of the time that the search took.
+    startNanos = System.nanoTime();
+    state.resetBlockReadCount();
+    var collector = new EntryCollector(entryFilter);
+    for (ContractIndexes.Candidate candidate : firstCandidates) {
+      if (!collector.visitCandidate(candidate)) {
+        break;
+      }
     }
-    requireIndexes()
-        .searchEntries(
-            keys.stream().flatMap(key -> findEntry(key.toStringUtf8()).stream()),
-            termPrefix,
-            termFilter,
-            start,
-            visitor);
+    return collector.entries;
+  }
+
+  private List<String> listTerms(
+      StateEntry entry, String termPrefix, Predicate<String> termFilter) {
+    return requireIndexes().listTerms(entry.key(), entry.value()).stream()
+        .filter(term -> term.startsWith(termPrefix) && termFilter.test(term))
+        .toList();
+  }
+
+  @Override
+  public List<StateEntry> listEntries(List<String> keyPrefixes, int pageRowCount) {
+    List<StateEntry> entries = new ArrayList<>();
+    for (long index = cursor.number(); index < keyPrefixes.size(); index++) {
+      ByteString prefix = ByteString.copyFromUtf8(keyPrefixes.get((int) index));
+      ByteString startKey = cursor.key().startsWith(prefix) ? cursor.key() : prefix;
+      for (StateReader.Row row :
+          state.scan(
+              startKey.toByteArray(),
+              HistoricalState.createEndKey(prefix),
+              pageRowCount + 1 - entries.size())) {
+        var rowCursor =
+            new PageCursor(
+                cursor.height(), cursor.timeMs(), index, "", ByteString.copyFrom(row.key()));
+        if (entries.size() == pageRowCount) {
+          nextCursor = rowCursor;
+          return entries;
+        }
+        entries.add(new StateEntry(new String(row.key(), UTF_8), row.value(), row.guards()));
+        rowCursors.add(rowCursor);
+      }
+    }
+    return entries;
   }
 
   @Override
@@ -187,10 +269,8 @@ final class PageSource implements ReportSource {
         key -> collector.visitPosition("", key, () -> entryReader.apply(key.toStringUtf8())));
   }
 
-  /**
-   * Visits the keys from {@code startKey} on, and returns false as soon as {@code visitor} does.
-   */
-  private boolean visitKeys(
+  /** Visits the keys from {@code startKey} on, until {@code visitor} returns false. */
+  private void visitKeys(
       List<String> keyPrefixes, ByteString startKey, Predicate<ByteString> visitor) {
     for (String keyPrefix : keyPrefixes) {
       ByteString prefix = ByteString.copyFromUtf8(keyPrefix);
@@ -199,19 +279,16 @@ final class PageSource implements ReportSource {
         continue;
       }
       List<ByteString> keys =
-          state.listCurrentKeys(prefix, isStartAbove ? startKey : prefix, SCAN_ROW_COUNT);
+          state.listKeys(prefix, isStartAbove ? startKey : prefix, SCAN_ROW_COUNT);
       while (!keys.isEmpty()) {
         for (ByteString key : keys) {
           if (!visitor.test(key)) {
-            return false;
+            return;
           }
         }
-        keys =
-            state.listCurrentKeys(
-                prefix, StateKeys.createSuccessor(keys.getLast()), SCAN_ROW_COUNT);
+        keys = state.listKeys(prefix, StateKeys.createSuccessor(keys.getLast()), SCAN_ROW_COUNT);
       }
     }
-    return true;
   }
 
   @Override
@@ -222,11 +299,11 @@ final class PageSource implements ReportSource {
 
   @Override
   public BigInteger getInvariant(String name) {
-    if (hasInvariants == null) {
-      hasInvariants = requireIndexes().hasInvariantsAt(state.getHeight());
+    ContractIndexes.Invariant invariant = requireIndexes().getInvariant(state.getHeight(), name);
+    if (invariant.height() == state.getHeight()) {
+      return invariant.sum();
     }
-    BigInteger current = requireIndexes().getInvariant(name);
-    return hasInvariants ? current : current.subtract(state.sumInvariantChanges(name));
+    return invariant.sum().subtract(state.sumInvariantChanges(name, invariant.height()));
   }
 
   @Override
@@ -254,13 +331,6 @@ final class PageSource implements ReportSource {
       throw new IndexNotReadyException("building the index: it is ahead of the state");
     }
     return false;
-  }
-
-  private ContractRejection rejectUnindexedHeight() {
-    return new ContractRejection(
-        "the peer's index starts above height "
-            + state.getHeight()
-            + "; start again without a cursor and a height");
   }
 
   @Override

@@ -45,7 +45,7 @@ import org.wuhollow.protocol.ReportRequest;
 import org.wuhollow.protocol.ReportResponse;
 
 /** Resolves a report's names and runs its handler. */
-final class ReportRunner {
+final class ReportRunner implements AutoCloseable {
   static final int MAX_ROW_LIMIT = 1_000;
 
   /** Only bundled contracts have reports, and each bounds its own scans. */
@@ -54,7 +54,7 @@ final class ReportRunner {
   private static final int MAX_CACHED_DIRECTORY_COUNT = 16;
   private static final int MAX_INTERRUPTED_REDUCTION_COUNT = 256;
 
-  private record ReportTarget(ReportCall call, long height) {}
+  private record ReportTarget(ReportCall call, long height, ByteString cursor, int rowLimit) {}
 
   private final IndexEnvironment environment;
   private final InitialValues initialValues;
@@ -119,7 +119,8 @@ final class ReportRunner {
             initialValues,
             historyCache);
     var source = new PageSource(state, indexes, cursor, request.getRowLimit());
-    var target = new ReportTarget(call, cursor.height());
+    var target =
+        new ReportTarget(call, cursor.height(), request.getCursor(), request.getRowLimit());
     source.resumeReduction(interruptedReductions.asMap().remove(target));
     ByteString value;
     try {
@@ -204,6 +205,12 @@ final class ReportRunner {
       throw new ContractRejection("the answer has more than one page, so it has no proof");
     }
     return value;
+  }
+
+  /** Call this after the builder and the last report have ended. */
+  @Override
+  public void close() {
+    indexesByContractId.values().forEach(ContractIndexes::close);
   }
 
   static void requireHeight(LedgerSnapshot snapshot, long height) {

@@ -34,7 +34,6 @@ import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.testsupport.ByteMutator;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Compares the indexes with a model, across runs, rescans, restarts and damaged files. */
 class ContractIndexesTest {
@@ -90,7 +89,6 @@ class ContractIndexesTest {
   private ContractIndexes indexes;
   private long firstHeight = 1;
   private long saltNumber;
-  private Instant now = Instant.EPOCH;
 
   @BeforeEach
   void openLedger() throws Exception {
@@ -104,6 +102,7 @@ class ContractIndexesTest {
 
   @AfterEach
   void closeLedger() throws IOException {
+    indexes.close();
     ledger.close();
   }
 
@@ -166,55 +165,30 @@ class ContractIndexesTest {
   }
 
   @Test
-  void invariantsAreSummedAgainOnlyAfterTheirLifetimeOrAnUpgrade() throws Exception {
+  void invariantsFollowTheBlocksAndAreSummedAgainAfterARestart() throws Exception {
     for (int first = 0; first < 600; first += 30) {
       TestTransaction transaction = createTransaction().addWrite("open/item-malformed", 1);
       IntStream.range(first, first + 30).forEach(i -> transaction.addWrite("open/item" + i, 2));
       ledger.commit(transaction);
     }
-    Supplier<Long> readSum = () -> indexes.getInvariant("group1").longValueExact();
+    Supplier<Long> readSum =
+        () -> indexes.getInvariant(chain.getHeight(), "group1").sum().longValueExact();
     assertThat(runUntilReady(readSum)).isEqualTo(60);
-    assertThat(indexes.getInvariant("group")).isZero();
+    assertThat(indexes.getInvariant(chain.getHeight(), "group").sum()).isZero();
 
     ledger.commit(createTransaction().addWrite("open/item1", 3));
-    reopenIndexes();
-    assertThat(runUntilReady(readSum)).as("the stored sum").isEqualTo(60);
+    assertThat(readSum.get()).isEqualTo(61);
     assertThat(builds).isEmpty();
 
-    now = now.plus(Duration.ofDays(30));
-    assertThat(readSum.get()).as("the sum during the scan").isEqualTo(60);
-    assertThat(runUntilReady(readSum)).isEqualTo(61);
-
+    reopenIndexes();
     ledger.commit(createTransaction().addWrite("open/item1", 4));
-    chain.appendUpdate(
-        next ->
-            next.setContracts(
-                1,
-                next.getContracts(1).toBuilder()
-                    .setVersion(next.getContracts(1).getVersion() + 1)));
-    ledger.catchUp();
-    assertThatThrownBy(readSum::get).isInstanceOf(IndexNotReadyException.class);
     assertThat(runUntilReady(readSum)).isEqualTo(62);
   }
 
   @Test
-  void invariantsAreSummedAgainAfterTheClockIsSetBack() throws Exception {
-    now = Instant.EPOCH.plus(Duration.ofDays(365));
-    Supplier<Long> readSum = () -> indexes.getInvariant("group1").longValueExact();
-    assertThat(runUntilReady(readSum)).isZero();
-    ledger.commit(createTransaction().addWrite("open/item1", 3));
-    reopenIndexes();
-
-    now = Instant.EPOCH;
-    runUntilReady(readSum);
-
-    assertThat(runUntilReady(readSum)).isEqualTo(3);
-  }
-
-  @Test
-  @ExpectedFailure("a shortfall that a record's guards forge is missing until the next scan")
   void invariantShowsAForgedChangeAtOnce() throws Exception {
-    Supplier<Long> readSum = () -> indexes.getInvariant("group1").longValueExact();
+    Supplier<Long> readSum =
+        () -> indexes.getInvariant(chain.getHeight(), "group1").sum().longValueExact();
     runUntilReady(readSum);
 
     ledger.commit(createTransaction().addWrite("open/item1", 3));
@@ -231,7 +205,6 @@ class ContractIndexesTest {
   }
 
   @Test
-  @ExpectedFailure("a peer that lacks blocks whose time ran ahead omits them from that day")
   void totalsOfADayAreCompleteOrRefusedAfterAStepBack() throws Exception {
     commitAcrossStepBack();
     firstHeight = chain.getHeight();
@@ -299,11 +272,14 @@ class ContractIndexesTest {
 
   private void reopenIndexes() {
     builds.clear();
+    if (indexes != null) {
+      indexes.close();
+    }
     var blocks = new BlockSource(() -> firstHeight, ledger.get()::readBlock);
     indexes =
         new ContractIndexes(
             new IndexEnvironment(
-                ledger.get(), blocks, directory, 8, () -> now, builds::add, () -> false),
+                ledger.get(), blocks, directory, 8, () -> Instant.EPOCH, builds::add, () -> false),
             TestChain.CONTRACT_ID,
             INDEXER);
   }

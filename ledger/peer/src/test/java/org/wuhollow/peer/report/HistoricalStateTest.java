@@ -28,7 +28,6 @@ import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.index.IndexNotReadyException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.ValidityFlag;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 class HistoricalStateTest {
   private static final String KEY = "open/item";
@@ -102,7 +101,6 @@ class HistoricalStateTest {
   }
 
   @Test
-  @ExpectedFailure("a record that its guards delete is also missing at earlier heights")
   void keyThatWasDeletedLaterExistsAtItsHeight() throws Exception {
     try (TestLedger ledger = TestLedger.openInMemory(chain)) {
       commitWrites(ledger, 1, 10, null);

@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -50,16 +49,6 @@ class PageSourceTest {
         public void addTerms(String key, byte[] value, Consumer<String> terms) {
           terms.accept("term/" + ByteBuffer.wrap(value).getLong());
         }
-
-        @Override
-        public void addInvariantChanges(Indexer.KeyEffect effect, ObjLongConsumer<String> changes) {
-          changes.accept("sum", effect.deltaSum());
-        }
-
-        @Override
-        public int getFirstInvariantVersion() {
-          return 2;
-        }
       };
 
   @TempDir private Path directory;
@@ -70,13 +59,17 @@ class PageSourceTest {
   @BeforeEach
   void openLedger() throws Exception {
     ledger = TestLedger.openInMemory(chain);
-    for (int first = 0; first < KEY_COUNT; first += 100) {
+    commitKeys(0, KEY_COUNT);
+    openIndexes("first");
+  }
+
+  private void commitKeys(int startIndex, int endIndex) throws Exception {
+    for (int first = startIndex; first < endIndex; first += 100) {
       var transaction = new TestTransaction(first, chain.getHeight() + 1);
       IntStream.range(first, first + 100)
           .forEach(index -> transaction.addWrite("open/" + index, index % 500));
       assertThat(ledger.commit(transaction)).containsExactly(ValidityFlag.VALID);
     }
-    openIndexes("first");
   }
 
   @AfterEach
@@ -111,7 +104,27 @@ class PageSourceTest {
   }
 
   @Test
-  void cursorContinuesAtAPeerWhoseIndexIsLater() throws Exception {
+  void listedEntriesContinueAcrossPagesAndPrefixes() {
+    List<String> keys = new ArrayList<>();
+    for (PageCursor cursor = createFirstCursor(); cursor != null; ) {
+      cursor =
+          readPage(
+              cursor,
+              source -> {
+                List<StateEntry> page =
+                    source.listEntries(List.of("open/99", "open/x", "open/20"), 4);
+                assertThat(page).hasSizeBetween(1, 4);
+                page.forEach(entry -> keys.add(entry.key()));
+              });
+    }
+
+    assertThat(keys).hasSize(22).doesNotHaveDuplicates().startsWith("open/99").endsWith("open/209");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {KEY_COUNT, 20_100})
+  void cursorContinuesAtAPeerWhoseIndexIsLater(int keyCount) throws Exception {
+    commitKeys(KEY_COUNT, keyCount);
     List<String> expected = listKeys(createFirstCursor(), KEY_COUNT);
     List<String> keys = new ArrayList<>();
     PageCursor cursor = readPage(createFirstCursor(), source -> collectKeys(source, 7, keys));
@@ -124,27 +137,6 @@ class PageSourceTest {
     keys.addAll(listKeys(cursor, KEY_COUNT));
 
     assertThat(keys).isEqualTo(expected);
-  }
-
-  @Test
-  void invariantsAreRolledBackBelowTheFirstVersionThatKeepsThem() throws Exception {
-    PageCursor underVersion1 = createFirstCursor();
-    ledger.commit(new TestTransaction(1, chain.getHeight() + 1).addDelta("open/0", 5));
-    upgradeContract(2);
-    PageCursor underVersion2 = createFirstCursor();
-    upgradeContract(3);
-
-    readPage(underVersion1, source -> assertThat(source.getInvariant("sum")).isEqualTo(-5));
-    readPage(underVersion2, source -> assertThat(source.getInvariant("sum")).isZero());
-    assertThat(listKeys(underVersion2, KEY_COUNT)).hasSize(KEY_COUNT);
-  }
-
-  @Test
-  void invariantsAreRolledBackBeforeTheUpgradeIsApproved() throws Exception {
-    PageCursor underVersion1 = createFirstCursor();
-    ledger.commit(new TestTransaction(1, chain.getHeight() + 1).addDelta("open/0", 5));
-
-    readPage(underVersion1, source -> assertThat(source.getInvariant("sum")).isEqualTo(-5));
   }
 
   /** Each request has an empty cache of the history, as it has after an eviction. */
@@ -174,12 +166,6 @@ class PageSourceTest {
                         new ArrayList<>(),
                         (keys, entry) -> keys.add(entry.key())))
                 .isEqualTo(expected));
-  }
-
-  private void upgradeContract(int version) throws Exception {
-    chain.appendUpdate(
-        next -> next.setContracts(1, next.getContracts(1).toBuilder().setVersion(version)));
-    ledger.catchUp();
   }
 
   private void openIndexes(String directoryName) {

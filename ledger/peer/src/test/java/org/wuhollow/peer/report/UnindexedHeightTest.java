@@ -21,7 +21,6 @@ import org.wuhollow.peer.index.ContractIndexes;
 import org.wuhollow.peer.index.IndexEnvironment;
 import org.wuhollow.peer.index.IndexNotReadyException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Totals at a height below the start of the peer's index. */
 class UnindexedHeightTest {
@@ -47,7 +46,6 @@ class UnindexedHeightTest {
   }
 
   @Test
-  @ExpectedFailure("totals below the start of the index are refused with over 20,000 titles")
   void totalCoversALargeState() {
     assertThatCode(() -> assertTotalCoversAllKeys(20_100)).doesNotThrowAnyException();
   }
@@ -80,7 +78,9 @@ class UnindexedHeightTest {
     var indexes = new ContractIndexes(environment, TestChain.CONTRACT_ID, SINGLE_TERM_INDEXER);
     var contract = chain.getConfiguration().findContract(TestChain.CONTRACT_ID);
     var cache = new HistoryCache();
+    PageSource source = null;
     for (int attempt = 0; ; attempt++) {
+      PageSource.Reduction interrupted = source == null ? null : source.getReduction();
       try (var initialValues =
               new InitialValues(
                   directory, directory, ByteString.EMPTY, Runnable::run, () -> false);
@@ -88,7 +88,9 @@ class UnindexedHeightTest {
         var state =
             new HistoricalState(
                 snapshot, contract, SINGLE_TERM_INDEXER, height, blocks, initialValues, cache);
-        return new PageSource(state, indexes, PageCursor.ofFirstPage(height, 0), 1)
+        source = new PageSource(state, indexes, PageCursor.ofFirstPage(height, 0), 1);
+        source.resumeReduction(interrupted);
+        return source
             .reduceEntries(
                 "term", _ -> true, new AtomicInteger(), (count, _) -> count.incrementAndGet())
             .get();

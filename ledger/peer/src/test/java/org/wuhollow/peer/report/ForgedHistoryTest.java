@@ -1,0 +1,190 @@
+package org.wuhollow.peer.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.contract.IntegerValues;
+import org.wuhollow.contract.StateEntry;
+import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.index.ContractIndexes;
+import org.wuhollow.peer.index.IndexEnvironment;
+import org.wuhollow.peer.index.IndexNotReadyException;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.protocol.ValidityFlag;
+
+/** Guards rewrite, delete and recreate records at random. Every height must keep its answers. */
+class ForgedHistoryTest {
+  private static final List<String> SUM_NAMES = List.of("sum0", "sum1");
+
+  /** A record's first byte selects its sum, and its second counts unless member 2 guards it. */
+  private static final Indexer INDEXER =
+      new Indexer() {
+        @Override
+        public List<String> getInvariantKeyPrefixes() {
+          return List.of("open/");
+        }
+
+        @Override
+        public void addInvariants(StateEntry entry, ObjLongConsumer<String> sums) {
+          if (entry.value().length == Long.BYTES) {
+            sums.accept("sum0", -IntegerValues.decode(entry.value()));
+          } else if (!entry.guards().contains(2)) {
+            sums.accept(SUM_NAMES.get(entry.value()[0]), entry.value()[1]);
+          }
+        }
+      };
+
+  @TempDir private Path directory;
+  private final TestChain chain = new TestChain();
+  private final HistoryCache cache = new HistoryCache();
+  private final Map<String, Long> versionsByKey = new HashMap<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void entriesAndSumsOfEveryHeightStayAsTheyWere(int seed) throws Exception {
+    var random = new Random(seed);
+    try (TestLedger ledger = TestLedger.openInMemory(chain);
+        ContractIndexes indexes = openIndexes(ledger)) {
+      ledger.commit(
+          new TestTransaction(0, 1)
+              .addRead("open/total", Versions.ABSENT)
+              .addWrite("open/total", 9));
+      List<List<StateEntry>> entriesByHeight = new ArrayList<>(List.of(List.of()));
+      while (chain.getHeight() <= 40) {
+        entriesByHeight.add(
+            readPage(ledger, indexes, chain.getHeight(), ForgedHistoryTest::scanEntries));
+        // The first check starts the index, so later ones cover heights below and above its scan.
+        if (chain.getHeight() % 10 == 0) {
+          for (int height = entriesByHeight.size() - 1; height >= 0; height--) {
+            assertState(ledger, indexes, height, entriesByHeight.get(height));
+          }
+        }
+        commitRandomBlock(ledger, random);
+      }
+    }
+  }
+
+  private void assertState(
+      TestLedger ledger, ContractIndexes indexes, long height, List<StateEntry> expected) {
+    assertThat(formatEntries(readPage(ledger, indexes, height, ForgedHistoryTest::scanEntries)))
+        .as("entries at height %d", height)
+        .isEqualTo(formatEntries(expected))
+        .isEqualTo(
+            formatEntries(
+                readPage(
+                    ledger, indexes, height, source -> source.listEntries(List.of("open/"), 99))));
+    Map<String, Long> sums = new HashMap<>();
+    expected.forEach(
+        entry ->
+            INDEXER.addInvariants(entry, (name, amount) -> sums.merge(name, amount, Long::sum)));
+    for (String name : SUM_NAMES) {
+      BigInteger sum = readPage(ledger, indexes, height, source -> source.getInvariant(name));
+      assertThat(sum)
+          .as("%s at height %d", name, height)
+          .isEqualTo(BigInteger.valueOf(sums.getOrDefault(name, 0L)));
+    }
+  }
+
+  private void commitRandomBlock(TestLedger ledger, Random random) throws Exception {
+    long height = chain.getHeight() + 1;
+    var transactions = new TestTransaction[4];
+    for (int index = 0; index < transactions.length; index++) {
+      String key = "open/" + random.nextInt(8);
+      long version = Versions.of(height, index);
+      byte[] value = {(byte) random.nextInt(2), (byte) random.nextInt(100)};
+      OrganizationSet guards =
+          random.nextBoolean() ? null : OrganizationSet.of(1 + random.nextInt(2));
+      boolean isDeletion = random.nextInt(4) == 0;
+      transactions[index] =
+          new TestTransaction(version, height)
+              .addRead(key, versionsByKey.getOrDefault(key, Versions.ABSENT))
+              .addChange(
+                  key,
+                  isDeletion
+                      ? new Change.Delete()
+                      : new Change.Write(ByteString.copyFrom(value), guards))
+              .addDelta("open/total", random.nextInt(9));
+      versionsByKey.put(key, isDeletion ? Versions.ABSENT : version);
+    }
+    assertThat(ledger.commit(transactions)).containsOnly(ValidityFlag.VALID);
+  }
+
+  private static List<StateEntry> scanEntries(PageSource source) {
+    return source.scanEntries("open/", _ -> true, _ -> true);
+  }
+
+  private static List<String> formatEntries(List<StateEntry> entries) {
+    return entries.stream()
+        .map(entry -> entry.key() + "=" + HexFormat.of().formatHex(entry.value()) + entry.guards())
+        .toList();
+  }
+
+  private ContractIndexes openIndexes(TestLedger ledger) {
+    return new ContractIndexes(
+        new IndexEnvironment(
+            ledger.get(),
+            createBlockSource(ledger),
+            directory,
+            16,
+            () -> Instant.EPOCH,
+            Runnable::run,
+            () -> false),
+        TestChain.CONTRACT_ID,
+        INDEXER);
+  }
+
+  private static BlockSource createBlockSource(TestLedger ledger) {
+    return new BlockSource(() -> 1, ledger.get()::readBlock);
+  }
+
+  /** Repeats {@code handler} until its answer is one complete page. */
+  private <T> T readPage(
+      TestLedger ledger, ContractIndexes indexes, long height, Function<PageSource, T> handler) {
+    var contract = chain.getConfiguration().findContract(TestChain.CONTRACT_ID);
+    for (int attempt = 0; attempt < 20; attempt++) {
+      try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot();
+          var initialValues =
+              new InitialValues(
+                  directory, directory, ByteString.EMPTY, Runnable::run, () -> false)) {
+        var state =
+            new HistoricalState(
+                snapshot,
+                contract,
+                INDEXER,
+                height,
+                createBlockSource(ledger),
+                initialValues,
+                cache);
+        var source = new PageSource(state, indexes, PageCursor.ofFirstPage(height, 0), 99);
+        T answer = handler.apply(source);
+        if (source.getNextCursor() == null) {
+          return answer;
+        }
+      } catch (IndexNotReadyException _) {
+        // The next attempt continues the work.
+      }
+    }
+    throw new AssertionError("the report at height " + height + " never completed");
+  }
+}
