@@ -68,7 +68,7 @@ public final class FlagDescriber {
       case ENDORSEMENT_MISSING ->
           "the endorsement of " + configuration.getOrganizationName(subject) + " is missing";
       case POLICY_UNSATISFIED -> "the endorsements do not satisfy the contract's policy";
-      case KEY_UNWRITABLE -> key + " matches no guard rule of the contract";
+      case KEY_UNWRITABLE -> key + " matches no guard rule of the contract, or cannot be deleted";
       case VALIDITY_FLAG_UNSPECIFIED, UNRECOGNIZED -> "the flag is unknown to this release";
     };
   }

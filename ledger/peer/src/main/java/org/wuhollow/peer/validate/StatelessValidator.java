@@ -22,6 +22,7 @@ import org.wuhollow.core.transaction.ProposalView;
 import org.wuhollow.core.transaction.RangeRead;
 import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.ResultView;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.ValidityFlag;
@@ -266,7 +267,7 @@ final class StatelessValidator {
               key.getKeyOffset(),
               key.getKeyOffset() + key.getKeyLength(),
               required);
-      if (coverage == GuardRules.Coverage.UNWRITABLE) {
+      if (coverage == GuardRules.Coverage.UNWRITABLE || (key.isDeleted() && !mayDelete(proposal))) {
         return new Verdict(ValidityFlag.KEY_UNWRITABLE, i);
       }
       OrganizationSet newGuards = key.getNewGuards();
@@ -277,5 +278,13 @@ final class StatelessValidator {
       }
     }
     return failure;
+  }
+
+  /**
+   * Deleted keys slow a range outside the read budget, and one member alone can change identities.
+   */
+  private boolean mayDelete(ProposalView proposal) {
+    return proposal.contractId() != StateKeys.IDENTITY_CONTRACT_ID
+        || configuration.getRulesVersion() < 3;
   }
 }

@@ -122,6 +122,18 @@ class ValidityRulesTest {
   }
 
   @Test
+  void identityRecordsCannotBeDeletedFromRulesVersion3() throws Exception {
+    TestTransaction deletion =
+        createTransaction().addIdentityDeletion("a").setRequired(1).setEndorsers(1);
+
+    assertThat(ledger.commit(deletion)).containsExactly(KEY_UNWRITABLE);
+    try (TestLedger version2 = TestLedger.openInMemory(TestChain.createWithRulesVersion(2))) {
+      assertThat(version2.commit(deletion)).containsExactly(VALID);
+      version2.assertAuditAgrees();
+    }
+  }
+
+  @Test
   void threePeersOfOneOrganizationCountOnce() throws Exception {
     assertThat(
             ledger.commit(

@@ -29,7 +29,7 @@ import org.wuhollow.protocol.ValidityFlag;
 
 /** Stage 2: the checks that run in block order, and the changes of valid transactions. */
 public final class StatefulValidator {
-  private static final int IDENTITY_CONTRACT_ID = 0;
+  static final int IDENTITY_CONTRACT_ID = 0;
   private static final long VERSIONS_PER_BLOCK = 65_536;
 
   /** A candidate with the locations of its keys, which are null if stage 2 reads none. */

@@ -127,7 +127,7 @@ public final class StatelessValidator {
       }
     }
     if (result != null && result.kind() == Result.Kind.EXECUTION) {
-      return validateResult(block.epoch(), transaction, result, endorserIds);
+      return validateResult(block, transaction, result, endorserIds);
     }
     return endorserIds.contains(proposal.organizationId())
         ? new Candidate(Verdict.VALID, transaction, -1)
@@ -157,7 +157,8 @@ public final class StatelessValidator {
   }
 
   private static Candidate validateResult(
-      Epoch epoch, Transaction transaction, Result result, Set<Integer> endorserIds) {
+      BlockContext block, Transaction transaction, Result result, Set<Integer> endorserIds) {
+    Epoch epoch = block.epoch();
     int creatorId = transaction.proposal().organizationId();
     ContractDefinition contract = epoch.findContract(transaction.proposal().contractId());
     if (contract == null || contract.getVersion() != result.contractVersion()) {
@@ -175,17 +176,19 @@ public final class StatelessValidator {
         || !epoch.mayTransact(creatorId, contract.getId())) {
       return Candidate.reject(ValidityFlag.POLICY_UNSATISFIED, transaction);
     }
-    return validateKeys(contract, transaction, result);
+    boolean mayDelete =
+        contract.getId() != StatefulValidator.IDENTITY_CONTRACT_ID || block.getRulesVersion() < 3;
+    return validateKeys(contract, transaction, result, mayDelete);
   }
 
   private static Candidate validateKeys(
-      ContractDefinition contract, Transaction transaction, Result result) {
+      ContractDefinition contract, Transaction transaction, Result result, boolean mayDelete) {
     int unguardedKeyIndex = -1;
     for (int i = 0; i < result.keys().size(); i++) {
       Result.KeyEntry entry = result.keys().get(i);
       List<Integer> guards =
           entry.change() == null ? List.of() : deriveGuards(contract, entry.key());
-      if (guards == null) {
+      if (guards == null || (entry.change() instanceof Result.Delete && !mayDelete)) {
         return Candidate.reject(ValidityFlag.KEY_UNWRITABLE, i, transaction);
       }
       if (unguardedKeyIndex < 0 && !result.requiredOrganizations().containsAll(guards)) {
