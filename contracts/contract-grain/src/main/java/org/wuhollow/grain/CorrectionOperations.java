@@ -65,6 +65,11 @@ final class CorrectionOperations {
               replacement.holderId(),
               List.of(title.serial())),
           "");
+      if (replacement.goods().site().equals(receipt.goods().site())
+          && replacement.goods().commodity() == receipt.goods().commodity()) {
+        state.addStock(warehouseId, receipt.goods(), replacement.quantity() - receipt.quantity());
+        return;
+      }
       state.addStock(warehouseId, replacement.goods(), replacement.quantity());
     }
     state.addStock(warehouseId, receipt.goods(), -receipt.quantity());

@@ -12,6 +12,7 @@ import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.grain.model.Goods;
+import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Shipment;
@@ -79,6 +80,9 @@ final class GrainIndexer implements Indexer {
   @Override
   public void addTerms(String key, byte[] value, Consumer<String> terms) {
     if (key.startsWith(RECEIPT_PREFIX)) {
+      if (!GrainKeys.hasPaddedSerial(key)) {
+        return;
+      }
       Receipt receipt = Receipt.decode(value);
       addHoldingTerms(
           HOLDING_PREFIX + parseIssuerId(key), receipt.goods(), receipt.holding(), terms);

@@ -91,6 +91,7 @@ final class GrainReports {
           .filter(lot -> lot.serial() <= GrainKeys.MAX_SERIAL)
           .ifPresent(lot -> keys.add(GrainKeys.buildReceiptKey(warehouse.id(), lot.serial())));
     }
+    keys.removeIf(key -> request.state().findRecord(key, Receipt::decode).isEmpty());
     writeTitles(
         request,
         source,
@@ -106,7 +107,9 @@ final class GrainReports {
         status == TitleStatus.SHIPPED
             ? "shipment/"
             : GrainKeys.buildReceiptPrefix(title.warehouseId());
-    Predicate<StateEntry> filter = entry -> isSuccessor(entry, title);
+    Predicate<StateEntry> filter =
+        entry ->
+            request.state().findRecord(entry.key(), _ -> isSuccessor(entry, title)).orElse(false);
     List<StateEntry> page = List.of();
     if (!status.isInForce() && status != TitleStatus.REDEEMED) {
       List<String> keys = source.listKeysChangedWith(title.buildKey());

@@ -49,13 +49,14 @@ final class LoanOperations {
             arguments.getIdentifier("account"),
             collateral,
             LoanTerms.Servicing.NONE,
-            LoanTerms.Amendment.NONE);
+            LoanTerms.Amendment.NONE,
+            request.context().getTimestampMs());
     state.requireAccount(id.bankId(), borrowerId, principal.currency(), terms.account());
     state.requireAbsent(id.buildStatusKey(), () -> id.describeLoan(state));
     boolean isConfirmation =
         state
             .findRecord(id.buildTermsKey(), LoanTerms::decode)
-            .filter(terms.withStatus(TermsStatus.UNTRACKED)::equals)
+            .filter(terms.toVersionOne()::equals)
             .isPresent();
     if (!isConfirmation) {
       state.requireAbsent(id.buildTermsKey(), () -> id.describeLoan(state));
@@ -92,8 +93,8 @@ final class LoanOperations {
       throw rejectUsedRequest(state, id, terms);
     }
     request.requireBefore(
-        terms.maturityMs(),
-        () -> "the requested maturity of " + id.describeLoan(state) + " has passed: ");
+        terms.computeOpeningDeadlineMs(),
+        () -> "the request for " + id.describeLoan(state) + " lapsed at ");
     putTerms(
         request,
         id,

@@ -3,10 +3,12 @@ package org.wuhollow.grain;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.testsupport.ExpectedFailure;
@@ -14,14 +16,69 @@ import org.wuhollow.testsupport.ExpectedFailure;
 /** A receipt's guards rewrite it together, at the cost of a member that is not one of them. */
 class CollusionTest extends GrainTestBase {
   @Test
-  @ExpectedFailure("the issuer, the bank and a third member can take a pledged title")
   void pledgedTitleStaysWithItsHolder() {
     invoke(seller, "pledge_receipt bank=bank" + RECEIPT);
 
-    forgeReceiptWithout(
-        seller, receipt -> receipt.withHolding(Holding.ofHolder(bank.organization().id())));
+    forgeReceiptWithout(seller, this::giveToBank);
 
     assertFields("get_receipt" + RECEIPT, "holder=seller");
+  }
+
+  @Test
+  void presentedTitleStaysWithItsHolder() {
+    invoke(
+        buyer,
+        "request_credit bank=bank credit=C1 beneficiary=seller amount=200 commodity=corn quantity=5000bu account=main expires=2030-06-01T00:00:00Z");
+    invoke(bank, "open_credit applicant=buyer beneficiary=seller credit=C1");
+    invoke(seller, "present_documents bank=bank credit=C1 account=main" + RECEIPT);
+
+    forgeReceiptWithout(seller, this::giveToBank);
+
+    assertFields("get_receipt" + RECEIPT, "holder=seller");
+  }
+
+  @Test
+  void pledgeOfAnEarlierVersionCanBeReleased() {
+    invoke(seller, "pledge_receipt bank=bank" + RECEIPT);
+    forgeRecord(
+        RECEIPT_KEY,
+        harness.findEntry(RECEIPT_KEY).orElseThrow().value(),
+        bank.organization().id());
+
+    invoke(bank, "release_pledge" + RECEIPT);
+
+    assertFields("get_receipt" + RECEIPT, "holder=seller", "status=live");
+  }
+
+  @Test
+  @ExpectedFailure("the issuer, the bank and a third member can take a loan's collateral")
+  void collateralStaysWithItsBorrowerUntilTheMaturity() {
+    invoke(
+        seller,
+        "request_loan bank=bank loan=L1 receipts=elevator/1 principal=100 account=main maturity=2030-06-01T00:00:00Z");
+    invoke(bank, "open_loan borrower=seller loan=L1 bank_account=main");
+
+    forgeReceiptWithout(seller, this::giveToBank);
+
+    assertFields("get_receipt" + RECEIPT, "holder=seller");
+  }
+
+  @Test
+  void malformedTitlesOfAnotherIssuerFailNoReport() {
+    invoke(seller, "offer_trade buyer=buyer bank=bank account=main price=100" + RECEIPT);
+    List<String> commands = List.of("offers", "holdings", "search text=1");
+    List<String> expected = commands.stream().map(command -> runReport(buyer, command)).toList();
+    int portId = port.organization().id();
+    Receipt offered = Receipt.decode(harness.findEntry(RECEIPT_KEY).orElseThrow().value());
+    byte[] forged =
+        offered.withHolding(Holding.ofHolder(portId)).withOffer(offered.offer()).encode();
+
+    forgeRecord(GrainKeys.buildReceiptKey(portId, 1), new byte[] {9}, portId);
+    for (String serial : List.of("x", "-1", "7", "x/000000000007")) {
+      forgeRecord(GrainKeys.buildReceiptPrefix(portId) + serial, forged, portId);
+    }
+
+    assertThat(commands.stream().map(command -> runReport(buyer, command))).isEqualTo(expected);
   }
 
   @Test
@@ -38,6 +95,10 @@ class CollusionTest extends GrainTestBase {
     assertThat(catchThrowable(() -> invoke(buyer, "settle_trade price=100 account=main" + RECEIPT)))
         .as("rejection of the settlement")
         .isInstanceOf(ContractRejection.class);
+  }
+
+  private Receipt giveToBank(Receipt receipt) {
+    return receipt.withHolding(Holding.ofHolder(bank.organization().id()));
   }
 
   /** Writes nothing if {@code victim} guards the receipt, since it would not endorse that. */

@@ -49,4 +49,13 @@ class CorrectionOperationsTest extends GrainTestBase {
     assertRejected(bank, "cancel_reversal bank=bank owner=buyer reversal=R1", "is approved");
     assertCash("buyer", "29000.00");
   }
+
+  @Test
+  void rejectionOfACorrectionStatesTheRealStock() {
+    invoke(elevator, "adjust_stock site=ames commodity=corn measured=600 reason=count");
+    invoke(elevator, REQUEST + " new_serial=2 quantity=600");
+
+    assertRejected(
+        seller, APPROVE, "has 600.000 lb of corn in stock, which cannot change by -279400.000");
+  }
 }

@@ -191,7 +191,7 @@ class FinanceOperationsTest extends GrainTestBase {
     invoke(barge, ACCEPT);
     invoke(seller, PRESENT + SHIPMENT);
     assertRejected(bank, HONOR, "is number 2, not 1");
-    assertThat(harness.getGuards("shipment/7/B1")).containsExactly("bank", "barge");
+    assertThat(harness.getGuards("shipment/7/B1")).containsExactly("bank", "barge", "seller");
     assertRejected(port, DELIVER, "is presented to bank");
     assertRejected(
         bank,

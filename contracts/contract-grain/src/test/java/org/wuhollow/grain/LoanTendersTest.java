@@ -7,6 +7,8 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The seller has the open loans L1 and L2 of 100 each, and their principals in its account. */
 class LoanTendersTest extends GrainTestBase {
@@ -105,5 +107,25 @@ class LoanTendersTest extends GrainTestBase {
     harness.setTime(MATURITY);
 
     assertThat(invoke(bank, "enforce_loan loan=L1")).containsExactly("bank", "elevator");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2030-06-01T00:00:00Z, 2030-05-18T00:00:00Z",
+    "2030-02-03T00:00:00Z, 2030-02-02T00:00:00Z"
+  })
+  void loanCannotBeOpenedTooLateForATender(Instant maturity, Instant deadline) {
+    issueReceipt(3, "corn", "5000bu");
+    harness.setTime(Instant.parse("2030-02-01T00:00:00Z"));
+    invoke(
+        seller,
+        "request_loan bank=bank principal=1 account=main receipts=elevator/3 loan=L3 maturity="
+            + maturity);
+    String opening = "open_loan borrower=seller bank_account=main loan=L3";
+
+    harness.setTime(deadline);
+    assertRejected(bank, opening, "lapsed at " + deadline);
+    harness.setTime(deadline.minusMillis(1));
+    invoke(bank, opening);
   }
 }

@@ -83,14 +83,16 @@ final class MemoryReportSource implements ReportSource {
             "",
             key -> indexer.getTermKeyPrefixes().stream().anyMatch(key::startsWith),
             _ -> true)) {
-      indexer.addTerms(
-          entry.key(),
-          entry.value(),
-          term -> {
-            if (term.startsWith(termPrefix) && termFilter.test(term)) {
-              adder.accept(initial, entry);
-            }
-          });
+      skipIfMalformed(
+          () ->
+              indexer.addTerms(
+                  entry.key(),
+                  entry.value(),
+                  term -> {
+                    if (term.startsWith(termPrefix) && termFilter.test(term)) {
+                      adder.accept(initial, entry);
+                    }
+                  }));
     }
     return initial;
   }
@@ -129,9 +131,12 @@ final class MemoryReportSource implements ReportSource {
     Map<String, BigInteger> sums = new HashMap<>();
     for (String prefix : indexer.getInvariantKeyPrefixes()) {
       for (StateEntry entry : scanEntries(prefix, _ -> true, _ -> true)) {
-        indexer.addInvariants(
-            entry,
-            (sumName, amount) -> sums.merge(sumName, BigInteger.valueOf(amount), BigInteger::add));
+        skipIfMalformed(
+            () ->
+                indexer.addInvariants(
+                    entry,
+                    (sumName, amount) ->
+                        sums.merge(sumName, BigInteger.valueOf(amount), BigInteger::add)));
       }
     }
     BigInteger value = sums.getOrDefault(name, BigInteger.ZERO);
@@ -154,5 +159,13 @@ final class MemoryReportSource implements ReportSource {
   @Override
   public Map<String, BigInteger> sumTotals(String namePrefix, long startMs, long endMs) {
     return startMs <= BLOCK_TIME_MS && BLOCK_TIME_MS < endMs ? totals : Map.of();
+  }
+
+  private static void skipIfMalformed(Runnable indexing) {
+    try {
+      indexing.run();
+    } catch (IllegalArgumentException _) {
+      // A peer's index also leaves the entry out.
+    }
   }
 }

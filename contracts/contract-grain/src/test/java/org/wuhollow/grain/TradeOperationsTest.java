@@ -86,7 +86,7 @@ class TradeOperationsTest extends GrainTestBase {
     }
     assertThat(invoke(seller, "pledge_receipt bank=bank" + RECEIPT))
         .containsExactly("bank", "elevator", "seller");
-    assertThat(harness.getGuards(RECEIPT_KEY)).containsExactly("bank", "elevator");
+    assertThat(harness.getGuards(RECEIPT_KEY)).containsExactly("bank", "elevator", "seller");
     commands.forEach(command -> assertRejected(seller, command, "is pledged to bank"));
     assertRejected(otherBank, "release_pledge" + RECEIPT, "not to other-bank");
     invoke(bank, "release_pledge" + RECEIPT);

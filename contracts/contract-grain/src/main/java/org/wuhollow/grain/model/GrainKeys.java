@@ -40,6 +40,12 @@ public final class GrainKeys {
     return "memo/" + title.warehouseId() + "/" + title.serial();
   }
 
+  /** The guards of a key with a receipt's prefix can end it with any text. */
+  public static boolean hasPaddedSerial(String receiptKey) {
+    String serial = receiptKey.substring(receiptKey.indexOf('/', "receipt/".length()) + 1);
+    return serial.length() == 12 && serial.chars().allMatch(digit -> digit >= '0' && digit <= '9');
+  }
+
   public static long parseSerial(String receiptKey) {
     return Long.parseLong(receiptKey, receiptKey.lastIndexOf('/') + 1, receiptKey.length(), 10);
   }

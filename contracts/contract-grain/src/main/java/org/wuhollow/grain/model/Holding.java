@@ -28,17 +28,29 @@ public record Holding(int holderId, TitleStatus status, int bankId, String agree
     return new Holding(holderId, newStatus, 0, "");
   }
 
-  /** Returns the title's stored guards. The issuer is a guard through the key. */
+  /**
+   * Returns the title's stored guards in ascending order. The issuer is a guard through the key. A
+   * borrower does not guard its collateral, or it could block the enforcement.
+   */
   public List<Integer> getGuards() {
-    return List.of(bankId == 0 ? holderId : bankId);
+    if (bankId == 0 || bankId == holderId) {
+      return List.of(holderId);
+    }
+    boolean securesLoan = status == TitleStatus.PLEDGED && !agreement.isEmpty();
+    return securesLoan
+        ? List.of(bankId)
+        : List.of(Math.min(holderId, bankId), Math.max(holderId, bankId));
   }
 
   /**
    * Returns whether a record with these stored guards can have this holding. An issuer and any two
-   * members can create a title that names anyone, but only its guard has consented to it.
+   * members can create a title that names anyone, but only its guard has consented to it. Before
+   * contract version 3, a controlling bank was always the only stored guard.
    */
   public boolean isGuardedBy(List<Integer> storedGuards) {
-    return storedGuards.size() == 1 && storedGuards.getFirst() == (bankId == 0 ? holderId : bankId);
+    return storedGuards.size() == 1
+        ? storedGuards.getFirst() == (bankId == 0 ? holderId : bankId)
+        : storedGuards.equals(getGuards());
   }
 
   void write(ValueWriter writer) {

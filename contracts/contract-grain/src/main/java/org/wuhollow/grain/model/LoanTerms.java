@@ -1,5 +1,6 @@
 package org.wuhollow.grain.model;
 
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -8,6 +9,7 @@ import java.util.List;
  *
  * @param interest minor units that are due with the principal
  * @param account the borrower's account at the bank
+ * @param requestTimeMs 0 before contract version 3
  */
 public record LoanTerms(
     TermsStatus status,
@@ -17,7 +19,9 @@ public record LoanTerms(
     String account,
     List<Collateral> collateral,
     Servicing servicing,
-    Amendment amendment) {
+    Amendment amendment,
+    long requestTimeMs) {
+  private static final long MAX_OPENING_MARGIN_MS = Duration.ofDays(14).toMillis();
 
   /** A receipt and its quantity at the time of the request. */
   public record Collateral(Title.OfReceipt title, long quantity) {
@@ -56,6 +60,25 @@ public record LoanTerms(
 
   public Money computeOutstanding() {
     return new Money(principal.currency(), computeRepayment().minorUnits() - servicing.repaid());
+  }
+
+  /** Leaves the borrower half of the term, or 14 days, to repay or tender before the maturity. */
+  public long computeOpeningDeadlineMs() {
+    return maturityMs - Math.clamp((maturityMs - requestTimeMs) / 2, 0, MAX_OPENING_MARGIN_MS);
+  }
+
+  /** Returns the request as contract version 1 stored it. */
+  public LoanTerms toVersionOne() {
+    return new LoanTerms(
+        TermsStatus.UNTRACKED,
+        principal,
+        interest,
+        maturityMs,
+        account,
+        collateral,
+        servicing,
+        amendment,
+        0);
   }
 
   public LoanTerms withStatus(TermsStatus newStatus) {
@@ -111,7 +134,8 @@ public record LoanTerms(
         account,
         newCollateral,
         newServicing,
-        newAmendment);
+        newAmendment,
+        requestTimeMs);
   }
 
   public byte[] encode() {
@@ -127,6 +151,7 @@ public record LoanTerms(
     writer.writeList(servicing.priorPledges(), title -> title.write(writer));
     writer.writeNumber(amendment.number());
     writer.writeList(amendment.collateral(), item -> item.write(writer));
+    writer.writeNumber(requestTimeMs);
     return writer.toBytes();
   }
 
@@ -147,6 +172,7 @@ public record LoanTerms(
             : Servicing.NONE,
         reader.hasMoreFields()
             ? new Amendment(reader.readInt(), reader.readList(() -> Collateral.read(reader)))
-            : Amendment.NONE);
+            : Amendment.NONE,
+        reader.hasMoreFields() ? reader.readNumber() : 0);
   }
 }

@@ -363,7 +363,7 @@ class GatewayScenarioTest {
     return answers.stream().map(answer -> answer.join().assertSuccess()).toList();
   }
 
-  /** Returns the maturity, or empty if it passed before the loan was opened. */
+  /** Returns the maturity, or empty if the request lapsed before the loan was opened. */
   private Optional<Instant> openLoan(int serial, String name, Duration term) {
     Instant maturity = Instant.now().plus(term);
     for (TestGateway.Answer answer :
@@ -379,7 +379,7 @@ class GatewayScenarioTest {
                 .join(),
             bank.submitCall("open_loan borrower=trader1 bank_account=lending loan=" + name)
                 .join())) {
-      if (answer.status() == 422 && Instant.now().isAfter(maturity)) {
+      if (answer.status() == 422 && Instant.now().isAfter(maturity.minus(term.dividedBy(2)))) {
         return Optional.empty();
       }
       answer.assertSuccess();

@@ -35,8 +35,12 @@ final class TitleInvariant {
 
   static void checkRecord(Title title, StateValue value) {
     int controllerId = title.status().isControlledByBank() ? title.bankId() : title.holderId();
+    // From contract version 3 on, the holder stays a guard unless the title secures a loan.
+    boolean securesLoan = title.status() == TitleStatus.PLEDGED && !title.agreement().isEmpty();
     require(
-        value.guards().size() == 1 && value.guards().getFirst() == controllerId,
+        value.guards().contains(controllerId)
+            && value.guards().stream()
+                .allMatch(id -> id == controllerId || (id == title.holderId() && !securesLoan)),
         "its stored guard is not its holder or its controlling bank");
     require(title.quantity() > 0, "its quantity is 0");
   }
