@@ -113,7 +113,10 @@ public final class KeyClaims {
     return exactReaderEndNanos - nanoTime.getAsLong() > 0;
   }
 
-  /** Claims all arbitrated keys that the attempt changes, or queues it and throws KEY_BUSY. */
+  /**
+   * Claims all arbitrated keys that the attempt changes or reads among deltas, or queues it and
+   * throws KEY_BUSY.
+   */
   void claimKeys(Attempt attempt, List<KeyEntry> entries, GuardRules rules) {
     List<Access> accesses = new ArrayList<>(2);
     for (KeyEntry entry : entries) {
@@ -193,6 +196,9 @@ public final class KeyClaims {
                 + StateKeys.getContractKey(access.entry().stateKey()).toStringUtf8());
       }
     }
+    // Removing the waiter can discard its key, and with it the knowledge of the key's deltas.
+    accesses.removeIf(
+        access -> access.entry().change() == null && !hasSeenDelta(access.entry().stateKey()));
     removeWaiter(waiter);
     if (mayHoldClaims(operation, nowNanos)) {
       addClaims(attempt.transactionId(), operation, accesses, nowNanos);
@@ -217,23 +223,22 @@ public final class KeyClaims {
   private void addClaims(Hash id, OperationId operation, List<Access> accesses, long nowNanos) {
     List<Claim> claims = new ArrayList<>(accesses.size());
     for (Access access : accesses) {
-      if (access.entry().change() != null) {
-        KeyQueue key = keys.computeIfAbsent(access.stateKey(), KeyQueue::new);
-        if (access.entry().isRead() && !key.isUnused()) {
-          chargeLapses(key, nowNanos);
-        }
-        // A retry keeps the deadline of its abandoned attempt, or it could hold the key forever.
-        Claim earlier = key.findExclusiveClaim(operation, nowNanos);
-        claims.add(
-            earlier == null
-                ? new Claim(
-                    key,
-                    operation,
-                    nowNanos + computeTimeoutNanos(id),
-                    nowNanos + meanCommitNanos / 2)
-                : new Claim(key, operation, earlier.deadlineNanos, earlier.deltaReleaseNanos));
-        key.addClaim(claims.getLast(), access.entry().isRead());
+
+      KeyQueue key = keys.computeIfAbsent(access.stateKey(), KeyQueue::new);
+      if (access.entry().isRead() && !key.isUnused()) {
+        chargeLapses(key, nowNanos);
       }
+      // A retry keeps the deadline of its abandoned attempt, or it could hold the key forever.
+      Claim earlier = key.findExclusiveClaim(operation, nowNanos);
+      claims.add(
+          earlier == null
+              ? new Claim(
+                  key,
+                  operation,
+                  nowNanos + computeTimeoutNanos(id),
+                  nowNanos + meanCommitNanos / 2)
+              : new Claim(key, operation, earlier.deadlineNanos, earlier.deltaReleaseNanos));
+      key.addClaim(claims.getLast(), access.entry().isRead());
     }
     if (!claims.isEmpty()) {
       claimCount += claims.size();

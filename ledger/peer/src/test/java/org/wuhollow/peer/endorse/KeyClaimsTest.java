@@ -207,6 +207,43 @@ class KeyClaimsTest {
   }
 
   @Test
+  void readWithoutAChangeHoldsItsTurnAmongDeltas() {
+    var read = new KeyEntry(KEY, 1, null);
+    tryClaim(1, "deltaA", DELTA);
+    assertThat(tryClaim(2, "enforce", read)).isFalse();
+    commitTransaction(1);
+    assertThat(tryClaim(3, "enforce", read)).isTrue();
+
+    assertThat(tryClaim(4, "deltaB", DELTA)).isFalse();
+    commitTransaction(3);
+    assertThat(tryClaim(5, "deltaB", DELTA)).isTrue();
+  }
+
+  /** The record of a rejection claims a key as an update does, and is ordered, so never lapses. */
+  @Test
+  void floodOfOrderedRivalReadsDelaysADeltaByFewBlocks() {
+    int id = 0;
+    int waitedBlockCount = 0;
+    for (int block = 0; block < 200; block++) {
+      List<Integer> endorsedIds = new ArrayList<>();
+      waitedBlockCount++;
+      if (tryClaim(++id, "delta", DELTA)) {
+        endorsedIds.add(id);
+        waitedBlockCount = 0;
+      }
+      for (int index = 0; index < 200; index++) {
+        if (tryClaim(++id, "rival" + index, UPDATE)) {
+          endorsedIds.add(id);
+        }
+      }
+      advanceTime(100);
+      commitTransaction(0);
+      endorsedIds.forEach(this::commitTransaction);
+      assertThat(waitedBlockCount).isLessThanOrEqualTo(7);
+    }
+  }
+
+  @Test
   void admitsDeltasAmongEndlessReaders() {
     tryClaim(1, "deltaA", DELTA);
     tryClaim(2, "count0", UPDATE);
