@@ -86,7 +86,8 @@ final class ContractCommand {
       @Mixin Output output)
       throws IOException {
     record Entry(String contract, String codeHash, String state) {}
-    List<Hash> unusedHashes = new ArrayList<>(openStore(path).listHashes());
+    ContractStore store = openStore(path);
+    List<Hash> unusedHashes = new ArrayList<>(store.listHashes());
     List<Entry> entries = new ArrayList<>();
     for (ContractDefinition contract : UpdatesFile.readConfiguration(path).getContracts()) {
       String name = contract.getName() + " version " + contract.getVersion();
@@ -94,8 +95,8 @@ final class ContractCommand {
         entries.add(new Entry(name, "", "bundled"));
       } else {
         Hash hash = Hash.fromBytes(contract.getCodeHash());
-        entries.add(
-            new Entry(name, hash.toHex(), unusedHashes.remove(hash) ? "installed" : "missing"));
+        String state = store.isIntact(hash) ? "installed" : "damaged";
+        entries.add(new Entry(name, hash.toHex(), unusedHashes.remove(hash) ? state : "missing"));
       }
     }
     unusedHashes.forEach(hash -> entries.add(new Entry("", hash.toHex(), "unused")));

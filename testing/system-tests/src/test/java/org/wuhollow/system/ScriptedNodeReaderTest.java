@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.grpc.BindableService;
+import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -246,6 +248,19 @@ final class ScriptedNodeReaderTest {
         "bank1-peer1",
         createSessionService(),
         createReferenceService(() -> isConfigurationRequested ? Status.OK : Status.UNAVAILABLE));
+
+    assertThat(reader.getReferenceStatus("r", 0).height()).isEqualTo(1);
+  }
+
+  @Test
+  void answerThatNeedsOverTenSecondsGetsALongerAttempt() throws IOException {
+    startNode(
+        "bank1-peer1",
+        createReferenceService(
+            () ->
+                Context.current().getDeadline().timeRemaining(TimeUnit.SECONDS) > 10
+                    ? Status.OK
+                    : Status.DEADLINE_EXCEEDED));
 
     assertThat(reader.getReferenceStatus("r", 0).height()).isEqualTo(1);
   }

@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -186,6 +187,7 @@ final class PeerCaller {
       int organizationId, Duration timeout, Consumer<String> progressConsumer, Attempt<T> attempt) {
     long startNanos = System.nanoTime();
     Map<String, String> failuresByPeer = new TreeMap<>();
+    Map<Integer, Long> attemptMsByPeerId = new HashMap<>();
     OptionalInt highestIndex = OptionalInt.empty();
     for (long remainingMs = timeout.toMillis();
         remainingMs > 0;
@@ -197,13 +199,14 @@ final class PeerCaller {
               % peers.size();
       highestIndex = OptionalInt.empty();
       NodeDefinition peer = peers.get(peerIndex);
+      long attemptMs = attemptMsByPeerId.getOrDefault(peer.getId(), MAX_ATTEMPT_MS);
       try {
         return attempt.call(
             peer,
             organizationId == getOrganizationId()
                 ? attachCredential(transport.getChannel(peer.getId()))
                 : getOwnChannel(),
-            Duration.ofMillis(Math.min(remainingMs, MAX_ATTEMPT_MS)));
+            Duration.ofMillis(Math.min(remainingMs, attemptMs)));
       } catch (StatusRuntimeException e) {
         Status status = e.getStatus();
         String description =
@@ -212,6 +215,9 @@ final class PeerCaller {
         // The last attempt can be too short for an answer, which must not hide the earlier cause.
         if (status.getCode() != Status.Code.DEADLINE_EXCEEDED) {
           failuresByPeer.put(peer.getName(), failure);
+        } else {
+          // The answer itself may take that long, so the peer's next attempt gets more time.
+          attemptMsByPeerId.put(peer.getId(), Math.min(2 * attemptMs, remainingMs));
         }
         switch (status.getCode()) {
           case INVALID_ARGUMENT ->
