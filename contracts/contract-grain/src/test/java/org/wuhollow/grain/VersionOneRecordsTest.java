@@ -98,6 +98,12 @@ class VersionOneRecordsTest extends GrainTestBase {
   }
 
   @Test
+  void termsOfAPaidAndAnUnpaidCreditAreEqual() {
+    assertThat(harness.findEntry("credit-terms/4/3/2/C5").orElseThrow().value())
+        .isEqualTo(harness.findEntry("credit-terms/4/3/2/C6").orElseThrow().value());
+  }
+
+  @Test
   void honorsAnUnconfirmedCreditFromTheBanksAccount() {
     invoke(bank, "decide_credit credit=C5 decision=honor bank_account=main");
     assertCash("seller", "500.00");

@@ -8,7 +8,7 @@ import org.wuhollow.contract.ContractContext;
  *
  * <p>The handler's context shows the state at the report's height. A peer finds an earlier value
  * through the versions that later transactions read, so the contract must read a key before it
- * writes it, and never delete it. It undoes deltas by reading every later block.
+ * writes or deletes it. It finds deltas and deletions by reading every later block.
  */
 public record Report(String name, List<String> parameterNames, Handler handler) {
   /** Sets the context's return value to a JSON object with the array {@code rows}. */
