@@ -86,8 +86,7 @@ final class ContractCommand {
       @Mixin Output output)
       throws IOException {
     record Entry(String contract, String codeHash, String state) {}
-    ContractStore store = openStore(path);
-    List<Hash> unusedHashes = new ArrayList<>(store.listHashes());
+    List<Hash> unusedHashes = new ArrayList<>(openStore(path).listHashes());
     List<Entry> entries = new ArrayList<>();
     for (ContractDefinition contract : UpdatesFile.readConfiguration(path).getContracts()) {
       String name = contract.getName() + " version " + contract.getVersion();
@@ -95,8 +94,8 @@ final class ContractCommand {
         entries.add(new Entry(name, "", "bundled"));
       } else {
         Hash hash = Hash.fromBytes(contract.getCodeHash());
-        String state = store.isIntact(hash) ? "installed" : "damaged";
-        entries.add(new Entry(name, hash.toHex(), unusedHashes.remove(hash) ? state : "missing"));
+        entries.add(
+            new Entry(name, hash.toHex(), unusedHashes.remove(hash) ? "installed" : "missing"));
       }
     }
     unusedHashes.forEach(hash -> entries.add(new Entry("", hash.toHex(), "unused")));

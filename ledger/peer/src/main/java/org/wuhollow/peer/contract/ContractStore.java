@@ -81,15 +81,6 @@ public final class ContractStore {
     return intactHashes;
   }
 
-  public boolean isIntact(Hash hash) {
-    try {
-      var _ = verifyJar(hash);
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
   /** Returns the file with {@code hash}, after checking its contents. */
   Path verifyJar(Hash hash) throws IOException {
     Path file = getFile(hash);

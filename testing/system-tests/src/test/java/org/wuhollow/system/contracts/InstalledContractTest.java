@@ -27,7 +27,6 @@ import org.wuhollow.client.Outcome;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeRole;
-import org.wuhollow.peer.contract.ContractStore;
 import org.wuhollow.system.CommandResult;
 import org.wuhollow.system.TestCluster;
 
@@ -79,9 +78,6 @@ class InstalledContractTest {
     client.refreshConfiguration().join();
     assertThat(submitSample(client, "create", "id", "a", Duration.ofSeconds(2)).join())
         .isInstanceOf(Outcome.Refused.class);
-    Path store = Files.createDirectories(peers.getFirst().path().resolve("contracts"));
-    Files.writeString(store.resolve(ContractStore.checkJar(jarFile).toHex() + ".jar"), "damaged");
-    assertThat(runOnPeer(peers.getFirst(), "list").output()).containsPattern("sample.* damaged");
     installJar(jarFile);
     assertThat(runOnPeer(peers.getFirst(), "list").output()).containsPattern("sample.* installed");
 
