@@ -9,7 +9,8 @@
  * blocks of every reachable peer. Holders can always have lost an orderer's markers.
  *
  * Parameters: N, QUORUM, ANSWERS, PEERS, MAX_HEIGHT; optionally RESTORED_MARKERS, FORCED_VOUCH.
- * Mutations: NO_PEER_HEADS, NO_MARKER_WAIT, VOUCH_IGNORES_MARKERS, LOST_MARKERS_COUNT.
+ * Mutations: NO_PEER_HEADS, NO_MARKER_WAIT, VOUCH_IGNORES_MARKERS, LOST_MARKERS_COUNT,
+ * MAJORITY_REPLACES_MARKERS.
  * PROTECT_SILENT_PEERS demands the stronger property although the markers are wrong, which no rule
  * can provide. Neither can one if no reachable node has a block or a marker, as in a new network.
  */
@@ -29,6 +30,8 @@
 #define COVERS_MARKER(i) (logHeight[i] >= marker[i])
 #ifdef NO_MARKER_WAIT
 #define MAY_SKIP_SILENT_PEERS(i) true
+#elif defined(MAJORITY_REPLACES_MARKERS)
+#define MAY_SKIP_SILENT_PEERS(i) (2 * SIZE(reachablePeers) > PEERS)
 #else
 #define MAY_SKIP_SILENT_PEERS(i) HAS(coveringOrderers, i)
 #endif
