@@ -50,7 +50,7 @@ final class AppendReceiver {
       gate.onLeaderContact();
     }
     try {
-      replyWhenDurable(leaderId, request, state.getServer().appendEntries(request));
+      replyWhenDurable(leaderId, request, state.appendEntries(request));
     } catch (IOException e) {
       // A failure of the disk reaches the node through the state machine instead.
       LOGGER.warn("Ratis refused an append of orderer {}: {}", leaderId, e.toString());

@@ -2,6 +2,9 @@ package org.wuhollow.consensus.raft;
 
 import java.io.IOException;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
@@ -15,20 +18,27 @@ final class RaftState implements AutoCloseable {
 
   private final RatisDirectory directory;
   private final LogBase base;
+  private final ReplacedLogEnd replacedLogEnd;
   private final VoteCalls voteCalls;
   private final ServerStarter serverStarter;
   private @Nullable RatisServer server;
 
   RaftState(
-      RatisDirectory directory, LogBase base, VoteCalls voteCalls, ServerStarter serverStarter) {
+      RatisDirectory directory,
+      LogBase base,
+      ReplacedLogEnd replacedLogEnd,
+      VoteCalls voteCalls,
+      ServerStarter serverStarter) {
     this.directory = directory;
     this.base = base;
+    this.replacedLogEnd = replacedLogEnd;
     this.voteCalls = voteCalls;
     this.serverStarter = serverStarter;
   }
 
   void open() throws IOException {
     base.load();
+    replacedLogEnd.loadFile();
     if (base.isLogObsolete()) {
       directory.deleteSegments();
       base.save(base.getPosition(), /* isObsolete= */ false);
@@ -64,6 +74,18 @@ final class RaftState implements AutoCloseable {
   LogPosition getDurableLogEnd() {
     LogPosition flushed = findPosition(getServer().getLog().getFlushIndex());
     return flushed == null ? base.getPosition() : flushed;
+  }
+
+  /** Returns the durable end of the log, or a higher one whose entries have been replaced. */
+  LogPosition getMarkerPosition() {
+    return replacedLogEnd.getMarkerPosition(getDurableLogEnd());
+  }
+
+  CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return getServer()
+        .appendEntries(
+            request, firstIndex -> replacedLogEnd.saveLogEnd(getDurableLogEnd(), firstIndex - 1));
   }
 
   /** Returns the last entry that is both committed and on this disk. */
@@ -138,6 +160,7 @@ final class RaftState implements AutoCloseable {
         || position.equals(findPosition(position.index()))) {
       return;
     }
+    replacedLogEnd.saveLogEnd(getDurableLogEnd(), position.index());
     close();
     base.save(position, /* isObsolete= */ true);
     open();

@@ -9,7 +9,9 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -157,11 +159,15 @@ final class RatisServer implements AutoCloseable {
 
   // The next two methods call the division, not the server, whose thread pools could reorder calls.
 
-  /** Returns at once, unless the request replaces entries: then only when it is durable. */
-  CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request)
-      throws IOException {
+  /**
+   * Returns at once, unless the request replaces entries: then only when it is durable. {@code
+   * beforeTruncation} gets the index of the first replaced entry.
+   */
+  CompletableFuture<AppendEntriesReplyProto> appendEntries(
+      AppendEntriesRequestProto request, LongConsumer beforeTruncation) throws IOException {
     Optional<LogEntryProto> conflict =
         request.getEntriesList().stream().filter(this::conflictsWithLog).findFirst();
+    conflict.ifPresent(entry -> beforeTruncation.accept(entry.getIndex()));
     CompletableFuture<AppendEntriesReplyProto> result =
         ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
     conflict.ifPresent(entry -> awaitTruncation(entry.getIndex(), result));
@@ -224,19 +230,34 @@ final class RatisServer implements AutoCloseable {
    * Ratis joins this thread while it holds the log's write lock, for which the thread can be
    * waiting. No public method stops it earlier.
    */
-  private void stopCacheEviction() {
-    try {
-      Field field = getLog().getClass().getDeclaredField("cacheEviction");
-      field.setAccessible(true);
-      ((AwaitToRun) field.get(getLog())).close();
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("This version of Ratis lacks the field cacheEviction", e);
-    }
+  private void stopCacheEviction() throws ReflectiveOperationException {
+    ((AwaitToRun) openField(getLog(), "cacheEviction").get(getLog())).close();
+  }
+
+  /**
+   * Ratis waits only 3 s for this thread, and then frees its buffer. After a slower fsync it would
+   * write on, beside the next server on the same files.
+   */
+  private void stopLogWriter() throws ReflectiveOperationException {
+    Object writer = openField(getLog(), "fileLogWorker").get(getLog());
+    openField(writer, "running").setBoolean(writer, false);
+    ((ExecutorService) openField(writer, "workerThreadExecutor").get(writer)).close();
+  }
+
+  private static Field openField(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
   }
 
   @Override
   public void close() throws IOException {
-    stopCacheEviction();
+    try {
+      stopCacheEviction();
+      stopLogWriter();
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("This version of Ratis lacks the field " + e.getMessage(), e);
+    }
     server.close();
     // A leader's event thread otherwise ends only at its next timeout, which never comes.
     threadGroup.interrupt();

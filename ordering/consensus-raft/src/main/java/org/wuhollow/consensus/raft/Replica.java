@@ -99,7 +99,10 @@ final class Replica {
     long processNonce = context.random().nextLong();
     voteCalls = new VoteCalls(messenger, processNonce);
     directory = new RatisDirectory(context.fileSystem(), context.directory().resolve("ratis"));
-    state = new RaftState(directory, base, voteCalls, this::startServer);
+    ReplacedLogEnd replacedLogEnd =
+        new ReplacedLogEnd(
+            new AtomicFile(context.fileSystem(), context.directory().resolve("replaced_log_end")));
+    state = new RaftState(directory, base, replacedLogEnd, voteCalls, this::startServer);
     decisionReader = new DecisionReader(state, LogPosition.fromDecision(context.lastApplied()));
     gate =
         new RejoinGate(
@@ -260,7 +263,7 @@ final class Replica {
   }
 
   private VoteMarker createMarker() {
-    return state.getDurableLogEnd().toMarker(context.epoch(), state.getTerm());
+    return state.getMarkerPosition().toMarker(context.epoch(), state.getTerm());
   }
 
   private LogPosition getDurableCommit() {

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LocalFileSystem;
@@ -42,6 +44,7 @@ final class RatisServerTest {
 
   @TempDir private Path root;
   private volatile boolean isDiskSlow;
+  private volatile CompletableFuture<Void> diskRelease = CompletableFuture.completedFuture(null);
   private RaftState state;
 
   @AfterEach
@@ -102,6 +105,52 @@ final class RatisServerTest {
     assertThat(state.getDurableLogEnd().index()).isEqualTo(expectedIndex);
     appendEntries(2, expectedIndex + 1, 6).join();
     assertThat(state.getDurableLogEnd()).isEqualTo(new LogPosition(2, 6));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void killAfterATruncationLowersTheMarkerPositionOnlyIfKeptEntriesAreLost(
+      boolean areKeptEntriesLost) throws IOException {
+    startServer(List.of(1, 2, 3));
+    appendEntries(1, 0, 5).join();
+    appendEntries(2, 3, 3).join();
+    state.close();
+    Files.delete(getSegmentFile("log_inprogress_3"));
+    if (areKeptEntriesLost) {
+      Files.delete(getSegmentFile("log_0-2"));
+    }
+
+    startServer(List.of(1, 2, 3));
+
+    assertThat(state.getMarkerPosition())
+        .isEqualTo(areKeptEntriesLost ? LogPosition.EMPTY : new LogPosition(1, 5));
+  }
+
+  @Test
+  void finalBlocksOfAnEarlierTermDoNotLowerTheMarkerPosition() throws IOException {
+    startServer(List.of(1, 2, 3));
+    appendEntries(1, 0, 1).join();
+    appendEntries(3, 2, 2).join();
+
+    state.skipTo(new LogPosition(2, 8));
+
+    assertThat(state.getMarkerPosition()).isEqualTo(new LogPosition(3, 2));
+    appendEntries(4, 9, 9).join();
+    assertThat(state.getMarkerPosition()).isEqualTo(new LogPosition(4, 9));
+  }
+
+  @Test
+  void closeWaitsForALogWriterThatOutlastsTheTimeoutOfRatis() throws Exception {
+    startServer(List.of(1, 2, 3));
+    appendEntries(1, 0, 5).join();
+    diskRelease = new CompletableFuture<>();
+    var _ = appendEntries(1, 6, 6);
+    waitUntil(() -> diskRelease.getNumberOfDependents() > 0);
+    var _ = diskRelease.completeOnTimeout(null, 4_500, TimeUnit.MILLISECONDS);
+
+    state.close();
+
+    assertThat(diskRelease).isDone();
   }
 
   @Test
@@ -189,6 +238,8 @@ final class RatisServerTest {
         new RaftState(
             directory,
             new LogBase(new AtomicFile(LocalFileSystem.INSTANCE, root.resolve("log_base"))),
+            new ReplacedLogEnd(
+                new AtomicFile(LocalFileSystem.INSTANCE, root.resolve("replaced_log_end"))),
             voteCalls,
             base ->
                 new RatisServer(
@@ -212,6 +263,9 @@ final class RatisServerTest {
             (_, method, arguments) -> {
               if (isDiskSlow && !Thread.currentThread().equals(testThread)) {
                 Thread.sleep(DISK_DELAY_MS);
+              }
+              if (!Thread.currentThread().equals(testThread)) {
+                diskRelease.join();
               }
               return method.invoke(LocalFileSystem.INSTANCE, arguments);
             });
@@ -241,7 +295,7 @@ final class RatisServerTest {
                       .setClientId(ClientId.randomId().toByteString())));
     }
     state.raiseTerm(term);
-    return state.getServer().appendEntries(request.build());
+    return state.appendEntries(request.build());
   }
 
   private Path getSegmentFile(String name) {
