@@ -14,7 +14,6 @@ but with several peers per member the peer with the blocks is a holder for too f
 **Cost.** If too few orderers are established, too few holders have a marker, and any peer is down, the orderer needs that peer or a vouch.
 That includes the first start after an upgrade that gives it new holders.
 
-**What stays.** If every reachable node is empty, they start a new network. One of several orderers whose organization has no peers has no
-markers, and still needs only a majority of the peers.
+**What stays.** If every reachable node is empty, they start a new network. Orderers of members without peers were [fixed later](bug-orderers-without-peers-fork.md).
 
 **Test.** `RestartScenarioTest.holdersWithoutMarkersDoNotReplaceASilentPeer`.

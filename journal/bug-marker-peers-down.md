@@ -12,8 +12,29 @@ that were down, must hear one of W, or it cannot be told from an intact one. So 
 may not skip. Voting with any single peer would make each restart wait for all peers, and voting with none allows a fork. The halt remains,
 as `marker_writes` in the status, until a holder returns or the operator vouches.
 
-Under `raft` with one peer per member, this halt is new. Release 0.2.0 let a bare quorum vote there, and so could not restart one.
-With seven members and three orderers, one orderer and three peers now stop ordering if those peers hold another orderer's markers.
+Under `raft` with one peer per member, that halt was new: release 0.2.0 let a bare quorum vote there, and so could not restart one. One orderer and three
+peers stopped seven members. Three orderers now use up to six foreign peers and vote without any three. Six members have only five, so a start there needs four of five
+instead of three of four, and a vote can need a wide-area round trip.
 
-**Tests.** `MarkerQuorumsTest.smallRaftNetworkVotesWithoutOneMemberAndOneOtherPeer`; expected to fail:
-`RestartScenarioTest.bareQuorumOrdersWithoutThePeersOfTwoMembers` and `MarkerQuorumsTest.bareRaftQuorumVotesWithOnlyItsSinglePeers`.
+## Why the remaining halts cannot be fixed
+
+Let members 1 and 2 and the nodes of X's own organization be all that run while X votes. Compare two runs in which member 2 then is down, and member 3 returns:
+
+- A. All were stopped before that vote, and X restarts with its intact disk.
+- B. The vote decided a block, and X returns from a copy of that same disk. Its own peers were down, or are restored with it.
+
+Every running node has the same state in both, if member 1 lies under `bft`; `raft` needs no member 1. So a rule either holds back the vote, or waits in A, or forks in B.
+`marker-limits.pml` finds this pair for the strongest possible rule, which writes to and reads from every running node.
+
+| Network | Kept | Therefore waits |
+|---|---|---|
+| Four `bft` members | A restart while one member is down | A vote without that member and the own peers |
+| `raft`, four or more members | The same | A vote with only two members' nodes; with up to five members, three stopped peers can be that case |
+| Three `raft` members | A vote while one member is down | A restart while one is down |
+
+Each row keeps the case with the fewest failures. A peer whose process has run throughout could prove that it was not restored. I did not build that:
+it does not help after a power loss, and votes could then no longer bypass the own peers.
+
+**Tests.** `MarkerQuorumsTest` (`smallRaftNetwork*`, `bareRaftQuorum*`). The waits and their remedies:
+`MarkerHolderScenarioTest.bareQuorumWithoutThePeersOfTwoMembersWaitsForTheRemedy`, `ThreeMemberRestartTest` and
+`OrdererFaultTest.restartBesideOneOfThreeRaftMembersWaitsForAPeerOfTheAbsentOne`.

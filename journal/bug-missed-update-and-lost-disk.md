@@ -7,7 +7,6 @@ Nothing committed with all nodes running.
 The simulator hid this by vouching whenever over f orderers had no state.
 
 **Fix.** [Suspensions leave markers](bug-stale-suspension-records.md), at the cost named there. The simulator no longer counts an orderer
-whose markers can confirm it. One whose holders were replaced while it was down still needs a vouch: a new peer cannot tell
-that it never had a marker from having lost it.
+whose markers can confirm it. One whose holders were replaced while it was down was [fixed later](bug-missed-peer-replacement.md).
 
 **Test.** `RestartScenarioTest.missedUpdateDuringASuspensionAndALostDiskNeedNoOperator`.

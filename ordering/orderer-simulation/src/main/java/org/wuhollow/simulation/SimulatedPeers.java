@@ -32,6 +32,7 @@ public final class SimulatedPeers {
   /** By peer ID, and then by orderer ID. */
   private final Map<Integer, Map<Integer, OptionalMarker>> markersByPeer = new HashMap<>();
 
+  private final Map<Integer, OptionalMarker> falseMarkersByPeer = new HashMap<>();
   private final Map<Integer, Long> restartTimesMsByPeer = new HashMap<>();
 
   private final NavigableMap<Long, Block> blocks = new TreeMap<>();
@@ -52,6 +53,11 @@ public final class SimulatedPeers {
 
   public void eraseMarker(int peerId) {
     markersByPeer.remove(peerId);
+  }
+
+  /** Makes the peer report {@code marker} for every orderer, whatever it holds. */
+  public void setFalseMarker(int peerId, OptionalMarker marker) {
+    falseMarkersByPeer.put(peerId, marker);
   }
 
   public boolean hasMarker(int peerId, int ordererId) {
@@ -126,7 +132,7 @@ public final class SimulatedPeers {
     OptionalMarker stored = markers.getOrDefault(ordererId, OptionalMarker.getDefaultInstance());
     OptionalMarker raised = VoteMarkers.applyRequest(stored, request);
     markers.put(ordererId, raised);
-    return raised;
+    return falseMarkersByPeer.getOrDefault(peerId, raised);
   }
 
   private NavigableMap<Long, Block> getLedger(int peerId) {

@@ -88,10 +88,11 @@ final class Epoch implements ConsensusApplication {
   private long deliveredSequence;
   private boolean hasResigned;
 
-  /**
-   * The highest block that was decided, or shown by a peer, when the plugin completed its rejoin.
-   */
+  /** The highest block that was decided when the plugin completed its rejoin. */
   private long rejoinHeight = Long.MAX_VALUE;
+
+  /** The highest that a peer had shown then. The plugin skips to it only once it is durable. */
+  private long rejoinPeerHeight;
 
   Epoch(
       EpochContext context,
@@ -275,7 +276,8 @@ final class Epoch implements ConsensusApplication {
     leaderLatency.setLeaderId(
         status.role() == ConsensusStatus.Role.FOLLOWER ? status.leaderId() : 0);
     if (status.isRejoinComplete() && rejoinHeight == Long.MAX_VALUE) {
-      rejoinHeight = Math.max(assembler.getTip().height(), survey.getHighestHead().height());
+      rejoinHeight = assembler.getTip().height();
+      rejoinPeerHeight = survey.getHighestHead().height();
     }
     ownLane.scheduleCut();
     return status;
@@ -317,6 +319,19 @@ final class Epoch implements ConsensusApplication {
         && !(hasSuccessor && getConsensus().getStatus().leaderId() == context.getSelfId());
   }
 
+  @Nullable OrdererWait findWait() {
+    OrdererWait wait = guard.findWait();
+    if (wait != null) {
+      return wait;
+    }
+    if (survey.getHighestHead().height() > store.getHeight()) {
+      return new OrdererWait(OrdererWait.Reason.PEER_BLOCKS, survey.listPeerIdsAhead());
+    }
+    return finalizer.isBatchOverdue()
+        ? new OrdererWait(OrdererWait.Reason.BATCH, survey.listSilentPeerIds())
+        : null;
+  }
+
   RejoinGuard getGuard() {
     return guard;
   }
@@ -344,6 +359,7 @@ final class Epoch implements ConsensusApplication {
     return consensusStatus != null
         && consensusStatus.isRejoinComplete()
         && store.getHeight() >= rejoinHeight
+        && guard.getDurableHeight() >= rejoinPeerHeight
         && statusExchange.hasCaughtUp();
   }
 

@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.orderer.RejoinGuard.Vouch;
 import org.wuhollow.orderer.admission.Admission;
 import org.wuhollow.orderer.admission.AdmissionQueue;
 import org.wuhollow.orderer.catchup.BlockFetcher;
@@ -38,6 +39,7 @@ import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockSource;
 import org.wuhollow.orderer.store.BlockStore;
 import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.PayloadWaste;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SubmitResponse;
@@ -95,8 +97,8 @@ public final class Orderer implements AutoCloseable {
   /** Whether an epoch is known to have begun after this process started, and so every later one. */
   private boolean isContinuation;
 
-  /** Carries the operator's statement across the configuration blocks that the peers supply. */
-  private boolean isContinuingFromPeers;
+  /** Carries the operator's statement across the configuration blocks that it fetches. */
+  private Vouch remainingVouch = Vouch.NONE;
 
   private boolean isStopping;
   private boolean isLagging;
@@ -253,15 +255,26 @@ public final class Orderer implements AutoCloseable {
    * Takes the operator's statement that the disk is current, and returns whether it is accepted.
    */
   public boolean vouchForDisk() {
-    return acceptVouch(VouchRequest.getDefaultInstance()) == VouchOutcome.ACCEPTED;
+    return acceptVouch(VouchRequest.getDefaultInstance()) instanceof VouchOutcome.Accepted;
   }
 
   public VouchOutcome acceptVouch(VouchRequest request) {
     if (epoch == null) {
-      return VouchOutcome.NOT_AN_ORDERER;
+      return new VouchOutcome.NotAnOrderer();
     }
-    if (!epoch.getGuard().acceptVouch(request.getContinuesFromPeers())) {
-      return VouchOutcome.OLD_DISK;
+    if (request.getContinuesFromPeers() && !epoch.getGuard().isEstablished()) {
+      survey.discardHeads();
+    }
+    List<Integer> refutingHolderIds =
+        epoch
+            .getGuard()
+            .acceptVouch(request.getContinuesFromPeers() ? Vouch.FOR_PEERS : Vouch.FOR_DISK);
+    if (!refutingHolderIds.isEmpty()) {
+      return new VouchOutcome.OldDisk(
+          refutingHolderIds.stream()
+              .map(store.getConfigurations()::getCurrentNode)
+              .map(NodeDefinition::getName)
+              .toList());
     }
     LOG.warn(
         "The operator vouches that {}",
@@ -269,7 +282,7 @@ public final class Orderer implements AutoCloseable {
             ? "no absent node holds a later block than the running peers"
             : "this disk is not older than the orderer's last run");
     publishStatus();
-    return VouchOutcome.ACCEPTED;
+    return new VouchOutcome.Accepted();
   }
 
   /** Handles a message from the authenticated node {@code senderId}. */
@@ -359,7 +372,7 @@ public final class Orderer implements AutoCloseable {
                 .getConsensus()
                 .isFreshDecision(OrderingMetadata.decode(header).completedPosition());
     if (ended != null) {
-      isContinuingFromPeers = ended.getGuard().isContinuingFromPeers();
+      remainingVouch = isContinuation ? Vouch.NONE : ended.getGuard().getRemainingVouch();
       carriedBundles.addAll(ended.getOwnLane().removeUnorderedBundles());
       equivocations.addProofs(header.configurationNumber(), ended.getConsensus().getStatus());
       closeEpoch(ended);
@@ -389,8 +402,8 @@ public final class Orderer implements AutoCloseable {
         epoch = started;
         started.start(directories.getDirectory(configuration.getNumber()), isContinuation);
         started.getOwnLane().addCarriedBundles(carriedBundles);
-        if (isContinuingFromPeers) {
-          started.getGuard().acceptVouch(/* continuesFromPeers= */ true);
+        if (remainingVouch != Vouch.NONE) {
+          started.getGuard().acceptVouch(remainingVouch);
         }
       }
     } catch (IOException e) {
@@ -426,6 +439,7 @@ public final class Orderer implements AutoCloseable {
   private void tick() {
     deleteEndedEpochs();
     markers.confirmStoredMarkers();
+    survey.repeatSurveyDuringWait(status.currentWait() != null);
     survey.sendQuestions(getConfiguration());
     if (latestKnownConfiguration.getNumber() > getConfiguration().getNumber()) {
       survey.sendQuestions(latestKnownConfiguration);
@@ -491,7 +505,7 @@ public final class Orderer implements AutoCloseable {
             awaitedIds,
             admission.isThrottling(),
             epoch == null ? MarkerState.SUSPENDED : epoch.getDiskAttestor().getState(),
-            epoch == null ? null : epoch.getGuard().findWait());
+            epoch == null ? null : epoch.findWait());
   }
 
   private String describeUnavailability() {

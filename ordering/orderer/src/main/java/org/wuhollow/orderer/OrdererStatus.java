@@ -24,6 +24,13 @@ public record OrdererStatus(
     boolean isThrottling,
     MarkerState markerState,
     @Nullable OrdererWait currentWait) {
+  /** Returns whether it is current, and nothing keeps it from ordering. */
+  public boolean isReady() {
+    return isCurrent
+        && markerState != MarkerState.BLOCKED
+        && (currentWait == null || currentWait.reason() != OrdererWait.Reason.BATCH);
+  }
+
   public List<String> listAwaitedOrdererNames(NetworkConfiguration configuration) {
     return listNames(awaitedOrdererIds, configuration::findOrderer, "orderer #");
   }

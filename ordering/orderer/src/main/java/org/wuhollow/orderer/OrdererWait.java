@@ -3,7 +3,7 @@ package org.wuhollow.orderer;
 import java.util.List;
 
 /**
- * Why an orderer does not vote.
+ * Why an orderer does not vote, or finalizes no block.
  *
  * @param peerIds the peers whose answers or blocks would help
  */
@@ -25,7 +25,12 @@ public record OrdererWait(Reason reason, List<Integer> peerIds) {
             + " is lost, see 'wuhollow vouch --continue-from-peers' in docs/rejoin.md."),
     PEER_BLOCKS(
         "The peers in waiting_for_peers hold final blocks that this orderer lacks. Keep one of them"
-            + " running. The orderer fetches the blocks once a quorum of orderers can vote."),
+            + " running. The orderer fetches the blocks once a quorum of orderers can vote."
+            + " If they are lost, see 'wuhollow vouch --continue-from-peers' in docs/rejoin.md."),
+    BATCH(
+        "No running orderer or peer supplies a batch of the next decided block. Start the stopped"
+            + " orderers and the peers in waiting_for_peers. If every disk with the batch is lost,"
+            + " see 'A lost batch' in docs/rejoin.md."),
     MARKER_WRITES(
         "Too few holders of the vote markers answer. Start the peers in waiting_for_peers or the"
             + " stopped orderers. 'wuhollow vouch' lets the orderer vote without markers.");

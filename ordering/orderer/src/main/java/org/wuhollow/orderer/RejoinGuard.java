@@ -35,12 +35,10 @@ final class RejoinGuard {
    */
   private static final long BLOCK_TIMEOUT_MS = 15_000;
 
-  /** The peers can receive further blocks while this orderer waits. */
-  private static final long SURVEY_INTERVAL_MS = 30_000;
-
   private static final long NEVER = Long.MAX_VALUE;
 
-  private enum Vouch {
+  /** The operator's statement. */
+  enum Vouch {
     NONE,
     FOR_DISK,
     FOR_PEERS
@@ -58,7 +56,6 @@ final class RejoinGuard {
   private long durableHeight;
 
   private long progressTimeMs;
-  private long surveyTimeMs;
   private boolean isEstablished;
   private boolean isSelfVouched;
   private @Nullable OrdererWait wait;
@@ -73,16 +70,23 @@ final class RejoinGuard {
     this.survey = survey;
     this.consensus = consensus;
     startTimeMs = context.getTimeMs();
-    surveyTimeMs = startTimeMs;
   }
 
   void start() {
     context.getScheduler().execute(this::runTick);
   }
 
+  long getDurableHeight() {
+    return durableHeight;
+  }
+
   void setDurableHeight(long height) {
     durableHeight = Math.max(durableHeight, height);
     progressTimeMs = context.getTimeMs();
+  }
+
+  boolean isEstablished() {
+    return isEstablished;
   }
 
   boolean isReadingDisk() {
@@ -93,9 +97,9 @@ final class RejoinGuard {
     return isEstablished || acceptTimeMs != NEVER;
   }
 
-  /** Returns whether the operator's statement about the peers has not taken effect yet. */
-  boolean isContinuingFromPeers() {
-    return vouch == Vouch.FOR_PEERS && !isEstablished;
+  /** Returns the statement that still applies in the next epoch. One about the disk always does. */
+  Vouch getRemainingVouch() {
+    return vouch == Vouch.FOR_PEERS && isEstablished ? Vouch.NONE : vouch;
   }
 
   boolean isVouchedByOperator() {
@@ -104,29 +108,32 @@ final class RejoinGuard {
 
   @Nullable OrdererWait findWait() {
     return markers.getState() == MarkerState.BLOCKED
-        ? new OrdererWait(
-            Reason.MARKER_WRITES,
-            MarkerProtocol.listHolderPeerIds(context.getConfiguration(), context.getSelfId()))
+        ? new OrdererWait(Reason.MARKER_WRITES, markers.listFailingPeerIds())
         : wait;
   }
 
-  /** Returns false if markers contradict the statement. Otherwise it applies after a new survey. */
-  boolean acceptVouch(boolean continuesFromPeers) {
+  /**
+   * Returns the holders whose markers contradict {@code statement}. Without any, it applies after a
+   * new survey.
+   */
+  List<Integer> acceptVouch(Vouch statement) {
     if (isEstablished) {
       consensus.get().vouchForDisk();
     } else {
       DiskVerdict verdict = checkDisk();
-      if (!continuesFromPeers && verdict != null && !verdict.refutingHolderIds().isEmpty()) {
-        return false;
+      if (statement == Vouch.FOR_DISK
+          && verdict != null
+          && !verdict.refutingHolderIds().isEmpty()) {
+        return verdict.refutingHolderIds();
       }
-      if (vouch == Vouch.NONE) {
+      if (vouch == Vouch.NONE || statement == Vouch.FOR_PEERS) {
         acceptTimeMs = NEVER;
         survey.restartSurvey();
       }
-      vouch = continuesFromPeers ? Vouch.FOR_PEERS : Vouch.FOR_DISK;
+      vouch = statement;
     }
     markers.releaseVotes();
-    return true;
+    return List.of();
   }
 
   private @Nullable DiskVerdict checkDisk() {
@@ -145,10 +152,6 @@ final class RejoinGuard {
     if (verdict != null) {
       applyVerdict(verdict);
     }
-    if (context.getTimeMs() - surveyTimeMs >= SURVEY_INTERVAL_MS) {
-      surveyTimeMs = context.getTimeMs();
-      survey.restartSurvey();
-    }
     survey.sendQuestions(context.getConfiguration());
   }
 
@@ -163,12 +166,8 @@ final class RejoinGuard {
         Stream.concat(survey.listSilentPeerIds().stream(), verdict.silentPeerIds().stream())
             .distinct()
             .toList();
-    // Most peers stand in for the holders of an orderer that writes no markers.
-    boolean isUnrefuted =
-        verdict.hasHolders()
-            ? verdict.isUnrefuted()
-            : 2 * silentIds.size() < context.getConfiguration().getPeers().size();
-    acceptTimeMs = (isUnrefuted || isVouchedByOperator()) ? Math.min(acceptTimeMs, nowMs) : NEVER;
+    acceptTimeMs =
+        (verdict.isUnrefuted() || isVouchedByOperator()) ? Math.min(acceptTimeMs, nowMs) : NEVER;
     wait = describeWait(verdict, silentIds);
     boolean isSurveyComplete = silentIds.isEmpty() || acceptTimeMs <= nowMs - SURVEY_TIMEOUT_MS;
     if (isSurveyComplete && (hasPeerBlocks() || (verdict.isCurrent() && areBlocksOverdue()))) {

@@ -1,9 +1,15 @@
 package org.wuhollow.orderer;
 
+import java.util.List;
+
 /** An orderer's answer to its operator's vouch. */
-public enum VouchOutcome {
-  ACCEPTED,
-  NOT_AN_ORDERER,
-  /** A marker shows a vote that the disk has forgotten. */
-  OLD_DISK
+public sealed interface VouchOutcome {
+  /** The statement applies. */
+  record Accepted() implements VouchOutcome {}
+
+  /** The node is no orderer of its configuration. */
+  record NotAnOrderer() implements VouchOutcome {}
+
+  /** The markers at the nodes {@code holderNames} show a vote that the disk has forgotten. */
+  record OldDisk(List<String> holderNames) implements VouchOutcome {}
 }

@@ -237,6 +237,33 @@ final class OrdererFaultTest {
     assertEveryDepositAppliedOnce();
   }
 
+  @Test
+  void restartBesideOneOfThreeRaftMembersWaitsForAPeerOfTheAbsentOne() throws Exception {
+    cluster = new TestCluster(directory.resolve("cluster"));
+    cluster
+        .startCluster(
+            "--ordering", "raft", "--orgs", "3", "--orderers", "3", "--peers-per-org", "1")
+        .assertSuccess();
+    waitUntilMarkersAreActive(List.of("orderer1"));
+    cluster.getProcesses().killNodes(List.of("orderer1", "orderer3", "bank1-peer1"));
+
+    cluster.getProcesses().startNodes(List.of("orderer1"));
+
+    waitUntilWaitingFor("orderer1", List.of("orderer3"));
+    waitForReport(
+        "orderer1",
+        "a wait for the markers of bank1-peer1",
+        report ->
+            report.details().path("wait_reason").asText().equals("marker_peers")
+                && report
+                    .details()
+                    .path("waiting_for_peers")
+                    .toString()
+                    .equals("[\"bank1-peer1\"]"));
+    startAndWaitUntilReady(List.of("bank1-peer1", "orderer1"));
+    cluster.invokeGrain("bank1", "open_account owner=trader1 account=test").assertSuccess();
+  }
+
   private void waitUntilMarkersAreActive(List<String> names) throws Exception {
     for (String name : names) {
       waitForReport(

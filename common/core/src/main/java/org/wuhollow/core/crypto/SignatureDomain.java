@@ -16,7 +16,8 @@ public enum SignatureDomain {
   ATTESTATION(0x49),
   DELEGATION(0x4a),
   SESSION(0x4b),
-  READER(0x4c);
+  READER(0x4c),
+  MARKER_KEY(0x4d);
 
   /** ACCP throws for a message above 1 MiB, so a longer payload than this is signed by its hash. */
   private static final int MAX_DIRECT_PAYLOAD_BYTES = 512 << 10;

@@ -11,12 +11,14 @@ import org.wuhollow.storage.FileHandle;
 import org.wuhollow.storage.FileSystem;
 
 /**
- * One orderer's marker: four 64-bit numbers and a CRC-32C, overwritten with one fsync. Damage
+ * One orderer's marker: five 64-bit numbers and a CRC-32C, overwritten with one fsync. Damage
  * leaves no marker. That is safe, whereas falling back to the previous one would not be.
  */
 final class MarkerFile implements AutoCloseable {
-  private static final int MARKER_BYTES = 4 * Long.BYTES;
-  private static final int FILE_BYTES = MARKER_BYTES + Integer.BYTES;
+  private static final int FILE_BYTES = 5 * Long.BYTES + Integer.BYTES;
+
+  /** Release 0.2.0 stored no authentication tag. */
+  private static final int UNTAGGED_FILE_BYTES = FILE_BYTES - Long.BYTES;
 
   private final FileHandle handle;
   private OptionalMarker stored = OptionalMarker.getDefaultInstance();
@@ -27,10 +29,15 @@ final class MarkerFile implements AutoCloseable {
     // An earlier process may have stopped between a write and its fsync.
     handle.sync();
     fileSystem.syncDirectory(directory);
-    if (handle.getSize() >= FILE_BYTES) {
-      ByteBuffer bytes = ByteBuffer.wrap(handle.readBytes(0, FILE_BYTES));
+    if (handle.getSize() >= UNTAGGED_FILE_BYTES) {
+      boolean hasTag = handle.getSize() >= FILE_BYTES;
+      ByteBuffer bytes =
+          ByteBuffer.wrap(handle.readBytes(0, hasTag ? FILE_BYTES : UNTAGGED_FILE_BYTES));
       VoteMarker marker =
           VoteMarkers.create(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong());
+      if (hasTag) {
+        marker = marker.toBuilder().setAuthenticationTag(bytes.getLong()).build();
+      }
       if (bytes.getInt() == computeChecksum(bytes)) {
         stored = OptionalMarker.newBuilder().setMarker(marker).build();
       }
@@ -51,7 +58,8 @@ final class MarkerFile implements AutoCloseable {
             .putLong(marker.getEpoch())
             .putLong(marker.getView())
             .putLong(marker.getPositionView())
-            .putLong(marker.getPositionSequence());
+            .putLong(marker.getPositionSequence())
+            .putLong(marker.getAuthenticationTag());
     handle.write(0, bytes.putInt(computeChecksum(bytes)).flip());
     handle.sync();
     stored = raised;
@@ -60,7 +68,7 @@ final class MarkerFile implements AutoCloseable {
 
   private static int computeChecksum(ByteBuffer bytes) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes.slice(0, MARKER_BYTES));
+    checksum.update(bytes.slice(0, bytes.capacity() - Integer.BYTES));
     return (int) checksum.getValue();
   }
 

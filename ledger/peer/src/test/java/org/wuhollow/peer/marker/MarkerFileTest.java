@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.protocol.replication.OptionalMarker;
@@ -35,6 +36,23 @@ class MarkerFileTest {
       handle.write(31, ByteBuffer.allocate(1));
     }
     assertThat(exchangeAndCrash(NONE)).isEqualTo(NONE);
+  }
+
+  @Test
+  void fileWithoutATagKeepsItsMarkerAndThenStoresTags() throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(36).putLong(0).putLong(3).putLong(3).putLong(7);
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.array(), 0, 32);
+    disk.createDirectories(DIRECTORY);
+    try (var handle = disk.openForWriting(DIRECTORY.resolve("orderer-1"))) {
+      handle.write(0, bytes.putInt((int) checksum.getValue()).flip());
+    }
+    OptionalMarker.Builder tagged = createMarker(0, 3, 3, 8).toBuilder();
+    tagged.getMarkerBuilder().setAuthenticationTag(-5);
+
+    assertThat(exchangeAndCrash(NONE)).isEqualTo(createMarker(0, 3, 3, 7));
+    exchangeAndCrash(tagged.build());
+    assertThat(exchangeAndCrash(NONE)).isEqualTo(tagged.build());
   }
 
   private OptionalMarker exchangeAndCrash(OptionalMarker request) throws IOException {

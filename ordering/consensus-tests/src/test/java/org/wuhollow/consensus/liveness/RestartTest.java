@@ -92,8 +92,11 @@ class RestartTest {
 
     stopPeers(6);
     assertThat(isOrdering()).isFalse();
-    assertThat(getStatus(1).markerState()).isEqualTo(MarkerState.BLOCKED);
+    assertThat(CORRECT_IDS)
+        .filteredOn(id -> getStatus(id).markerState() == MarkerState.BLOCKED)
+        .containsExactly(1, 3);
     cluster.orderers.get(1).vouchForDisk();
+    cluster.orderers.get(3).vouchForDisk();
     assertThat(isOrdering()).isTrue();
   }
 

@@ -21,6 +21,7 @@ import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.runtime.OrdererMetrics;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.simulation.SimulatedScheduler;
 import org.wuhollow.simulation.SimulatedSigner;
@@ -57,6 +58,7 @@ final class Machine implements OrdererListener {
   private int crashCount;
   private long transportConfigurationNumber;
   private Runnable commitVoteAction;
+  private OptionalMarker falseMarker;
   private boolean isDiskFailing;
   private boolean isDiskReplaced;
   private long slowDiskDelayMs;
@@ -211,6 +213,11 @@ final class Machine implements OrdererListener {
     return orderer != null && orderer.getStatus().markerState() == MarkerState.ACTIVE;
   }
 
+  /** Makes the orderer report {@code marker} for every other orderer, whatever it holds. */
+  void setFalseMarker(OptionalMarker marker) {
+    falseMarker = marker;
+  }
+
   void takeBackup() {
     backup = disk.copy();
   }
@@ -234,7 +241,7 @@ final class Machine implements OrdererListener {
     NetworkConfiguration configuration = world.topology().configurations().get((int) getEpoch());
     return !isByzantine()
         && !isDiskReplaced
-        && !configuration.getPeers(ordererId).isEmpty()
+        && configuration.findOrderer(ordererId) != null
         && MarkerProtocol.listHolderPeerIds(configuration, ordererId).stream()
             .allMatch(peerId -> world.peers().hasMarker(peerId, ordererId));
   }
@@ -311,6 +318,12 @@ final class Machine implements OrdererListener {
   }
 
   private void send(int recipientId, OrdererMessage message) {
+    if (falseMarker != null && message.hasSuspensionResponse()) {
+      OrdererMessage.Builder lie = message.toBuilder();
+      lie.getSuspensionResponseBuilder().setResponse(falseMarker);
+      world.network().send(this, recipientId, lie.build(), null);
+      return;
+    }
     if (!message.hasConsensus()) {
       if (!isByzantine() || !world.adversary().withholdMessage(this, recipientId, message)) {
         world.network().send(this, recipientId, message, null);

@@ -4,39 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.wuhollow.consensus.bft.BftSettings;
 import org.wuhollow.orderer.Orderer;
-import org.wuhollow.orderer.OrdererWait;
 import org.wuhollow.orderer.OrdererWait.Reason;
-import org.wuhollow.orderer.runtime.OrdererSettings;
-import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.protocol.replication.VouchRequest;
-import org.wuhollow.simulation.SimulatedPeers;
-import org.wuhollow.testsupport.EventQueue;
-import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
-/** Scripted restarts and restores. The invariants fail a test at any second block. */
-class RestartScenarioTest {
-  private static final long FOREVER_MS = 10_000_000;
-  private static final long TIMEOUT_MS = 40_000;
-
-  private final EventQueue events = new EventQueue();
-  private final SimulatedPeers peers = new SimulatedPeers(events);
-  private final List<Machine> machines = new ArrayList<>();
-  private Topology topology;
-  private SimulatedNetwork network;
-  private Workload workload;
-
+/** Scripted restarts and restores. */
+class RestartScenarioTest extends ScriptedScenario {
   @ParameterizedTest
   @CsvSource({"1, NONE", "4, NONE", "1, TWO_LIMIT_UPDATES", "4, TWO_LIMIT_UPDATES"})
   void restoredOrderersContinueFromThePeers(int ordererCount, Topology.Change change) {
@@ -126,6 +104,39 @@ class RestartScenarioTest {
 
     continueFromPeers();
 
+    orderBlocks(3);
+  }
+
+  @Test
+  void continuationGivesUpTheBlocksOfAPeerThatAnsweredAndIsLost() {
+    startNetwork(4, Topology.Change.NONE);
+    int lostId = listPeerIds().getLast();
+    listPeerIds().stream().filter(id -> id != lostId).forEach(id -> peers.setMaxHeight(id, 1));
+    restoreAllAfterFurtherBlocks();
+    startOrderers(1, 2);
+    events.runFor(5_000);
+    peers.stopPeer(lostId, FOREVER_MS);
+    startOrderers(3, 4);
+
+    continueFromPeers();
+
+    waitUntil(() -> machines.stream().allMatch(Machine::isCurrent));
+  }
+
+  @Test
+  void orderersWhoseDecisionsDoNotReachAWithheldBlockNameItsPeer() {
+    startNetwork(4, Topology.Change.NONE);
+    int holderId = listPeerIds().getLast();
+    listPeerIds().stream().filter(id -> id != holderId).forEach(id -> peers.setMaxHeight(id, 1));
+    restoreAllAfterFurtherBlocks();
+    listPeerIds().forEach(id -> peers.setFalseMarker(id, createMarker(0)));
+    peers.setWithholdsBlocks(true);
+
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.PEER_BLOCKS, List.of(holderId));
+    peers.setWithholdsBlocks(false);
+    waitUntil(() -> machines.stream().allMatch(Machine::isCurrent));
     orderBlocks(3);
   }
 
@@ -308,7 +319,6 @@ class RestartScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("new peers hold no marker of an orderer that was down when they were added")
   void quorumResumesWithAnOrdererThatMissedTheReplacementOfItsPeers() {
     startNetwork(4, Topology.Change.REPLACE_PEERS);
     stopOrderers(selectMachines(1));
@@ -323,17 +333,6 @@ class RestartScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("a bare quorum casts no vote without its own peers and enough foreign peers")
-  void bareQuorumOrdersWithoutThePeersOfTwoMembers() {
-    startNetwork(4, Topology.Change.NONE);
-    stopOrderers(selectMachines(4));
-    stopOwnPeers(4);
-    stopOwnPeers(2);
-
-    orderBlocks(1);
-  }
-
-  @Test
   void viewsOutlastSlowDisks() {
     startNetwork(4, Topology.Change.NONE);
     machines.forEach(machine -> machine.delayDisk(12_000, FOREVER_MS));
@@ -343,97 +342,5 @@ class RestartScenarioTest {
     workload.submitBundle(machines.get(leaderId % machines.size()), () -> {});
 
     assertThat(events.runUntil(() -> workload.getFinalHeight() > 1, 400_000)).isTrue();
-  }
-
-  private void startNetwork(int ordererCount, Topology.Change change) {
-    var random = new SplittableRandom(1);
-    topology = Topology.get(ordererCount, change);
-    workload = new Workload(random.split(), topology);
-    network = new SimulatedNetwork(events, random.split(), machines);
-    network.clearFaults();
-    var world =
-        new World(
-            events,
-            random.split(),
-            network,
-            peers,
-            new Adversary(random.split(), topology),
-            topology,
-            OrdererSettings.DEFAULT,
-            BftSettings.DEFAULT,
-            List.of(new DecisionAgreement(), new BlockAgreement(), workload));
-    for (int id : topology.listOrdererIds()) {
-      machines.add(new Machine(world, machines.size(), id, Machine.Kind.CORRECT));
-    }
-    machines.forEach(Machine::start);
-    orderBlocks(1);
-  }
-
-  private void continueFromPeers() {
-    VouchRequest request = VouchRequest.newBuilder().setContinuesFromPeers(true).build();
-    machines.forEach(machine -> machine.call(orderer -> orderer.acceptVouch(request)));
-  }
-
-  private void restoreAllAfterFurtherBlocks() {
-    machines.forEach(Machine::takeBackup);
-    orderBlocks(5);
-    stopOrderers(machines);
-    machines.forEach(Machine::restoreBackup);
-  }
-
-  /** Orders through orderer 1, and then lets every holder receive its markers. */
-  private void orderBlocks(int blockCount) {
-    Machine machine = machines.getFirst();
-    for (int count = 0; count < blockCount; count++) {
-      waitUntil(machine::isCurrent);
-      long height = workload.getFinalHeight();
-      workload.submitBundle(machine, () -> {});
-      waitUntil(() -> machine.getHeight() > height);
-    }
-    events.runFor(3_000);
-  }
-
-  private void orderUpdate() {
-    Machine machine = machines.getFirst();
-    waitUntil(machine::isCurrent);
-    long epoch = machine.getEpoch();
-    workload.submitUpdate(machine);
-    waitUntil(() -> machine.getEpoch() > epoch);
-  }
-
-  private void assertWaiting(Reason expectedReason, List<Integer> expectedPeerIds) {
-    events.runFor(TIMEOUT_MS);
-    assertThat(machines).noneMatch(Machine::isCurrent);
-    assertThat(machines.getFirst().getStatus().currentWait())
-        .isEqualTo(new OrdererWait(expectedReason, expectedPeerIds));
-  }
-
-  private void waitUntil(BooleanSupplier condition) {
-    assertThat(events.runUntil(condition, TIMEOUT_MS))
-        .as(() -> "timeout at " + machines.stream().map(Machine::describeState).toList())
-        .isTrue();
-  }
-
-  private void startOrderers(int... ordererIds) {
-    selectMachines(ordererIds).forEach(Machine::start);
-  }
-
-  private static void stopOrderers(List<Machine> stopped) {
-    stopped.forEach(machine -> machine.crash(FOREVER_MS));
-  }
-
-  private List<Machine> selectMachines(int... ordererIds) {
-    return IntStream.of(ordererIds).mapToObj(id -> machines.get(id - 1)).toList();
-  }
-
-  private void stopOwnPeers(int ordererId) {
-    topology
-        .getGenesis()
-        .getPeers(ordererId)
-        .forEach(peer -> peers.stopPeer(peer.getId(), FOREVER_MS));
-  }
-
-  private List<Integer> listPeerIds() {
-    return topology.getGenesis().getPeers().stream().map(NodeDefinition::getId).toList();
   }
 }

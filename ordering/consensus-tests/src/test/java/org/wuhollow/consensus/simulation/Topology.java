@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.simulation.SimulatedMembers;
@@ -36,6 +37,21 @@ record Topology(
 
   static Topology get(int ordererCount, Change change) {
     return CACHE.computeIfAbsent(new Key(ordererCount, change), Topology::create);
+  }
+
+  /** Returns four members with only an orderer, and four with only peers. */
+  static Topology createWithoutOwnPeers() {
+    Genesis.Builder genesis = createGenesis(8).getGenesis().toBuilder();
+    Configuration full = genesis.getConfiguration();
+    genesis
+        .getConfigurationBuilder()
+        .clearOrderers()
+        .addAllOrderers(full.getOrderersList().subList(0, 4))
+        .clearPeers()
+        .addAllPeers(
+            full.getPeersList().stream().filter(peer -> peer.getOrganizationId() > 4).toList());
+    return new Topology(
+        List.of(NetworkConfiguration.fromGenesis(genesis.build().toByteString())), List.of());
   }
 
   NetworkConfiguration getGenesis() {

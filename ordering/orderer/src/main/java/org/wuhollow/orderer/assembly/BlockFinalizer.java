@@ -33,6 +33,7 @@ public final class BlockFinalizer {
 
   private static final long SIGNATURE_RETRY_MS = 400;
   private static final long SIGNATURE_CHECK_MS = 100;
+  private static final long BATCH_TIMEOUT_MS = 5_000;
 
   private static final class Candidate {
     final AssembledBlock block;
@@ -62,6 +63,7 @@ public final class BlockFinalizer {
   private final PayloadFetcher payloadFetcher;
   private final Supplier<ChainTip> peerHead;
   private long signedHeight;
+  private long lastFinalTimeMs = Long.MIN_VALUE;
 
   /** By height and signer. One sender's entry cannot displace another's. */
   private final NavigableMap<Long, Map<Integer, ByteString>> unverifiedSignatures = new TreeMap<>();
@@ -88,7 +90,6 @@ public final class BlockFinalizer {
     this.payloadFetcher = payloadFetcher;
   }
 
-  /** Signs at once: the certificates guarantee that the payloads can be fetched. */
   public void addDecidedBlock(AssembledBlock block) {
     Candidate candidate = new Candidate(block, context.getTimeMs());
     candidates.put(candidate.getHeight(), candidate);
@@ -98,7 +99,24 @@ public final class BlockFinalizer {
     retryTimer.scheduleWithin(SIGNATURE_CHECK_MS);
   }
 
-  /** Below a peer's head, signs only once the decided blocks are seen to lead to that head. */
+  /** Returns whether the next block has lacked a batch for {@link #BATCH_TIMEOUT_MS}. */
+  public boolean isBatchOverdue() {
+    Candidate next = candidates.get(store.getHeight() + 1);
+    return next != null
+        && context.getTimeMs() - Math.max(next.decisionTimeMs, lastFinalTimeMs) >= BATCH_TIMEOUT_MS
+        && !hasBatches(next);
+  }
+
+  private boolean hasBatches(Candidate candidate) {
+    return candidate.block.listBatches().stream()
+        .allMatch(batch -> store.getPayloads().findPayload(batch) != null);
+  }
+
+  /**
+   * Signs up to the first block that lacks a batch. If every copy of that batch is lost, no header
+   * then contradicts the block that replaces it. Below a peer's head, signs only once the decided
+   * blocks are seen to lead to that head.
+   */
   private void signCandidates() {
     ChainTip head = peerHead.get();
     if (head.height() > store.getHeight()) {
@@ -108,6 +126,9 @@ public final class BlockFinalizer {
       requireAgreement(head);
     }
     for (Candidate candidate : candidates.tailMap(signedHeight, false).values()) {
+      if (!hasBatches(candidate)) {
+        return;
+      }
       signedHeight = candidate.getHeight();
       candidate.verifiedSignatures.put(
           context.getSelfId(), signer.sign(candidate.block.tip().blockHash().toByteString()));
@@ -162,6 +183,7 @@ public final class BlockFinalizer {
 
   /** Drops the blocks up to the store's head, which may have come from another orderer. */
   public void removeFinalBlocks() {
+    lastFinalTimeMs = context.getTimeMs();
     ChainTip head = store.getTip();
     requireAgreement(head);
     candidates.headMap(head.height(), true).clear();
@@ -172,6 +194,7 @@ public final class BlockFinalizer {
   }
 
   private void completeBlocks() {
+    signCandidates();
     while (!candidates.isEmpty()) {
       Candidate candidate = candidates.firstEntry().getValue();
       Block block = collectSignatures(candidate) ? buildBlock(candidate) : null;

@@ -34,6 +34,7 @@ public final class PeerHeadSurvey {
   private static final long PENALTY_MS = 10_000;
 
   private static final long RETRY_DELAY_MS = 400;
+  private static final long REPEAT_INTERVAL_MS = 30_000;
 
   private final OrdererEnvironment environment;
   private final BlockStore store;
@@ -44,6 +45,7 @@ public final class PeerHeadSurvey {
   private final Set<Integer> askedIds = new HashSet<>();
   private ChainTip highestHead;
   private long lastUpdateHeight;
+  private long repeatTimeMs = Long.MAX_VALUE;
 
   /** {@code onConfiguration} gets each configuration that a peer's head shows to be in force. */
   public PeerHeadSurvey(
@@ -68,9 +70,27 @@ public final class PeerHeadSurvey {
     }
   }
 
+  /** Gives up the blocks of the peers that do not answer again. */
+  public void discardHeads() {
+    heightsByPeer.clear();
+    highestHead = store.getTip();
+  }
+
   /** Makes every peer answer again. */
   public void restartSurvey() {
     answeredIds.clear();
+  }
+
+  /**
+   * Restarts the survey periodically if {@code isWaiting}, since the peers can get further blocks.
+   */
+  public void repeatSurveyDuringWait(boolean isWaiting) {
+    long nowMs = environment.scheduler().getMonotonicTimeMs();
+    if (nowMs >= repeatTimeMs) {
+      restartSurvey();
+      repeatTimeMs = Long.MAX_VALUE;
+    }
+    repeatTimeMs = isWaiting ? Math.min(repeatTimeMs, nowMs + REPEAT_INTERVAL_MS) : Long.MAX_VALUE;
   }
 
   /** Returns the highest block of any peer, or the store's head at the start if that is higher. */

@@ -17,6 +17,11 @@ record DiskCheck(MarkerQuorums quorums, VoteMarker state, Map<Integer, OptionalM
     return coversPeerMarkers() && quorums.hasReadQuorum(this::coversMarker);
   }
 
+  /** Returns whether this orderer has sent no vote since {@code change}, and so forgot none. */
+  boolean hasMissedChange(OwnPeerChange change) {
+    return !isRefutedByOwnPeer() && change.isMissed(this::getAnswer);
+  }
+
   boolean coversPeerMarkers() {
     return quorums.hasHolders()
         && !isRefutedByOwnPeer()
@@ -54,7 +59,7 @@ record DiskCheck(MarkerQuorums quorums, VoteMarker state, Map<Integer, OptionalM
     return !VoteMarkers.covers(state, getAnswer(holderId).getMarker());
   }
 
-  private OptionalMarker getAnswer(int holderId) {
+  OptionalMarker getAnswer(int holderId) {
     return answers.getOrDefault(holderId, OptionalMarker.getDefaultInstance());
   }
 }

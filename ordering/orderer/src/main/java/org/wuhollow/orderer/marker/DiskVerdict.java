@@ -8,13 +8,11 @@ import java.util.List;
  * @param isCurrent whether it covers every vote that this orderer has sent
  * @param isUnrefuted whether enough holders have no later marker. Except in a new network, it needs
  *     the markers of enough peers
- * @param hasHolders false for an orderer that writes no markers
  * @param refutingHolderIds the holders of a later marker
  * @param silentPeerIds the peers among the holders that have not answered
  */
 public record DiskVerdict(
     boolean isCurrent,
     boolean isUnrefuted,
-    boolean hasHolders,
     List<Integer> refutingHolderIds,
     List<Integer> silentPeerIds) {}

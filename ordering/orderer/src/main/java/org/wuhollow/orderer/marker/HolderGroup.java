@@ -11,12 +11,22 @@ record HolderGroup(List<Integer> peerIds, int writeCount, int readCount) {
   /** Records no marker, and needs no answer. */
   static final HolderGroup EMPTY = new HolderGroup(List.of(), 1, 0);
 
+  /** Neither a vote nor a start waits for it. */
+  static final HolderGroup UNUSED = new HolderGroup(List.of(), 0, 0);
+
   /** A read tolerates {@code absentCount} peers without an answer, and {@code liarCount} liars. */
   static HolderGroup create(List<Integer> peerIds, int absentCount, int liarCount) {
     int writeCount = absentCount + liarCount + 1;
     return writeCount > peerIds.size()
         ? EMPTY
         : new HolderGroup(peerIds, writeCount, peerIds.size() - absentCount);
+  }
+
+  /** Exchanges the counts if a write then needs fewer peers. The quorums intersect as before. */
+  HolderGroup minimizeWriteCount() {
+    return peerIds.isEmpty() || writeCount <= readCount
+        ? this
+        : new HolderGroup(peerIds, /* writeCount= */ readCount, /* readCount= */ writeCount);
   }
 
   boolean hasWriteQuorum(Predicate<Integer> containsPeerId) {

@@ -1,5 +1,8 @@
 package org.wuhollow.orderer.marker;
 
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
@@ -13,6 +16,7 @@ public final class MarkerExchange {
   private final int selfId;
   private final ConfigurationChain configurations;
   private final OrdererMarkerClient ordererClient;
+  private final MarkerAuthenticator authenticator;
   private final MarkerReader reader;
   private final MarkerRegistry registry;
 
@@ -25,13 +29,14 @@ public final class MarkerExchange {
     this.configurations = configurations;
     ordererClient = new OrdererMarkerClient(environment);
     registry = new MarkerRegistry(environment);
+    authenticator = new MarkerAuthenticator(environment.signer());
     reader =
         new MarkerReader(
             (holderId, request, callback) ->
                 (configurations.getCurrent().findOrderer(holderId) == null
                         ? peerClient
                         : ordererClient)
-                    .exchangeMarker(holderId, request, callback));
+                    .exchangeMarker(holderId, authenticator.addTags(request), callback));
   }
 
   public void acceptRequest(int senderId, SuspensionRequest request) {
@@ -48,6 +53,31 @@ public final class MarkerExchange {
     if (state != null) {
       registry.confirmMarkers(earlier -> coversPeerMarkers(earlier) && coversPeerMarkers(state));
     }
+  }
+
+  /**
+   * Returns the holders of later markers, unless other members may have invented them all. A marker
+   * of release 0.2.0, or from before a change of the signing key, has no valid tag either.
+   */
+  List<Integer> listRefutingHolderIds(DiskCheck check) {
+    NetworkConfiguration configuration = configurations.getCurrent();
+    List<Integer> holderIds = check.listRefutingHolderIds();
+    Set<Integer> organizationIds =
+        holderIds.stream().map(this::getOrganizationId).collect(Collectors.toSet());
+    boolean isCredible =
+        holderIds.stream()
+                .anyMatch(id -> authenticator.isAuthentic(check.getAnswer(id).getMarker()))
+            || organizationIds.contains(getOrganizationId(selfId))
+            || organizationIds.size() >= Math.max(2, configuration.getHeaderSignatureThreshold());
+    return isCredible ? holderIds : List.of();
+  }
+
+  private int getOrganizationId(int nodeId) {
+    return configurations.getCurrentNode(nodeId).getOrganizationId();
+  }
+
+  OwnPeerChange findOwnPeerChange(MarkerQuorums quorums) {
+    return OwnPeerChange.findLastChange(configurations, selfId, quorums);
   }
 
   MarkerReader getReader() {

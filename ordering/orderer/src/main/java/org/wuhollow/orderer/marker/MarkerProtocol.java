@@ -14,6 +14,7 @@ public final class MarkerProtocol implements DiskAttestor {
   private final EpochContext context;
   private final MarkerExchange exchange;
   private final MarkerQuorums quorums;
+  private final OwnPeerChange ownPeerChange;
   private final VoteGate gate;
   private @Nullable VoteMarker recoveredState;
 
@@ -30,7 +31,13 @@ public final class MarkerProtocol implements DiskAttestor {
                     request,
                     response -> context.getScheduler().execute(() -> callback.accept(response)));
     quorums = MarkerQuorums.of(context.getConfiguration(), context.getSelfId());
-    gate = new VoteGate(context, client, quorums);
+    ownPeerChange = exchange.findOwnPeerChange(quorums);
+    gate =
+        new VoteGate(
+            context,
+            client,
+            quorums,
+            () -> ownPeerChange.isRecorded(exchange.getReader()::getMarkerEpoch));
   }
 
   public MarkerState getState() {
@@ -39,6 +46,11 @@ public final class MarkerProtocol implements DiskAttestor {
 
   public static List<Integer> listHolderPeerIds(NetworkConfiguration configuration, int ordererId) {
     return MarkerQuorums.of(configuration, ordererId).listPeerIds();
+  }
+
+  /** Returns the peers among the holders that do not acknowledge markers. */
+  public List<Integer> listFailingPeerIds() {
+    return gate.listFailingPeerIds();
   }
 
   /** Lets a blocked orderer vote, on its operator's responsibility. */
@@ -56,11 +68,11 @@ public final class MarkerProtocol implements DiskAttestor {
       return null;
     }
     DiskCheck check = exchange.getReader().checkDisk(quorums, recoveredState);
+    boolean hasMissedChange = check.hasMissedChange(ownPeerChange);
     return new DiskVerdict(
-        check.isDiskCurrent(),
-        check.isUnrefuted(isNewNetwork),
-        quorums.hasHolders(),
-        check.listRefutingHolderIds(),
+        hasMissedChange || check.isDiskCurrent(),
+        hasMissedChange || check.isUnrefuted(isNewNetwork),
+        exchange.listRefutingHolderIds(check),
         check.listSilentPeerIds());
   }
 

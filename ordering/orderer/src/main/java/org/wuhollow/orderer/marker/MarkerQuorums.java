@@ -34,6 +34,11 @@ record MarkerQuorums(
   private static final int MAX_PEERS_PER_ORGANIZATION = 4;
   private static final int MAX_SINGLE_ORDERER_HOLDERS = 8;
 
+  /**
+   * The foreign peers without which a bare quorum of three raft orderers with one peer each votes.
+   */
+  private static final int TOLERATED_SINGLE_PEER_FAILURES = 3;
+
   static MarkerQuorums of(NetworkConfiguration configuration, int selfId) {
     NodeDefinition self = configuration.findOrderer(selfId);
     List<Integer> otherIds =
@@ -46,7 +51,7 @@ record MarkerQuorums(
       return new MarkerQuorums(
           selectSingleOrdererHolders(configuration), HolderGroup.EMPTY, false, otherIds, 0, 0);
     }
-    if (self == null || configuration.getPeers(self.getOrganizationId()).isEmpty()) {
+    if (self == null || configuration.getPeers().isEmpty()) {
       return NONE;
     }
     List<Integer> ownPeerIds =
@@ -54,19 +59,29 @@ record MarkerQuorums(
             .map(NodeDefinition::getId)
             .toList();
     HolderGroup foreignPeers = selectForeignPeers(configuration, self);
+    boolean hasForeignPeers = !foreignPeers.equals(HolderGroup.EMPTY);
     int restOfQuorum = configuration.getOrdererQuorum() - 1;
     // Shares a correct orderer with the rest of any quorum.
     int intersectingCount =
         otherIds.size() - restOfQuorum + configuration.getHeaderSignatureThreshold();
-    // Under bft the foreign peers tolerate fewer failures, so a single peer needs another fallback.
-    boolean needsBareQuorum = ownPeerIds.size() == 1 && configuration.isByzantine();
+    if (ownPeerIds.isEmpty()) {
+      return new MarkerQuorums(
+          HolderGroup.UNUSED,
+          hasForeignPeers
+              ? foreignPeers.minimizeWriteCount()
+              : selectSingleOrdererHolders(configuration),
+          true,
+          otherIds,
+          intersectingCount,
+          restOfQuorum);
+    }
     return new MarkerQuorums(
         HolderGroup.create(ownPeerIds, (ownPeerIds.size() - 1) / 2, 0),
         foreignPeers,
         // Under bft, an orderer that is restored together with its peers is one of the f liars.
-        !configuration.isByzantine() && !foreignPeers.equals(HolderGroup.EMPTY),
+        !configuration.isByzantine() && hasForeignPeers,
         otherIds,
-        needsBareQuorum ? restOfQuorum : intersectingCount,
+        intersectingCount,
         restOfQuorum);
   }
 
@@ -96,6 +111,17 @@ record MarkerQuorums(
     List<NodeDefinition> candidates = listCandidates(configuration, orderer);
     if (candidates.size() < 2) {
       return HolderGroup.EMPTY;
+    }
+    if (!configuration.isByzantine()
+        && configuration.getOrderers().size() == 3
+        && configuration.getPeers(orderer.getOrganizationId()).size() == 1
+        && candidates.size() >= TOLERATED_SINGLE_PEER_FAILURES + 2) {
+      List<Integer> peerIds =
+          candidates.stream()
+              .limit(2L * TOLERATED_SINGLE_PEER_FAILURES)
+              .map(NodeDefinition::getId)
+              .toList();
+      return HolderGroup.create(peerIds, peerIds.size() - TOLERATED_SINGLE_PEER_FAILURES - 1, 0);
     }
     int liarCount = configuration.getHeaderSignatureThreshold() - 1;
     int absentCount = configuration.getMaxFaultyOrderers();
@@ -193,7 +219,7 @@ record MarkerQuorums(
   }
 
   boolean hasHolders() {
-    return !ownPeers.peerIds().isEmpty();
+    return !ownPeers.peerIds().isEmpty() || !foreignPeers.peerIds().isEmpty();
   }
 
   HolderGroup getOtherOrderers() {

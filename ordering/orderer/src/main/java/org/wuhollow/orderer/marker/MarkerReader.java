@@ -18,6 +18,7 @@ final class MarkerReader implements MarkerClient {
   private final Map<Integer, OptionalMarker> answers = new HashMap<>();
   private final Set<Integer> askedIds = new HashSet<>();
   private final Set<Integer> writtenIds = new HashSet<>();
+  private final Map<Integer, Long> markerEpochsByHolder = new HashMap<>();
 
   MarkerReader(MarkerClient client) {
     this.client = client;
@@ -43,7 +44,7 @@ final class MarkerReader implements MarkerClient {
       if (request.hasMarker()) {
         writtenIds.add(holderId);
       }
-      client.exchangeMarker(holderId, request, callback);
+      callHolder(holderId, request, callback);
       return;
     }
     readMarker(
@@ -57,8 +58,26 @@ final class MarkerReader implements MarkerClient {
         });
   }
 
-  private void readMarker(int holderId, Runnable onComplete) {
+  /** Returns the highest epoch that {@code holderId} has acknowledged to this process, or 0. */
+  long getMarkerEpoch(int holderId) {
+    return markerEpochsByHolder.getOrDefault(holderId, 0L);
+  }
+
+  private void callHolder(
+      int holderId, OptionalMarker request, Consumer<@Nullable OptionalMarker> callback) {
     client.exchangeMarker(
+        holderId,
+        request,
+        response -> {
+          if (response != null) {
+            markerEpochsByHolder.merge(holderId, request.getMarker().getEpoch(), Math::max);
+          }
+          callback.accept(response);
+        });
+  }
+
+  private void readMarker(int holderId, Runnable onComplete) {
+    callHolder(
         holderId,
         OptionalMarker.getDefaultInstance(),
         response -> {

@@ -2,6 +2,7 @@ package org.wuhollow.orderer.marker;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,14 +27,20 @@ final class VoteGate {
 
   private final EpochContext context;
   private final MarkerQuorums quorums;
+  private final BooleanSupplier isOwnPeerChangeRecorded;
   private final MarkerWriter writer;
   private final List<Waiter> waiters = new ArrayList<>();
   private boolean isSuspending;
   private boolean isReleasedByOperator;
 
-  VoteGate(EpochContext context, MarkerClient client, MarkerQuorums quorums) {
+  VoteGate(
+      EpochContext context,
+      MarkerClient client,
+      MarkerQuorums quorums,
+      BooleanSupplier isOwnPeerChangeRecorded) {
     this.context = context;
     this.quorums = quorums;
+    this.isOwnPeerChangeRecorded = isOwnPeerChangeRecorded;
     writer = new MarkerWriter(context, client, quorums, this::releaseWaiters);
   }
 
@@ -48,12 +55,20 @@ final class VoteGate {
     return !isSuspending && writer.canConfirmDisk() ? MarkerState.ACTIVE : MarkerState.SUSPENDED;
   }
 
+  List<Integer> listFailingPeerIds() {
+    return quorums.listPeerIds().stream().filter(id -> !writer.isAnswering(id)).toList();
+  }
+
+  private boolean hasUsualWriteQuorum(Predicate<Integer> containsPeerId) {
+    return quorums.hasWriteQuorum(containsPeerId) && isOwnPeerChangeRecorded.getAsBoolean();
+  }
+
   private boolean isBlocked() {
     return isSuspending && !isReleasedByOperator && !canRecordMarkers();
   }
 
   private boolean canRecordMarkers() {
-    return quorums.hasWriteQuorum(writer::isAnswering)
+    return hasUsualWriteQuorum(writer::isAnswering)
         || quorums.hasFallbackWriteQuorum(writer::isAnswering);
   }
 
@@ -80,7 +95,7 @@ final class VoteGate {
     Predicate<Integer> hasMarker = id -> writer.hasAcknowledged(id, marker);
     return !quorums.hasHolders()
         || isReleasedByOperator
-        || quorums.hasWriteQuorum(hasMarker)
+        || hasUsualWriteQuorum(hasMarker)
         || (isSuspending && quorums.hasFallbackWriteQuorum(hasMarker));
   }
 
@@ -93,7 +108,7 @@ final class VoteGate {
   void onTick() {
     writer.repeatWrites();
     isReleasedByOperator = isReleasedByOperator && !canRecordMarkers();
-    if (isSuspending ? quorums.hasWriteQuorum(writer::isHealthy) : isWaitOverdue()) {
+    if (isSuspending ? hasUsualWriteQuorum(writer::isHealthy) : isWaitOverdue()) {
       switchMode();
     }
   }

@@ -220,8 +220,7 @@ public final class OrdererNode implements AutoCloseable {
     details.put(
         "equivocations", orderer.getEquivocations().stream().map(this::describeProof).toList());
     boolean isLeader = consensus != null && consensus.role() == ConsensusStatus.Role.LEADER;
-    return new NodeStatus(
-        status.isCurrent(), getBlockSource().getHeight(), null, isLeader, details);
+    return new NodeStatus(status.isReady(), getBlockSource().getHeight(), null, isLeader, details);
   }
 
   private static String describePhase(OrdererStatus status) {
@@ -232,7 +231,10 @@ public final class OrdererNode implements AutoCloseable {
     if (!consensus.isRejoinComplete()) {
       return "rejoining";
     }
-    return status.isCurrent() ? "current" : "catching_up";
+    if (!status.isCurrent()) {
+      return "catching_up";
+    }
+    return status.isReady() ? "current" : "blocked";
   }
 
   private Map<String, Object> describeProof(EquivocationArchive.Entry entry) {

@@ -3,6 +3,7 @@ package org.wuhollow.orderer.rpc;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,6 +11,7 @@ import java.util.function.Supplier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.Orderer;
 import org.wuhollow.orderer.OrdererWait;
+import org.wuhollow.orderer.VouchOutcome;
 import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.protocol.replication.OrdererEnvelope;
 import org.wuhollow.protocol.replication.ReplicateResponse;
@@ -105,18 +107,21 @@ public final class ReplicationEndpoint extends ReplicationServiceGrpc.Replicatio
     Runnable vouch =
         () -> {
           switch (orderer.acceptVouch(request)) {
-            case ACCEPTED -> {
+            case VouchOutcome.Accepted _ -> {
               var _ = writer.offer(VouchResponse.getDefaultInstance());
               writer.complete();
             }
-            case NOT_AN_ORDERER ->
+            case VouchOutcome.NotAnOrderer _ ->
                 writer.fail(
                     Status.FAILED_PRECONDITION.withDescription(
                         "This node is not an orderer of its configuration."));
-            case OLD_DISK ->
+            case VouchOutcome.OldDisk(List<String> holderNames) ->
                 writer.fail(
                     Status.FAILED_PRECONDITION.withDescription(
-                        OrdererWait.Reason.OLD_DISK.getDescription()));
+                        "%s The later markers are at %s."
+                            .formatted(
+                                OrdererWait.Reason.OLD_DISK.getDescription(),
+                                String.join(", ", holderNames))));
           }
         };
     if (CallerIdentity.getCurrent().nodeId() != selfId) {

@@ -2,6 +2,7 @@ package org.wuhollow.orderer.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.block.BlockVerifier;
@@ -12,6 +13,7 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.storage.LogOptions;
 import org.wuhollow.storage.SegmentedLog;
@@ -51,6 +53,13 @@ public final class ConfigurationChain implements AutoCloseable {
 
   public NetworkConfiguration getCurrent() {
     return configurations.getLast();
+  }
+
+  /** {@code nodeId} must be an orderer or a peer of the current configuration. */
+  public NodeDefinition getCurrentNode(int nodeId) {
+    return Objects.requireNonNullElseGet(
+        getCurrent().findOrderer(nodeId),
+        () -> Objects.requireNonNull(getCurrent().findPeer(nodeId)));
   }
 
   public @Nullable NetworkConfiguration findConfiguration(long number) {

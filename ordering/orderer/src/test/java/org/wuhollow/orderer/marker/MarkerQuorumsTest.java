@@ -7,13 +7,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.generator.OrganizationSpecification;
 import org.wuhollow.orderer.TestNetworks;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 class MarkerQuorumsTest {
   @ParameterizedTest
@@ -22,7 +22,7 @@ class MarkerQuorumsTest {
     "bft, 4, 3, 3, 2, 2, 2",
     "raft, 7, 2, 4, 3, 1, 2",
     "raft, 3, 4, 2, 1, 2, 3",
-    "bft, 7, 1, 4, 4, 1, 1",
+    "bft, 7, 1, 5, 4, 1, 1",
     "raft, 7, 1, 4, 3, 1, 1"
   })
   void quorumsAreThoseOfTheModel(
@@ -56,7 +56,7 @@ class MarkerQuorumsTest {
     "bft, 10, 9, 7, 6",
     "raft, 7, 6, 3, 4",
     "raft, 5, 5, 3, 3",
-    "raft, 3, 4, 2, 3"
+    "raft, 3, 5, 2, 4"
   })
   void foreignPeersBelongToOtherOrganizations(
       String plugin, int ordererCount, int peerCount, int writeCount, int readCount) {
@@ -94,13 +94,30 @@ class MarkerQuorumsTest {
     assertThat(quorums.hasPeerReadQuorum(id -> !List.of(103, 153).contains(id))).isTrue();
   }
 
-  @Test
-  @ExpectedFailure("a bare raft quorum casts no vote without enough foreign peers")
-  void bareRaftQuorumVotesWithOnlyItsSinglePeers() {
-    MarkerQuorums quorums =
-        MarkerQuorums.of(TestNetworks.createGenesis("raft", 3, limits -> limits), 1);
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7, 14})
+  void bareRaftQuorumWithSinglePeersVotesWithoutAnyThreePeersAndRestartsWithoutAMember(
+      int memberCount) {
+    Configuration.Builder builder =
+        TestNetworks.createGenesis("raft", memberCount, limits -> limits).getMessage().toBuilder();
+    List<NodeDefinition> orderers = List.copyOf(builder.getOrderersList().subList(0, 3));
+    MarkerQuorums quorums = createQuorums(builder.clearOrderers().addAllOrderers(orderers));
+    List<Integer> peerIds = builder.getPeersList().stream().map(NodeDefinition::getId).toList();
 
-    assertThat(quorums.hasFallbackWriteQuorum(List.of(2, 101, 102)::contains)).isTrue();
+    for (int firstId : peerIds) {
+      for (int secondId : peerIds) {
+        for (int thirdId : peerIds) {
+          List<Integer> stoppedIds = List.of(3, firstId, secondId, thirdId);
+          assertThat(quorums.hasFallbackWriteQuorum(id -> !stoppedIds.contains(id)))
+              .as("write quorum without %s", stoppedIds)
+              .isTrue();
+        }
+      }
+    }
+    assertThat(quorums.hasReadQuorum(id -> id != 2 && id != 102)).isTrue();
+    assertThat(quorums.hasReadQuorum(id -> id != 3 && id != 103)).isTrue();
+    // The first of these starts would miss such a vote after a restore of member 1.
+    assertThat(quorums.hasFallbackWriteQuorum(List.of(2, 101, 102)::contains)).isFalse();
   }
 
   @Test

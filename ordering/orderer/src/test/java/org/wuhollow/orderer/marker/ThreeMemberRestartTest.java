@@ -7,12 +7,11 @@ import org.junit.jupiter.api.Test;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.TestNetworks;
 import org.wuhollow.protocol.Genesis;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 class ThreeMemberRestartTest {
+  /** marker-limits.pml shows that no rule allows both. OrdererFaultTest checks the wait. */
   @Test
-  @ExpectedFailure("with one of three raft members down, a restarted orderer needs a vouch")
-  void raftOrdererHasAReadQuorumWithoutOneMember() {
+  void raftOrdererThatVotesWithoutEitherMemberHasNoReadQuorumWithoutTheOther() {
     Genesis.Builder genesis =
         TestNetworks.createGenesis("raft", 3, limits -> limits).getGenesis().toBuilder();
     genesis.getConfigurationBuilder().clearPeers();
@@ -29,6 +28,9 @@ class ThreeMemberRestartTest {
 
     assertThat(quorums.hasReadQuorum(id -> !stoppedNodeIds.contains(id)))
         .as("read quorum of %s without %s", quorums, stoppedNodeIds)
-        .isTrue();
+        .isFalse();
+    assertThat(quorums.hasWriteQuorum(id -> !List.of(2, 104, 105).contains(id))).isTrue();
+    assertThat(quorums.hasWriteQuorum(id -> !stoppedNodeIds.contains(id))).isTrue();
+    assertThat(quorums.hasReadQuorum(id -> id != 3)).isTrue();
   }
 }
