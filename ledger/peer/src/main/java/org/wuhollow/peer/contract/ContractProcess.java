@@ -19,6 +19,7 @@ import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.contract.sandbox.SandboxLauncher;
 import org.wuhollow.storage.NativeFunction;
 
@@ -114,7 +115,7 @@ public final class ContractProcess implements AutoCloseable {
       MessageKind kind = reader.readKind();
       switch (kind) {
         case GET -> {
-          StateReader.Row row = state.get(reader.readBytes());
+          StateReader.Row row = state.get(readKey());
           writer.sendRows(row == null ? List.of() : List.of(row));
         }
         case SCAN -> serveScan(state, maxRangeRows);
@@ -139,8 +140,17 @@ public final class ContractProcess implements AutoCloseable {
 
   private void serveScan(StateReader state, int maxRangeRows) throws IOException {
     writer.sendRows(
-        state.scan(
-            reader.readBytes(), reader.readBytes(), Math.clamp(reader.readInt(), 1, maxRangeRows)));
+        state.scan(readKey(), readKey(), Math.clamp(reader.readInt(), 1, maxRangeRows)));
+  }
+
+  /** The peer retains the keys that a call reads, and the child's own check can be bypassed. */
+  private byte[] readKey() throws IOException {
+    byte[] key = reader.readBytes();
+    if (key.length > StateKeys.MAX_KEY_BYTES) {
+      throw new StreamCorruptedException(
+          "a key has " + key.length + " bytes; the limit is " + StateKeys.MAX_KEY_BYTES);
+    }
+    return key;
   }
 
   private <T> T completeCall(T lastMessage) {

@@ -3,7 +3,11 @@ package org.wuhollow.peer.contract;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,8 @@ import org.wuhollow.contract.spi.StateReader;
 class ContractProcessTest {
   private static final int REJECT_FUNCTION_ID = 0;
   private static final int SCAN_FUNCTION_ID = 1;
+  private static final int LONG_KEY_FUNCTION_ID = 2;
+  private static final byte GET_MESSAGE_KIND = 3;
 
   public static final class ScanningContract implements Contract {
     @Override
@@ -35,7 +41,18 @@ class ContractProcessTest {
                   _ -> {
                     throw new ContractRejection("rejected by the contract");
                   }),
-              ContractFunction.ofQuery("scan_rows", context -> context.scan("row/1", "row/2", 1))));
+              ContractFunction.ofQuery("scan_rows", context -> context.scan("row/1", "row/2", 1)),
+              ContractFunction.ofQuery("read_long_key", _ -> requestLongKey())));
+    }
+
+    /** Bypasses the context, which checks the key's length. */
+    private static void requestLongKey() {
+      try {
+        new FileOutputStream(FileDescriptor.out)
+            .write(ByteBuffer.allocate(5 + 513).put(GET_MESSAGE_KIND).putInt(513).array());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 
@@ -68,6 +85,23 @@ class ContractProcessTest {
           .isInstanceOf(ContractRejection.class)
           .hasMessage("rejected by the peer");
       assertThat(process.isUsable()).isFalse();
+    }
+  }
+
+  @Test
+  void readOfAnOversizedKeyFailsTheCall(@TempDir Path directory) throws IOException {
+    try (var process =
+        new ContractProcess(ContractJars.writeJar(directory, ScanningContract.class))) {
+      process.awaitDescriptor();
+
+      assertThatThrownBy(
+              () ->
+                  process.runFunction(
+                      LONG_KEY_FUNCTION_ID,
+                      ContractJars.createInvocation(),
+                      new RejectingStateReader()))
+          .isInstanceOf(ContractFailedException.class)
+          .hasMessageContaining("513 bytes");
     }
   }
 }
