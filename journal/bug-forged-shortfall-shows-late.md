@@ -16,3 +16,7 @@ page can have 100); block reads alone (one per transaction, too slow at 12,000 a
 After a restart or 30 idle minutes a report waits for a scan. Below the scan it needs one block read per later change, and those blocks.
 
 **Tests.** `ContractIndexesTest.invariantShowsAForgedChangeAtOnce`, `ForgedHistoryTest`.
+
+**Still open.** The stock that an adjustment replaced is taken from its return value, which a warehouse and two others can forge. That falsifies
+the daily position, and the stock and shortfall at heights below the scan (`EarlierHistoryTest`, expected to fail). No fix was built: the
+true value needs all deltas since the previous write, so one adjustment would make other members' reports read the whole ledger.

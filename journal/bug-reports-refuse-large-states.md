@@ -12,3 +12,8 @@
 The other reports are paged, or bounded by records of the member that they are about, with two exceptions. Earlier holders can give a receipt a
 `provenance` of over 10,000 records, which must then be read by parent. A warehouse of contract version 1 might make the `search` for one
 text exceed 2,000 seeks; `get_lot` at the others still works. Neither was reproduced.
+
+A tester's find, that `holding_totals` at a height never ended over receipts with long notes, passes now that such a request ends after a second.
+
+**Still open.** A member that receives over 200,000 receipts of one commodity gets a refusal from `holding_totals`, and must sum `holdings` (`ReportsTest`,
+expected to fail). Without the limit, one request for the current state would occupy the report thread for minutes.

@@ -19,7 +19,13 @@ record LoanTenders(Request request, LoanId id, LoanTerms terms) {
   private static final long GRACE_PERIOD_MS = Duration.ofDays(14).toMillis();
   private static final int MAX_QUEUE_LENGTH = 32;
 
+  /**
+   * An enforcement conflicts with each change of a tender, so one changes only to become covered.
+   */
   void putTender(String account) {
+    Optional<String> earlierAccount =
+        findAccount(id).filter(name -> readQueue(name).contains(id.name()));
+    boolean wasCovered = earlierAccount.filter(this::isCoveredBy).isPresent();
     List<String> queue = new ArrayList<>(readQueue(account));
     queue.removeIf(name -> getTenderedAmount(name, account) == 0);
     if (!queue.contains(id.name())) {
@@ -34,9 +40,15 @@ record LoanTenders(Request request, LoanId id, LoanTerms terms) {
               + " open loans, which is the limit; use another account");
     }
     request.context().put(buildQueueKey(account), String.join(",", queue).getBytes(UTF_8));
-    // Reports at earlier heights follow the version that a write read.
-    var _ = request.context().get(id.buildTenderKey());
     request.context().put(id.buildTenderKey(), account.getBytes(UTF_8));
+    if (earlierAccount.isPresent() && (wasCovered || !isCoveredBy(account))) {
+      throw new ContractRejection(
+          "the repayment of "
+              + id.describeLoan(request.state())
+              + " is already tendered from account "
+              + earlierAccount.get()
+              + "; a tender can move only from an account that does not cover it to one that does");
+    }
   }
 
   /** Returns the tendered account, if it holds all that is due on this and earlier tenders. */
@@ -67,11 +79,15 @@ record LoanTenders(Request request, LoanId id, LoanTerms terms) {
   }
 
   private boolean isCoveredBy(String account) {
+    long remaining = getBalance(account);
+    if (remaining < terms.computeOutstanding().minorUnits()) {
+      // Reading the other loans would let their changes invalidate an enforcement.
+      return false;
+    }
     List<String> queue = readQueue(account);
     if (!queue.contains(id.name())) {
       return false;
     }
-    long remaining = getBalance(account);
     for (String earlierName : queue.subList(0, queue.indexOf(id.name()))) {
       remaining = Math.max(0, remaining - getTenderedAmount(earlierName, account));
     }

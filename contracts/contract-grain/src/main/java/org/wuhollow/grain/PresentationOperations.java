@@ -110,10 +110,13 @@ final class PresentationOperations {
     opened.putCredit(request, opened.credit().withRefusal(List.of()));
   }
 
-  /** Skips the frozen title of an issuer that has left, which must not freeze the credit. */
+  /**
+   * Skips the frozen title of an issuer or beneficiary that has left, which must not freeze the
+   * credit.
+   */
   private static void releaseTitle(GrainState state, CreditId id, Title title) {
     TitleDocument document = loadPresentedTitle(state, id, title);
-    if (state.isMember(title.getIssuerId())) {
+    if (state.isMember(title.getIssuerId()) && state.isMember(id.beneficiaryId())) {
       document.putHolding(Holding.ofHolder(id.beneficiaryId()));
     }
   }

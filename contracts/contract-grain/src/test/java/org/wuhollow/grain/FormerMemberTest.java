@@ -139,6 +139,18 @@ class FormerMemberTest extends GrainTestBase {
   }
 
   @Test
+  void creditCanBeClosedAfterItsBeneficiaryHasLeft() {
+    presentReceipt();
+    harness.removeOrganization(seller);
+    harness.setTime(Instant.parse("2030-06-01T00:00:00Z"));
+
+    invoke(bank, "decide_credit credit=C1 decision=refuse discrepancies=beneficiary");
+    invoke(bank, "close_credit credit=C1");
+
+    assertFields("get_credit bank=bank credit=C1", "status=closed");
+  }
+
+  @Test
   void beneficiaryReclaimsItsTitleAfterTheApplicantHasLeft() {
     presentReceipt();
     harness.removeOrganization(buyer);

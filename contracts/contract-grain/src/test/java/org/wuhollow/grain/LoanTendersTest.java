@@ -1,5 +1,6 @@
 package org.wuhollow.grain;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** The seller has the open loans L1 and L2 of 100 each, and their principals in its account. */
 class LoanTendersTest extends GrainTestBase {
@@ -78,7 +80,7 @@ class LoanTendersTest extends GrainTestBase {
   void sameCashCoversOnlyTheFirstTender() {
     invoke(seller, "tender_repayment bank=bank loan=L2");
     invoke(seller, "tender_repayment bank=bank loan=L1");
-    invoke(seller, "tender_repayment bank=bank loan=L2");
+    assertRejected(seller, "tender_repayment bank=bank loan=L2", "is already tendered");
     invoke(seller, "withdraw_cash bank=bank account=main amount=0.01");
     harness.setTime(YEAR_LATER);
 
@@ -127,5 +129,33 @@ class LoanTendersTest extends GrainTestBase {
     assertRejected(bank, opening, "lapsed at " + deadline);
     harness.setTime(deadline.minusMillis(1));
     invoke(bank, opening);
+  }
+
+  /** Each change would make a concurrent enforcement conflict. */
+  @Test
+  void tenderChangesOnlyToBecomeCovered() {
+    String tender = "tender_repayment bank=bank loan=L1 account=";
+    invoke(bank, "open_account owner=seller account=first");
+    invoke(bank, "open_account owner=seller account=second");
+    invoke(seller, tender + "first");
+
+    assertRejected(seller, tender + "first", "is already tendered");
+    assertRejected(seller, tender + "second", "is already tendered");
+    invoke(seller, tender + "main");
+    invoke(bank, "deposit_cash owner=seller account=second amount=100");
+    assertRejected(seller, tender + "second", "is already tendered");
+  }
+
+  @Test
+  @ExpectedFailure(
+      "a borrower and two others can rewrite a tender in every block, and so invalidate each enforcement")
+  void rewriteOfAnUnfundedTenderDoesNotInvalidateTheEnforcement() {
+    invoke(seller, "tender_repayment bank=bank loan=L1");
+    invoke(seller, "withdraw_cash bank=bank account=main amount=200");
+    harness.setTime(YEAR_LATER);
+
+    assertThat(commit(bank, "enforce_loan loan=L1").result().keys())
+        .extracting(access -> new String(access.key(), UTF_8))
+        .doesNotContain("tender/2/4/L1");
   }
 }

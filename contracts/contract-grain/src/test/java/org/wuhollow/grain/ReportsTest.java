@@ -1,6 +1,7 @@
 package org.wuhollow.grain;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
@@ -12,6 +13,8 @@ import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.OrganizationNames;
 import org.wuhollow.contract.RecordFormatter;
 import org.wuhollow.contract.report.CommittedEffects;
+import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 class ReportsTest extends GrainTestBase {
   private static final String NO_ROWS = "{\"rows\":[]}";
@@ -154,5 +157,17 @@ class ReportsTest extends GrainTestBase {
     }
 
     assertThat(runReport(buyer, "accounts")).contains(formatFields("balance=30000.00"));
+  }
+
+  @Test
+  @ExpectedFailure("another member can make holding_totals fail with 200,000 small receipts")
+  void receiptsFromARivalDoNotFailTheTotals() {
+    byte[] receipt = harness.findEntry(RECEIPT_KEY).orElseThrow().value();
+    for (int serial = 2; serial <= 200_001; serial++) {
+      forgeRecord(GrainKeys.buildReceiptKey(1, serial), receipt, seller.organization().id());
+    }
+
+    assertThatCode(() -> runReport(seller, "holding_totals holder=seller"))
+        .doesNotThrowAnyException();
   }
 }

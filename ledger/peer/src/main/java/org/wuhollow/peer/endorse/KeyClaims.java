@@ -114,8 +114,7 @@ public final class KeyClaims {
   }
 
   /**
-   * Claims all arbitrated keys that the attempt changes or reads among deltas, or queues it and
-   * throws KEY_BUSY.
+   * Claims all arbitrated keys that the attempt needs a turn for, or queues it and throws KEY_BUSY.
    */
   void claimKeys(Attempt attempt, List<KeyEntry> entries, GuardRules rules) {
     List<Access> accesses = new ArrayList<>(2);
@@ -179,7 +178,7 @@ public final class KeyClaims {
       if (isRead && key.hasSeenDelta()) {
         exactReaderEndNanos = nowNanos + EXACT_READER_MEMORY_NANOS;
       }
-      Mode mode = selectMode(access.entry(), key);
+      Mode mode = selectMode(access.entry(), key, operation);
       if (isRead
           ? !key.admitsRead(operation, mode, attempt.snapshotHeight(), nowNanos)
           : !key.admitsDelta(operation, nowNanos) && !hasTurn(waiter, key, nowNanos)) {
@@ -196,21 +195,25 @@ public final class KeyClaims {
                 + StateKeys.getContractKey(access.entry().stateKey()).toStringUtf8());
       }
     }
-    // Removing the waiter can discard its key, and with it the knowledge of the key's deltas.
+    // Removing the waiter can discard its key, on whose history the mode depends.
     accesses.removeIf(
-        access -> access.entry().change() == null && !hasSeenDelta(access.entry().stateKey()));
+        access ->
+            selectMode(access.entry(), keys.get(access.stateKey()), operation) == Mode.UNCLAIMED);
     removeWaiter(waiter);
     if (mayHoldClaims(operation, nowNanos)) {
       addClaims(attempt.transactionId(), operation, accesses, nowNanos);
     }
   }
 
-  /** Reads without a change need no turn, unless deltas would starve them. */
-  private static Mode selectMode(KeyEntry entry, KeyQueue key) {
+  /** Reads without a change need no turn, unless they could starve. */
+  private Mode selectMode(KeyEntry entry, @Nullable KeyQueue key, OperationId operation) {
     if (!entry.isRead()) {
       return Mode.DELTA;
     }
-    return entry.change() != null || key.hasSeenDelta() ? Mode.EXCLUSIVE : Mode.UNCLAIMED;
+    return entry.change() != null
+            || (key != null && key.canStarveRead(operation.organizationId() == organizationId))
+        ? Mode.EXCLUSIVE
+        : Mode.UNCLAIMED;
   }
 
   private static boolean hasTurn(@Nullable Waiter waiter, KeyQueue key, long nowNanos) {
@@ -239,6 +242,9 @@ public final class KeyClaims {
                   nowNanos + meanCommitNanos / 2)
               : new Claim(key, operation, earlier.deadlineNanos, earlier.deltaReleaseNanos));
       key.addClaim(claims.getLast(), access.entry().isRead());
+      if (operation.organizationId() != organizationId) {
+        key.recordForeignClaim();
+      }
     }
     if (!claims.isEmpty()) {
       claimCount += claims.size();

@@ -96,6 +96,7 @@ final class KeyQueue {
   private boolean isSharedPhaseNext;
   private int consecutiveReaderCount;
   private boolean hasSeenDelta;
+  private boolean hasSeenForeignClaim;
   private long decidedHeight;
 
   KeyQueue(StateKey stateKey) {
@@ -104,6 +105,15 @@ final class KeyQueue {
 
   boolean hasSeenDelta() {
     return hasSeenDelta;
+  }
+
+  /** Returns whether deltas, or other members' updates, could starve a read without a change. */
+  boolean canStarveRead(boolean isOwnRead) {
+    return hasSeenDelta || (isOwnRead && hasSeenForeignClaim);
+  }
+
+  void recordForeignClaim() {
+    hasSeenForeignClaim = true;
   }
 
   boolean hasWaiters() {

@@ -219,6 +219,19 @@ class KeyClaimsTest {
     assertThat(tryClaim(5, "deltaB", DELTA)).isTrue();
   }
 
+  @Test
+  void ownReadGetsATurnAmongARivalsUpdates() {
+    var read = new KeyEntry(KEY, 1, null);
+    tryClaim(1, "rivalA", UPDATE);
+    assertThat(tryClaim(2, "enforce", read)).isFalse();
+    commitTransaction(1);
+
+    assertThat(tryClaim(3, "rivalB", UPDATE)).isFalse();
+    assertThat(tryClaim(4, "enforce", read)).isTrue();
+    advanceTime(10);
+    assertThat(tryClaim(5, "rivalB", UPDATE)).isFalse();
+  }
+
   /** The record of a rejection claims a key as an update does, and is ordered, so never lapses. */
   @Test
   void floodOfOrderedRivalReadsDelaysADeltaByFewBlocks() {

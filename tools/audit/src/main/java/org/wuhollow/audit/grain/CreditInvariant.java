@@ -140,13 +140,14 @@ final class CreditInvariant {
     }
   }
 
-  /** The title of an issuer that has left cannot change. */
+  /** The title of an issuer or beneficiary that has left cannot change. */
   private boolean isRefusalOfFrozenTitle(Effects.Change change, Credit credit) {
     return credit.status() == CreditStatus.OPEN
         && effects.titleChanges.isEmpty()
         && effects.cashDeltas.isEmpty()
-        && !effects.isMember(
-            GrainRecords.decodePresentedIssuerId(Objects.requireNonNull(change.before())));
+        && (!effects.isMember(credit.beneficiaryId())
+            || !effects.isMember(
+                GrainRecords.decodePresentedIssuerId(Objects.requireNonNull(change.before()))));
   }
 
   private void checkPresentationNumber(int bankId, String name, Credit credit) {
