@@ -3,7 +3,6 @@ package org.wuhollow.peer.commit;
 import static org.wuhollow.peer.commit.StatusIndexFile.HEADER_BYTES;
 
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -18,7 +17,7 @@ import org.wuhollow.storage.FileSystem;
 final class StatusIndexReader implements Closeable {
   record Position(long height, int index) {}
 
-  /** The file is missing or fails a check. */
+  /** The file is missing, unreadable or fails a check. */
   static final class DamagedIndexException extends IOException {
     private static final long serialVersionUID = 1L;
 
@@ -119,7 +118,7 @@ final class StatusIndexReader implements Closeable {
   private ByteBuffer readBytes(long offset, int length) throws IOException {
     try {
       return ByteBuffer.wrap(handle.readBytes(offset, length));
-    } catch (EOFException e) {
+    } catch (IOException truncatedOrUnreadable) {
       throw new DamagedIndexException(file);
     }
   }

@@ -1,8 +1,10 @@
 package org.wuhollow.peer.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +49,20 @@ class StatusIndexMergerTest {
         }
       }
       assertThat(reader.findCandidates(createId(100, 0))).isEmpty();
+    }
+  }
+
+  @Test
+  void unreadableFileCountsAsDamaged(@TempDir Path directory) throws IOException {
+    StatusIndexFile file =
+        new StatusIndexBuilder(1).writeFile(LocalFileSystem.INSTANCE, directory, 1);
+    // A directory can be opened, but each read fails.
+    Files.delete(directory.resolve(file.getName()));
+    Files.createDirectory(directory.resolve(file.getName()));
+
+    try (var reader = new StatusIndexReader(LocalFileSystem.INSTANCE, directory, file)) {
+      assertThatThrownBy(() -> reader.findCandidates(createId(1, 0)))
+          .isInstanceOf(StatusIndexReader.DamagedIndexException.class);
     }
   }
 }
