@@ -7,6 +7,7 @@ import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.recovery.PeerBackup;
 import org.wuhollow.protocol.DescribeLedgerRequest;
@@ -25,6 +27,7 @@ import org.wuhollow.protocol.SnapshotRange;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.StateFileWriter;
 import org.wuhollow.storage.StateRecord;
+import org.wuhollow.transport.UpdatesFile;
 
 /** A backup or a restore succeeds only with a complete, intact copy. */
 class BackupVerificationTest extends PeerNetworkTestBase {
@@ -163,5 +166,59 @@ class BackupVerificationTest extends PeerNetworkTestBase {
     Files.delete(peer.getGenesisApprovalFile());
 
     restoreAndStartPeer();
+  }
+
+  @Test
+  void peerOnAnotherChainAddsNoFileToTheBackup() throws Exception {
+    createBackup();
+    for (NodeDefinition node : chain.getGenesis().getPeers()) {
+      wipePeer(node);
+    }
+    chain = new TestChain(chain.getGenesisBytes(), keyByNodeId::get);
+    chain.setClockOffsetMs(1);
+    Files.copy(
+        backup.getInitialStateFile(),
+        peer.getInitialStateFile(),
+        StandardCopyOption.REPLACE_EXISTING);
+    startPeer(leaf);
+    commitBlocks(3);
+    UpdatesFile.writeUpdates(peer.path(), chain.getConfiguration());
+    String indexFile = "reference-index/other-chain.run";
+    Files.createFile(peer.getDataDirectory().resolve(indexFile));
+
+    assertThatThrownBy(this::createBackup).hasMessageContaining("not on the chain");
+
+    assertThat(backup.path().resolve(UpdatesFile.FILE_NAME)).doesNotExist();
+    assertThat(backup.getDataDirectory().resolve(indexFile)).doesNotExist();
+  }
+
+  /** Only root can read that directory of a volume. */
+  @Test
+  void restoreDoesNotReadLostAndFound() throws Exception {
+    createBackup();
+    wipePeer(leaf);
+    Files.createDirectories(getBlockDirectory(leaf).resolve("lost+found"));
+    Files.createFile(
+        Files.createDirectory(backup.getDataDirectory().resolve("lost+found")).resolve("#12"));
+
+    restoreAndStartPeer();
+
+    assertThat(peer.getDataDirectory().resolve("lost+found")).doesNotExist();
+  }
+
+  /** An interrupted update leaves such a file. The chain can continue with other blocks. */
+  @Test
+  void referencesAboveTheLastBlockAreNeitherRestoredNorKept() throws Exception {
+    createBackup();
+    String name = "reference-index/00000000000000000001-00000000000000000061.run";
+    Files.createDirectories(backup.getDataDirectory().resolve("reference-index"));
+    Files.createFile(backup.getDataDirectory().resolve(name));
+    createBackup();
+    assertThat(backup.getDataDirectory().resolve(name)).doesNotExist();
+
+    Files.createFile(backup.getDataDirectory().resolve(name));
+    wipePeer(leaf);
+    PeerBackup.restoreBackup(backup.path(), peer);
+    assertThat(peer.getDataDirectory().resolve(name)).doesNotExist();
   }
 }

@@ -11,6 +11,7 @@ import java.util.Objects;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.peer.concurrent.Throttle;
+import org.wuhollow.peer.reference.HeightSpan;
 import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.FileHandle;
 import org.wuhollow.storage.FileSystem;
@@ -61,6 +62,16 @@ final class BackupFiles {
     FILE_SYSTEM.evictFromCache(target);
   }
 
+  /** Copies a file or a directory. Follows links, and omits lost+found. */
+  void copyRecursively(Path source, Path target) throws IOException, InterruptedException {
+    if (Files.isRegularFile(source)) {
+      copyFile(source, target);
+    }
+    for (String name : listNames(source, "")) {
+      copyRecursively(source.resolve(name), target.resolve(name));
+    }
+  }
+
   /** Gives {@code target} the initial state that the genesis names, unless it has it. */
   void copyInitialState(NodeDirectory source, NodeDirectory target)
       throws IOException, InterruptedException {
@@ -104,6 +115,17 @@ final class BackupFiles {
     for (String name : names) {
       if (names.stream().anyMatch(other -> !other.equals(name) && coversHeights(other, name))) {
         FILE_SYSTEM.deleteIfExists(target.resolve(name));
+      }
+    }
+  }
+
+  /** Deletes the index files that reach above {@code height}, where the chain can still change. */
+  static void deleteReferencesAbove(Path dataDirectory, long height) throws IOException {
+    Path directory = dataDirectory.resolve(REFERENCE_INDEX_NAME);
+    for (String name : listNames(directory, ".run")) {
+      if (HeightSpan.parseFileName(name).filter(span -> span.last() > height).isPresent()) {
+        FILE_SYSTEM.deleteIfExists(directory.resolve(name));
+        FILE_SYSTEM.syncDirectory(directory);
       }
     }
   }

@@ -79,6 +79,10 @@ final class BackupLog implements AutoCloseable {
     }
   }
 
+  long getLastHeight() {
+    return lastHeight;
+  }
+
   boolean containsSnapshot(SnapshotManifest manifest) {
     return manifest.getHeight() <= lastHeight
         && readCommitHash(manifest.getHeight()).equals(manifest.getCommitHash());

@@ -2,28 +2,22 @@ package org.wuhollow.peer.recovery;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Clock;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.node.DirectoryLock;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Throttle;
-import org.wuhollow.protocol.LedgerDescription;
-import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.DamagedFileException;
@@ -33,7 +27,6 @@ import org.wuhollow.storage.LogOptions;
 import org.wuhollow.storage.SegmentedLog;
 import org.wuhollow.transport.ApprovalFiles;
 import org.wuhollow.transport.TlsCredential;
-import org.wuhollow.transport.Transport;
 import org.wuhollow.transport.UpdatesFile;
 
 /**
@@ -46,8 +39,6 @@ public final class PeerBackup {
   private static final String GENESIS_NAME = "genesis.bin";
   private static final List<String> NETWORK_FILE_NAMES =
       List.of(GENESIS_NAME, ApprovalFiles.OWN_GENESIS_APPROVAL, UpdatesFile.FILE_NAME);
-  private static final int MAX_SNAPSHOT_ATTEMPTS = 5;
-
   private static final int FORMAT_VERSION = 1;
   private static final String MARKER_PREFIX = "backup-complete-";
 
@@ -84,19 +75,26 @@ public final class PeerBackup {
     var files = new BackupFiles(throttle);
     try (var _ = DirectoryLock.acquire(backupDirectory);
         BackupLog log = openLog(backup, peer, readCompleteHeight(backup))) {
-      for (String name : NETWORK_FILE_NAMES) {
-        if (Files.exists(peer.path().resolve(name))) {
-          files.copyFile(peer.path().resolve(name), backupDirectory.resolve(name));
-        }
-      }
+      BackupFiles.deleteReferencesAbove(backup.getDataDirectory(), log.getLastHeight());
       NetworkConfiguration configuration =
           readConfiguration(peer, backup.path().resolve("configurations"), files);
-      // First, so that the index never describes blocks that the backup lacks.
-      files.updateReferenceIndex(peer.getDataDirectory(), backup.getDataDirectory());
-      files.copyInitialState(peer, backup);
-      long snapshotHeight =
-          readSnapshotHeight(Recovery.getStagingDirectory(backup.getDataDirectory()), log);
-      long height = stageOwnSnapshot(peer, configuration, backup, snapshotHeight, throttle);
+      long height;
+      try (var source = new BackupSource(peer, configuration, throttle)) {
+        // This refuses a peer on another chain before any of its other files is copied.
+        log.appendBlocks(peer.getDataDirectory(), source.readHeight(), throttle);
+        for (String name : NETWORK_FILE_NAMES) {
+          if (Files.exists(peer.path().resolve(name))) {
+            files.copyFile(peer.path().resolve(name), backupDirectory.resolve(name));
+          }
+        }
+        // Before the last blocks, so that the index never describes blocks that the backup lacks.
+        files.updateReferenceIndex(peer.getDataDirectory(), backup.getDataDirectory());
+        files.copyInitialState(peer, backup);
+        height =
+            source.stageSnapshot(
+                getNewSnapshotDirectory(backup),
+                readSnapshotHeight(Recovery.getStagingDirectory(backup.getDataDirectory()), log));
+      }
       log.appendBlocks(peer.getDataDirectory(), height, throttle);
       requireIntactSnapshot(getNewSnapshotDirectory(backup), log);
       replaceSnapshot(backup);
@@ -124,7 +122,6 @@ public final class PeerBackup {
       requireSameNetwork(peer, backup);
     }
     var files = new BackupFiles(new Throttle(1, Long.MAX_VALUE));
-    Path referenceIndex = backup.getDataDirectory().resolve(BackupFiles.REFERENCE_INDEX_NAME);
     boolean isOwnBackup = isSameOrganization(peer, backup);
     try (var _ = DirectoryLock.acquire(peer.path())) {
       long height = readCompleteHeight(backup);
@@ -141,16 +138,14 @@ public final class PeerBackup {
       }
       var _ = peer.loadApprovedConfiguration(peer.loadGenesisConfiguration());
       files.copyInitialState(backup, peer);
-      try (Stream<Path> paths =
-          Files.walk(backup.getDataDirectory(), FileVisitOption.FOLLOW_LINKS)) {
-        for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
-          if (isOwnBackup || !file.startsWith(referenceIndex)) {
-            files.copyFile(
-                file, peer.getDataDirectory().resolve(backup.getDataDirectory().relativize(file)));
-          }
+      for (String name : FILE_SYSTEM.listNames(backup.getDataDirectory())) {
+        if (isOwnBackup || !name.equals(BackupFiles.REFERENCE_INDEX_NAME)) {
+          files.copyRecursively(
+              backup.getDataDirectory().resolve(name), peer.getDataDirectory().resolve(name));
         }
       }
       try (BackupLog log = openLog(peer, peer, height)) {
+        BackupFiles.deleteReferencesAbove(peer.getDataDirectory(), log.getLastHeight());
         requireIntactSnapshot(Recovery.getStagingDirectory(peer.getDataDirectory()), log);
       }
       new AtomicFile(FILE_SYSTEM, restoreMarker).delete();
@@ -299,70 +294,6 @@ public final class PeerBackup {
       }
     }
     return configuration;
-  }
-
-  /** Fetches a new snapshot if one is due, and returns the peer's height after that. */
-  private static long stageOwnSnapshot(
-      NodeDirectory peer,
-      NetworkConfiguration configuration,
-      NodeDirectory backup,
-      long snapshotHeight,
-      Throttle throttle)
-      throws IOException, InterruptedException {
-    FILE_SYSTEM.deleteRecursively(getNewSnapshotDirectory(backup));
-
-    int nodeId = peer.loadSettings().nodeId();
-    List<NodeDefinition> self = Stream.ofNullable(configuration.findPeer(nodeId)).toList();
-    try (var transport =
-            new Transport(peer.getCredentialFile(), () -> configuration, Clock.systemUTC());
-        var connections = new PeerConnections(transport, throttle)) {
-      var survey = new PeerSurvey(nodeId, () -> configuration, connections);
-      var download =
-          new SnapshotDownload(
-              FILE_SYSTEM,
-              peer.loadGenesisConfiguration(),
-              connections,
-              survey,
-              _ ->
-                  new TrustRule(
-                      OrganizationSet.of(survey.getOwnOrganizationId()),
-                      survey.getOwnOrganizationId(),
-                      true),
-              new RecoveryProgress());
-      for (int attempt = 1; ; attempt++) {
-        try {
-          LedgerDescription ledger = describeLedger(survey, self, snapshotHeight);
-          if (!isSnapshotDue(ledger, snapshotHeight)) {
-            return ledger.getHeight();
-          }
-          download.stageSnapshot(getNewSnapshotDirectory(backup), self, snapshotHeight, 0, null);
-          return describeLedger(survey, self, snapshotHeight).getHeight();
-        } catch (SourcesUnavailableException e) {
-          if (attempt == MAX_SNAPSHOT_ATTEMPTS) {
-            throw new IOException(
-                peer.path() + " gave no snapshot; a backup needs a running, ready peer", e);
-          }
-        }
-      }
-    }
-  }
-
-  private static LedgerDescription describeLedger(
-      PeerSurvey survey, List<NodeDefinition> self, long snapshotHeight)
-      throws SourcesUnavailableException, InterruptedException {
-    return survey.describeLedgers(self, snapshotHeight).values().stream()
-        .filter(LedgerDescription::getIsReady)
-        .findAny()
-        .orElseThrow(() -> new SourcesUnavailableException("the peer is not ready"));
-  }
-
-  /**
-   * A snapshot is replaced once the blocks above it are as large as the state. Snapshots therefore
-   * at most double what backups copy, and a restore replays at most that much.
-   */
-  private static boolean isSnapshotDue(LedgerDescription ledger, long snapshotHeight) {
-    return ledger.getHeight() > snapshotHeight
-        && (snapshotHeight == 0 || ledger.getLaterBlockBytes() >= ledger.getStateBytes());
   }
 
   /** Between the two moves the backup has no snapshot, and a restored peer rebuilds its state. */

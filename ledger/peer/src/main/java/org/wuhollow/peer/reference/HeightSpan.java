@@ -6,10 +6,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** An inclusive range of heights. */
-record HeightSpan(long first, long last) {
+public record HeightSpan(long first, long last) {
   private static final Pattern FILE_NAME = Pattern.compile("0(0[0-9]{18})-0(0[0-9]{18})\\.run");
 
-  static Optional<HeightSpan> parseFileName(String name) {
+  public static Optional<HeightSpan> parseFileName(String name) {
     Matcher matcher = FILE_NAME.matcher(name);
     return matcher.matches()
         ? Optional.of(
