@@ -17,6 +17,4 @@ disk would fill.
 
 **Test.** `HistoryRecoveryTest.segmentsThatAReturnedArchiveHidesAreRepairedWithoutARead`.
 
-**Open.** If the peer was also restored or emptied, its segments have other boundaries than the disk's. It then
-regains every block, but the repaired files overlap the old ones, which fails the audit:
-`segmentsThatOverlapWithinTheArchiveAreAligned`. Aligning all of them at each start would read every archived file.
+A disk with other boundaries [needed a second fix](bug-overlap-within-archive.md).

@@ -41,13 +41,30 @@ public final class ArchiveOverlaps {
     firstIndexes.addAll(archived);
     for (long segment : firstIndexes) {
       Long next = firstIndexes.higher(segment);
+      if (local.contains(segment) && archived.contains(segment)) {
+        completeLocalCopy(segment, next == null ? Long.MAX_VALUE : next);
+      }
       if (next != null && local.contains(segment) && archived.contains(next)) {
         moveSurplusRecords(directory, segment, next);
       }
-      if (next != null && archived.contains(segment) && local.contains(next)) {
+      // Reading the end of every archived segment would take minutes on a slow disk.
+      if (next != null
+          && archived.contains(segment)
+          && (local.contains(next) || segments.hasEntryFor(archiveDirectory, segment, next))) {
         moveSurplusRecords(archiveDirectory, segment, next);
       }
     }
+  }
+
+  /** A local segment hides the archived one of its name, which can be longer. */
+  private void completeLocalCopy(long segment, long maxEndIndex) throws IOException {
+    long endIndex;
+    try {
+      endIndex = Math.min(maxEndIndex, scanEndIndex(archiveDirectory, segment));
+    } catch (IOException unreadableFile) {
+      return;
+    }
+    completeSegment(segment, endIndex, archiveDirectory, segment);
   }
 
   private void moveSurplusRecords(Path location, long segment, long nextSegment)

@@ -119,6 +119,16 @@ final class SealedSegments {
     }
   }
 
+  /** Uses only the size of the offset file, and returns false without that file. */
+  boolean hasEntryFor(Path location, long firstIndex, long index) {
+    try (FileHandle offsetFile =
+        fileSystem.openForReading(SegmentFormat.getOffsetsPath(location, firstIndex))) {
+      return offsetFile.getSize() > SegmentFormat.getEntryPosition(index - firstIndex);
+    } catch (IOException absentOrUnreadable) {
+      return false;
+    }
+  }
+
   /** Removes what follows the record before {@code endIndex}, if that record is intact. */
   void trim(Path location, long firstIndex, long endIndex) throws IOException {
     Path logPath = SegmentFormat.getLogPath(location, firstIndex);

@@ -366,6 +366,14 @@ public final class SegmentedLog implements AutoCloseable {
         .findFirst();
   }
 
+  /** Returns whether a file from {@code index} on is not one of this log's segments. */
+  public boolean hasUnknownSegmentFrom(long index) throws IOException {
+    // Listed first, since a later segment can be created meanwhile.
+    NavigableSet<Long> present = sealedSegments.listFirstIndexes();
+    listSegmentFirstIndexes().forEach(present::remove);
+    return present.ceiling(index) != null;
+  }
+
   public boolean isArchived(long segment) {
     return !sealedSegments.locate(segment).equals(directory);
   }

@@ -205,7 +205,7 @@ public final class PeerNode implements AutoCloseable {
             environment,
             ledger,
             context.getSigningKey(),
-            self.getOrganizationId(),
+            self,
             () -> references.listMissingHeights().isEmpty(),
             () -> sumFileBytes(StateStores.getStateDirectory(context.getDirectory())));
     resources.push(recoveryService);

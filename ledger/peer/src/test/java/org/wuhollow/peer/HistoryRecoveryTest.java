@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,12 +23,15 @@ import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.recovery.PeerBackup;
 import org.wuhollow.protocol.DeliverRequest;
+import org.wuhollow.protocol.DescribeLedgerRequest;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.PrepareSnapshotRequest;
+import org.wuhollow.protocol.RecoveryServiceGrpc;
+import org.wuhollow.protocol.SnapshotRange;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.LogOptions;
 import org.wuhollow.storage.LogReader;
 import org.wuhollow.storage.SegmentedLog;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /**
  * Combines empty disks, damage, forks and archives that are offline or absent, in three
@@ -242,7 +247,6 @@ class HistoryRecoveryTest extends PeerNetworkTestBase {
 
   /** A repair writes such a segment after a late mount has hidden one with other boundaries. */
   @Test
-  @ExpectedFailure("segments that overlap within the archive are never aligned, and fail the audit")
   void segmentsThatOverlapWithinTheArchiveAreAligned() throws Exception {
     startArchivingNetwork(1);
     stopPeer(leaf);
@@ -257,14 +261,80 @@ class HistoryRecoveryTest extends PeerNetworkTestBase {
       }
       log.sealThrough(1);
     }
-    Files.copy(
-        listSegments(longSegmentDirectory).getFirst(),
-        segments.getFirst(),
-        StandardCopyOption.REPLACE_EXISTING);
+    for (String suffix : List.of(".log", ".offsets")) {
+      String name = segments.getFirst().getFileName().toString().replace(".log", suffix);
+      Files.copy(
+          longSegmentDirectory.resolve(name),
+          getArchiveDirectory(leaf).resolve(name),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
 
     startPeer(leaf);
     waitUntilAllBlocksAreServed(leaf);
 
     assertThat(Auditor.audit(AuditOptions.of(getDirectory(leaf).path())).failures()).isEmpty();
+  }
+
+  @Test
+  void archiveWithOtherBoundariesIsAlignedWithoutARestart() throws Exception {
+    startArchivingNetwork(1);
+    Path backup = directory.resolve("backup");
+    PeerBackup.createBackup(getDirectory(leaf), backup);
+    stopPeer(leaf);
+    Path disk = Files.move(getArchiveDirectory(leaf), directory.resolve("absent"));
+    LocalFileSystem.INSTANCE.deleteRecursively(getDirectory(leaf).getDataDirectory());
+    PeerBackup.restoreBackup(backup, getDirectory(leaf));
+    Files.createSymbolicLink(
+        getArchiveDirectory(leaf), Files.createDirectory(directory.resolve("mount-point")));
+    startPeer(leaf);
+    commitBlocks(40);
+    waitUntilArchived(leaf);
+
+    Files.move(
+        Files.createSymbolicLink(directory.resolve("link"), disk),
+        getArchiveDirectory(leaf),
+        StandardCopyOption.ATOMIC_MOVE);
+
+    waitUntilAllBlocksAreServed(leaf);
+    assertThat(Auditor.audit(AuditOptions.of(getDirectory(leaf).path())).failures()).isEmpty();
+  }
+
+  @Test
+  void stateWithoutItsLogIsKeptWhileOnlyOneOtherMemberClaimsTheBlocks() throws Exception {
+    startNetwork(directory, 3, 1);
+    commitBlocks(5);
+    NodeDefinition thirdPeer = chain.getGenesis().getPeers(3).getFirst();
+    stopPeer(leaf);
+    stopPeer(thirdPeer);
+    LocalFileSystem.INSTANCE.deleteRecursively(getBlockDirectory(leaf));
+    NodeContext context = openContext(leaf);
+    var start = new FutureTask<>(() -> PeerNode.start(context));
+    Thread.ofPlatform().daemon().start(start);
+
+    waitUntil(
+        "the start ends or waits",
+        () -> start.isDone() || context.getStatus().details().containsKey("recovery_failure"));
+    boolean hasWaited = !start.isDone();
+    startPeer(thirdPeer);
+    runningPeers.put(leaf, new RunningPeer(context, start.get(2, TimeUnit.MINUTES)));
+
+    assertThat(hasWaited).as("the start has waited").isTrue();
+    commitBlocks(1);
+  }
+
+  @Test
+  void backupKeepsTheSnapshotOfARecoveringPeer() throws Exception {
+    startNetwork(directory, 2, 2);
+    commitBlocks(5);
+    var source =
+        RecoveryServiceGrpc.newBlockingStub(
+            runningPeers.get(relay).context().getTransport().getChannel(leaf.getId()));
+    var range = SnapshotRange.newBuilder().setFirstHeight(3).setHeight(5).build();
+    var _ = source.prepareSnapshot(PrepareSnapshotRequest.newBuilder().setSnapshot(range).build());
+
+    PeerBackup.createBackup(getDirectory(leaf), directory.resolve("backup"));
+
+    assertThat(source.describeLedger(DescribeLedgerRequest.getDefaultInstance()).getSnapshotsList())
+        .contains(range);
   }
 }

@@ -153,6 +153,15 @@ public final class BlockLog implements AutoCloseable {
     return log.findLastAbsentSegment();
   }
 
+  /** Returns whether a segment file has appeared among the blocks that this log serves. */
+  public boolean hasUnknownSegment() {
+    try {
+      return log.hasUnknownSegmentFrom(firstHeight);
+    } catch (IOException unreadableArchive) {
+      return false;
+    }
+  }
+
   /** Estimates the bytes of the blocks above {@code height}, those below the first height too. */
   public long estimateBytesAbove(long height) {
     List<Long> segments = log.listSegmentFirstIndexes();
@@ -263,10 +272,10 @@ public final class BlockLog implements AutoCloseable {
   /**
    * Ends the log before the segment that holds {@code height}, so that the peer validates the later
    * blocks again. Their files stay until {@link #deleteDisplacedBlocks}. Returns false, and changes
-   * nothing, if that segment is archived.
+   * nothing, if that segment or a later one is archived.
    */
   public boolean displaceBlocksFrom(long height) {
-    if (log.isArchived(sealSegmentOf(height).firstHeight())) {
+    if (sealSegmentOf(height).firstHeight() <= getArchiveEndHeight()) {
       return false;
     }
     log.displaceSegmentsFrom(height);

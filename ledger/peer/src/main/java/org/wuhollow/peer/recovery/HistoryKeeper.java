@@ -41,6 +41,7 @@ final class HistoryKeeper {
   private final long initialFirstHeight;
   private long scrubHeight;
   private boolean hasScrubWrapped;
+  private boolean needsAlignment;
   private long nextArchiveCheckNanos = System.nanoTime();
   private long nextFileCheckNanos = System.nanoTime();
   private long nextScrubNanos = System.nanoTime();
@@ -88,6 +89,9 @@ final class HistoryKeeper {
     if (!damagedHeights.isEmpty() || System.nanoTime() - nextFileCheckNanos < 0) {
       return false;
     }
+    if (detectUnknownSegment()) {
+      return true;
+    }
     log.findLastAbsentSegment().ifPresent(this::checkBlock);
     if (damagedHeights.isEmpty()) {
       nextFileCheckNanos = System.nanoTime() + ARCHIVE_CHECK_INTERVAL.toNanos();
@@ -98,11 +102,24 @@ final class HistoryKeeper {
     return true;
   }
 
+  /** Returns whether a returned archive has other boundaries, which only a closed log can align. */
+  boolean needsAlignment() {
+    return needsAlignment;
+  }
+
+  private boolean detectUnknownSegment() {
+    if (!needsAlignment && log.hasUnknownSegment()) {
+      LOG.info("Reopening the ledger, since the archive's segments have other boundaries");
+      needsAlignment = true;
+    }
+    return needsAlignment;
+  }
+
   /** Repairs one damaged segment. Returns false if no damage is known. */
   boolean repairSegment() throws IOException, InterruptedException {
     damagedHeights.removeIf(height -> height < log.getFirstHeight());
     List<Long> heights = List.copyOf(damagedHeights);
-    if (heights.isEmpty()) {
+    if (heights.isEmpty() || detectUnknownSegment()) {
       return false;
     }
     progress.setPhase(RecoveryProgress.Phase.REPAIRING);

@@ -3,7 +3,6 @@ package org.wuhollow.peer.recovery;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.storage.StateChunk;
 
@@ -26,8 +26,6 @@ import org.wuhollow.storage.StateChunk;
  * fails, stalls or lies is dropped.
  */
 final class ParallelDownload {
-  private static final Duration TIMEOUT = Duration.ofSeconds(15);
-
   /** Parts have about 1 MiB, so this fills 1 Gbit/s if the slowest source answers within 250 ms. */
   static final int CATCH_UP_WINDOW_PARTS = 32;
 
@@ -69,6 +67,8 @@ final class ParallelDownload {
     }
   }
 
+  private record Part<T>(Source source, T content) {}
+
   private final PeerConnections connections;
   private final int maxWindowParts;
   private final List<Source> sources = new ArrayList<>();
@@ -83,11 +83,14 @@ final class ParallelDownload {
         .forEach(peer -> sources.add(new Source(peer)));
   }
 
-  /** Each call must verify what it returns. */
+  /**
+   * A {@link MalformedDataException} drops the source of the part. If {@code consumer} throws it,
+   * and not the call, the download ends with it.
+   */
   <T> void downloadParts(
       int count, IntFunction<PeerConnections.Call<T>> calls, PartConsumer<T> consumer)
       throws IOException, InterruptedException {
-    Deque<Future<T>> pending = new ArrayDeque<>();
+    Deque<Future<Part<T>>> pending = new ArrayDeque<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
         for (int index = 0; index < count; index++) {
@@ -95,18 +98,32 @@ final class ParallelDownload {
             PeerConnections.Call<T> call = calls.apply(index + pending.size());
             pending.add(executor.submit(() -> downloadPart(call)));
           }
-          T part = awaitPart(pending.removeFirst());
+          Part<T> part = awaitPart(pending.removeFirst());
           long startNanos = System.nanoTime();
-          consumer.acceptPart(index, part);
+          consumePart(consumer, index, part);
           connections.getDownloadThrottle().pauseAfter(startNanos, StateChunk.TARGET_BYTES);
         }
+      } catch (SourcesUnavailableException e) {
+        connections.doublePartTimeout();
+        throw e;
       } finally {
         executor.shutdownNow();
       }
     }
   }
 
-  private <T> T downloadPart(PeerConnections.Call<T> call)
+  private <T> void consumePart(PartConsumer<T> consumer, int index, Part<T> part)
+      throws IOException, InterruptedException {
+    try {
+      consumer.acceptPart(index, part.content());
+    } catch (MalformedDataException e) {
+      connections.recordLie(part.source().peer, String.valueOf(e.getMessage()));
+      dropSource(part.source());
+      throw e;
+    }
+  }
+
+  private <T> Part<T> downloadPart(PeerConnections.Call<T> call)
       throws SourcesUnavailableException, InterruptedException {
     while (true) {
       Source source = acquireSource();
@@ -123,7 +140,7 @@ final class ParallelDownload {
       }
       releaseSource(source, part.isPresent(), System.nanoTime() - startNanos);
       if (part.isPresent()) {
-        return part.get();
+        return new Part<>(source, part.get());
       }
     }
   }
@@ -131,7 +148,7 @@ final class ParallelDownload {
   private <T> Optional<T> requestPart(Source source, PeerConnections.Call<T> call)
       throws InterruptedException {
     Optional<Optional<T>> response =
-        connections.tryCall(source.peer, TIMEOUT, limitToNormalSize(call));
+        connections.tryCall(source.peer, connections.getPartTimeout(), limitToNormalSize(call));
     if (response.isEmpty() || response.get().isPresent()) {
       return response.flatMap(part -> part);
     }
@@ -143,7 +160,7 @@ final class ParallelDownload {
       Optional<T> part =
           connections.tryCall(
               source.peer,
-              TIMEOUT,
+              connections.getPartTimeout(),
               stub -> call.callPeer(stub.withMaxInboundMessageSize(MAX_PART_BYTES)));
       if (part.isEmpty()) {
         // Before the permit passes to the same source's next call, which could stall too.

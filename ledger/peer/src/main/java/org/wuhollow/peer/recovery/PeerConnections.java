@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +33,8 @@ final class PeerConnections implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnections.class);
   private static final Duration LIE_PENALTY = Duration.ofMinutes(30);
   private static final Duration FAILURE_MEMORY = Duration.ofMinutes(5);
+  private static final Duration MIN_PART_TIMEOUT = Duration.ofSeconds(15);
+  private static final int MAX_PART_TIMEOUT_FACTOR = 8;
   private static final Set<Status.Code> CONNECTION_FAILURES =
       Set.of(Status.Code.UNAVAILABLE, Status.Code.UNAUTHENTICATED, Status.Code.DEADLINE_EXCEEDED);
 
@@ -46,6 +49,7 @@ final class PeerConnections implements AutoCloseable {
   private final Map<Integer, ManagedChannel> channelByNodeId = new ConcurrentHashMap<>();
   private final Map<Integer, Long> lieNanosByNodeId = new ConcurrentHashMap<>();
   private final Map<Integer, Long> failureNanosByNodeId = new ConcurrentHashMap<>();
+  private final AtomicInteger partTimeoutFactor = new AtomicInteger(1);
 
   PeerConnections(Transport transport) {
     this(transport, new Throttle(1, Long.MAX_VALUE));
@@ -59,6 +63,15 @@ final class PeerConnections implements AutoCloseable {
   /** Returns the limit that all downloads over these connections share. */
   Throttle getDownloadThrottle() {
     return downloadThrottle;
+  }
+
+  Duration getPartTimeout() {
+    return MIN_PART_TIMEOUT.multipliedBy(partTimeoutFactor.get());
+  }
+
+  /** The concurrent parts share a slow link, so that all of them can exceed the timeout. */
+  void doublePartTimeout() {
+    partTimeoutFactor.updateAndGet(factor -> Math.min(2 * factor, MAX_PART_TIMEOUT_FACTOR));
   }
 
   /** Returns nothing if the peer fails, exceeds {@code timeout} or lies. */
@@ -141,6 +154,7 @@ final class PeerConnections implements AutoCloseable {
   /** Closes the connections. A later call opens its connection again. */
   @Override
   public void close() {
+    partTimeoutFactor.set(1);
     channelByNodeId.values().forEach(ManagedChannel::shutdownNow);
     channelByNodeId.values().removeIf(ManagedChannel::isShutdown);
   }

@@ -28,7 +28,7 @@ final class PeerSurvey {
   /** Organizations that are asked beyond the required count, in case some are down. */
   private static final int SPARE_ORGANIZATION_COUNT = 4;
 
-  /** A correct peer holds three at most. The choice among them takes quadratic time. */
+  /** A correct peer holds four at most. The choice among them takes quadratic time. */
   private static final int MAX_SNAPSHOT_COUNT = 64;
 
   private final int nodeId;

@@ -157,7 +157,7 @@ public final class Recovery {
   }
 
   /**
-   * Runs until a snapshot is staged, which the next {@link #openLedger} installs.
+   * Runs until {@link #openLedger} must install a staged snapshot, or align a returned archive.
    *
    * @param neededHeight the lowest block that the reference index lacks
    */
@@ -179,7 +179,7 @@ public final class Recovery {
             context.getSettings().archiveAfterSegments());
     try (connections) {
       Thread.sleep(STEP_INTERVAL);
-      while (true) {
+      while (!keeper.needsAlignment()) {
         if (ledger.findHalt().isPresent()) {
           progress.setPhase(RecoveryProgress.Phase.NONE);
           Thread.sleep(STEP_INTERVAL);
@@ -461,11 +461,11 @@ public final class Recovery {
     long stateHeight = Ledger.readStateHeight(environment);
     if (stateHeight > 0) {
       learnConfiguration();
-      if (survey.findHolders(1, stateHeight).isEmpty()) {
+      if (!survey.createBlockRule().confirmsCopy(survey.findHolders(1, stateHeight))) {
         throw new SourcesUnavailableException(
             String.format(
                 Locale.ROOT,
-                "the state is at height %d, but %s is empty and no peer serves those blocks. Attach its disk and restart this peer, start another peer, or move %s away",
+                "the state is at height %d, but %s is empty and too few members serve those blocks. Attach its disk and restart this peer, start another peer, or move %s away",
                 stateHeight,
                 environment.getBlockDirectory(),
                 environment.dataDirectory()));

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -13,7 +12,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -201,7 +199,7 @@ final class SnapshotDownload {
       long leadBlocks = measureLeadBlocks(readyPeers);
       // A second requester sees this request only if it surveys later, so the survey comes last.
       Map<NodeDefinition, LedgerDescription> latest = describeReadyLedgers(readyPeers);
-      long headHeight = getMedian(latest.values(), LedgerDescription::getHeight);
+      long headHeight = SnapshotHeights.computeMedian(latest, LedgerDescription::getHeight);
       range =
           SnapshotHeights.createRange(
               servedFirstHeight, SnapshotHeights.computeNewHeight(headHeight, leadBlocks));
@@ -226,7 +224,8 @@ final class SnapshotDownload {
         range.getFirstHeight(),
         range.getHeight(),
         peers.stream().map(NodeDefinition::getName).toList());
-    long stateBytes = Math.max(1, getMedian(ledgers.values(), LedgerDescription::getStateBytes));
+    long stateBytes =
+        Math.max(1, SnapshotHeights.computeMedian(ledgers, LedgerDescription::getStateBytes));
     try (var prefetcher =
         new ChunkPrefetcher(connections, peers, range, chunks, prefetchListener)) {
       var collector =
@@ -238,7 +237,7 @@ final class SnapshotDownload {
   /** Any member can request a snapshot at a height that the ledger does not reach soon. */
   private long computeMaxSharedHeight(Map<NodeDefinition, LedgerDescription> ledgers)
       throws InterruptedException {
-    long headHeight = getMedian(ledgers.values(), LedgerDescription::getHeight);
+    long headHeight = SnapshotHeights.computeMedian(ledgers, LedgerDescription::getHeight);
     boolean isAnyPending =
         ledgers.values().stream()
             .flatMap(ledger -> ledger.getSnapshotsList().stream())
@@ -300,7 +299,8 @@ final class SnapshotDownload {
   }
 
   private long sampleHeight(List<NodeDefinition> peers) throws InterruptedException {
-    return getMedian(survey.describeLedgers(peers, 0).values(), LedgerDescription::getHeight);
+    return SnapshotHeights.computeMedian(
+        survey.describeLedgers(peers, 0), LedgerDescription::getHeight);
   }
 
   private void downloadParts(StagedSnapshot staged, List<NodeDefinition> sources)
@@ -349,16 +349,5 @@ final class SnapshotDownload {
       throw new CancellationException("the snapshot is no longer needed");
     }
     progress.update(phase, fraction, laterSeconds);
-  }
-
-  /** The median, so that one liar cannot move the result. */
-  private static long getMedian(
-      Collection<LedgerDescription> ledgers, ToLongFunction<LedgerDescription> field) {
-    return ledgers.stream()
-        .mapToLong(field)
-        .sorted()
-        .skip(ledgers.size() / 2)
-        .findFirst()
-        .orElse(0);
   }
 }

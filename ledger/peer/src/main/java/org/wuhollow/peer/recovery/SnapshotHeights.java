@@ -1,10 +1,12 @@
 package org.wuhollow.peer.recovery;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SnapshotManifest;
@@ -74,5 +76,20 @@ final class SnapshotHeights {
         .filter(entry -> isSelected.test(entry.getValue()))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Counts each organization once, so that one liar cannot move the result. */
+  static long computeMedian(
+      Map<NodeDefinition, LedgerDescription> ledgers, ToLongFunction<LedgerDescription> field) {
+    Map<Integer, Long> maxByOrganizationId = new HashMap<>();
+    ledgers.forEach(
+        (peer, ledger) ->
+            maxByOrganizationId.merge(
+                peer.getOrganizationId(), field.applyAsLong(ledger), Math::max));
+    return maxByOrganizationId.values().stream()
+        .sorted()
+        .skip(maxByOrganizationId.size() / 2)
+        .findFirst()
+        .orElse(0L);
   }
 }

@@ -57,7 +57,11 @@ final class StripedReplay implements HistorySource {
       var download =
           new ParallelDownload(connections, sources, ParallelDownload.CATCH_UP_WINDOW_PARTS);
       while (!isRefused && chain.getHeight() < lastHeight) {
-        replayRound(download, chain, lastHeight, acceptor);
+        try {
+          replayRound(download, chain, lastHeight, acceptor);
+        } catch (MalformedDataException sourceWasDropped) {
+          // The next round uses the other sources.
+        }
       }
     } catch (IOException e) {
       LOG.info("The replay continues from one source: {}", e.getMessage());
@@ -86,6 +90,11 @@ final class StripedReplay implements HistorySource {
           replayPermit.release();
           if (chain.getHeight() + 1 == firstHeight + index * blockCount) {
             for (Block block : blocks) {
+              if (!isRefused
+                  && isOfLaterConfiguration(
+                      BlockHeader.decode(block.getSignedHeader().getHeader()), configuration)) {
+                BlockVerifier.verifyHeader(chain.getConfiguration(), block.getSignedHeader());
+              }
               maxBlockBytes.accumulateAndGet(block.getSerializedSize(), Math::max);
               isRefused = isRefused || !acceptor.acceptBlock(block);
             }
@@ -105,7 +114,7 @@ final class StripedReplay implements HistorySource {
       if (header.height() != height++) {
         throw new MalformedDataException("block " + header.height() + " is out of order");
       }
-      if (header.configurationNumber() <= configuration.getNumber()) {
+      if (!isOfLaterConfiguration(header, configuration)) {
         BlockVerifier.verifyHeader(configuration, signed);
       }
       BlockVerifier.verifyPayloads(header, stored.getBlock());
@@ -119,5 +128,11 @@ final class StripedReplay implements HistorySource {
               Locale.ROOT, "its blocks end at %d, expected %d", height - 1, range.getLastHeight()));
     }
     return stripe.stream().map(StoredBlock::getBlock).toList();
+  }
+
+  /** Such a header can be verified only once the chain has reached it. */
+  private static boolean isOfLaterConfiguration(
+      BlockHeader header, NetworkConfiguration configuration) {
+    return header.configurationNumber() > configuration.getNumber();
   }
 }

@@ -35,6 +35,11 @@ record TrustRule(OrganizationSet countedIds, int ownOrganizationId, boolean need
         || isSatisfiedWithoutOwnOrganization(peers);
   }
 
+  /** With two members, the other one's word suffices for an only peer, as it does for flags. */
+  boolean confirmsCopy(Collection<NodeDefinition> holders) {
+    return includesTrustedPeer(holders) || isSatisfiedBy(holders);
+  }
+
   boolean isSatisfiedByOrganizations(Set<Integer> organizationIds) {
     return countOrganizations(organizationIds.stream()) >= getMinOrganizationCount()
         && (!needsOwnOrganization || organizationIds.contains(ownOrganizationId));

@@ -1,7 +1,8 @@
 package org.wuhollow.peer.snapshot;
 
+import static org.wuhollow.peer.snapshot.SnapshotLease.IDLE_TIMEOUT;
+
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -39,12 +40,6 @@ public final class PinnedSnapshot implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(PinnedSnapshot.class);
 
-  /** Long enough for the requester to restart after a kill and resume. */
-  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
-
-  /** A pin keeps overwritten entries alive in the store. */
-  private static final Duration MAX_LIFETIME = Duration.ofMinutes(30);
-
   private static final int MAX_LISTED_CHUNKS = 1_024;
   private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
 
@@ -57,8 +52,8 @@ public final class PinnedSnapshot implements AutoCloseable {
   private final Thread thread;
   private final List<HashedChunk> chunks = new CopyOnWriteArrayList<>();
   private final AtomicLong hashedBytes = new AtomicLong();
+  private final SnapshotLease lease = new SnapshotLease(System::nanoTime);
   private volatile @Nullable PrepareSnapshotResponse result;
-  private volatile long lastUseNanos = System.nanoTime();
   private volatile boolean isReleased;
 
   PinnedSnapshot(Ledger ledger, SigningKey signingKey, Throttle throttle, SnapshotRange range) {
@@ -77,7 +72,7 @@ public final class PinnedSnapshot implements AutoCloseable {
   }
 
   PrepareSnapshotResponse getProgress() {
-    lastUseNanos = System.nanoTime();
+    lease.recordRequest();
     PrepareSnapshotResponse finished = result;
     return finished != null
         ? finished
@@ -89,13 +84,14 @@ public final class PinnedSnapshot implements AutoCloseable {
   }
 
   ByteString readChunk(ReadChunkRequest request, ChunkEncoder encoder) throws InterruptedException {
-    lastUseNanos = System.nanoTime();
+    lease.recordRequest();
     long startNanos = System.nanoTime();
-    encodeChunk(
-        encoder,
-        request.getStartKey().isEmpty()
-            ? chunks.get(request.getIndex()).getStartKey()
-            : request.getStartKey());
+    ByteString startKey = request.getStartKey();
+    if (startKey.isEmpty()) {
+      startKey = chunks.get(request.getIndex()).getStartKey();
+      lease.recordChunkRead(request.getIndex());
+    }
+    encodeChunk(encoder, startKey);
     throttle.pauseAfter(startNanos, 0);
     return encoder.copyBytes();
   }
@@ -115,7 +111,8 @@ public final class PinnedSnapshot implements AutoCloseable {
           height,
           hashedBytes.get() >> 20,
           (System.nanoTime() - startNanos) / 1_000_000);
-      while (!isIdle() && System.nanoTime() - startNanos < MAX_LIFETIME.toNanos()) {
+      lease.recordProgress();
+      while (!lease.isExpired()) {
         Thread.sleep(IDLE_TIMEOUT.dividedBy(10));
       }
     } catch (ExecutionException | TimeoutException | RuntimeException e) {
@@ -125,10 +122,6 @@ public final class PinnedSnapshot implements AutoCloseable {
     } finally {
       releasePin();
     }
-  }
-
-  private boolean isIdle() {
-    return System.nanoTime() - lastUseNanos > IDLE_TIMEOUT.toNanos();
   }
 
   private PrepareSnapshotResponse signManifest(NetworkConfiguration configuration)
@@ -173,7 +166,7 @@ public final class PinnedSnapshot implements AutoCloseable {
     var encoder = new ChunkEncoder();
     ByteString startKey = ZERO_BYTE;
     while (startKey != null) {
-      if (isIdle()) {
+      if (lease.isIdle()) {
         throw new TimeoutException("no request for " + IDLE_TIMEOUT.toSeconds() + " s");
       }
       long startNanos = System.nanoTime();

@@ -33,6 +33,7 @@ import org.wuhollow.protocol.HashedChunkList;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.ListHashedChunksRequest;
 import org.wuhollow.protocol.ListInitialStateChunksRequest;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.PrepareSnapshotRequest;
 import org.wuhollow.protocol.PrepareSnapshotResponse;
 import org.wuhollow.protocol.ReadChunkRequest;
@@ -62,6 +63,7 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
     T handleRequest() throws InterruptedException;
   }
 
+  private final int nodeId;
   private final Ledger ledger;
   private final IntPredicate isSourceFor;
   private final LongSupplier stateBytes;
@@ -79,9 +81,11 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
       LedgerEnvironment environment,
       Ledger ledger,
       SigningKey signingKey,
-      int organizationId,
+      NodeDefinition self,
       BooleanSupplier hasAllReferences,
       LongSupplier stateBytes) {
+    nodeId = self.getId();
+    int organizationId = self.getOrganizationId();
     // Peers of the same organization take their reference index from their snapshot's source.
     isSourceFor =
         callerId ->
@@ -98,14 +102,20 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
   @Override
   public void describeLedger(
       DescribeLedgerRequest request, StreamObserver<LedgerDescription> responses) {
-    int organizationId = CallerIdentity.getCurrent().organizationId();
-    submitRequest(controlExecutor, responses, () -> createDescription(request, organizationId));
+    CallerIdentity caller = CallerIdentity.getCurrent();
+    submitRequest(controlExecutor, responses, () -> createDescription(request, caller));
   }
 
-  private LedgerDescription createDescription(DescribeLedgerRequest request, int organizationId) {
+  /** A backup calls with this peer's own credential. */
+  private int getSnapshotOwnerId(CallerIdentity caller) {
+    return caller.nodeId() == nodeId ? SnapshotRegistry.BACKUP_ID : caller.organizationId();
+  }
+
+  private LedgerDescription createDescription(
+      DescribeLedgerRequest request, CallerIdentity caller) {
     var description =
         LedgerDescription.newBuilder()
-            .setIsReady(isSourceFor.test(organizationId))
+            .setIsReady(isSourceFor.test(caller.organizationId()))
             .setHeight(ledger.getHeight())
             .setFirstHeight(ledger.getFirstHeight())
             .setStateBytes(stateBytes.getAsLong())
@@ -113,7 +123,7 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
             .setWindowBlockBytes(
                 estimateBytesAbove(ledger.getFirstWindowHeight(ledger.getHeight()) - 1))
             .setMinBaseHeight(snapshots.getMinBaseHeight())
-            .setRequestedSnapshot(snapshots.findRequestedSnapshot(organizationId))
+            .setRequestedSnapshot(snapshots.findRequestedSnapshot(getSnapshotOwnerId(caller)))
             .addAllSnapshots(snapshots.listSnapshots());
     long number = request.getKnownConfigurationNumber();
     for (ByteString update : ledger.getConfigurationUpdates(number, MAX_UPDATES_PER_RESPONSE)) {
@@ -128,13 +138,13 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
   @Override
   public void prepareSnapshot(
       PrepareSnapshotRequest request, StreamObserver<PrepareSnapshotResponse> responses) {
-    int organizationId = CallerIdentity.getCurrent().organizationId();
+    int ownerId = getSnapshotOwnerId(CallerIdentity.getCurrent());
     submitRequest(
         controlExecutor,
         responses,
         () -> {
           requireNoHalt();
-          return snapshots.prepareSnapshot(organizationId, request.getSnapshot()).getProgress();
+          return snapshots.prepareSnapshot(ownerId, request.getSnapshot()).getProgress();
         });
   }
 

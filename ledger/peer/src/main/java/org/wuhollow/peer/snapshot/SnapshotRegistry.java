@@ -16,9 +16,12 @@ import org.wuhollow.protocol.SnapshotRange;
 
 /**
  * The snapshots that a peer holds: one per requesting organization, and few in all. Rivals cannot
- * take the slot of the peer's own organization. One thread uses it.
+ * take the slots of the peer's own organization and of its backup. One thread uses it.
  */
 final class SnapshotRegistry implements AutoCloseable {
+  /** Stands for the organization in the requests of this peer's backup. No organization has it. */
+  static final int BACKUP_ID = -1;
+
   private static final int MAX_FOREIGN_SNAPSHOTS = 2;
 
   /** It is released once every organization that uses it has requested another. */
@@ -103,8 +106,13 @@ final class SnapshotRegistry implements AutoCloseable {
   private long countForeignSnapshots(int organizationId) {
     return entryByRange.values().stream()
         .map(Entry::organizationIds)
-        .filter(ids -> !ids.contains(ownOrganizationId) && !ids.equals(Set.of(organizationId)))
+        .filter(
+            ids -> ids.stream().allMatch(this::isForeign) && !ids.equals(Set.of(organizationId)))
         .count();
+  }
+
+  private boolean isForeign(int organizationId) {
+    return organizationId != ownOrganizationId && organizationId != BACKUP_ID;
   }
 
   private void checkRequest(int organizationId, SnapshotRange range) {
@@ -128,7 +136,7 @@ final class SnapshotRegistry implements AutoCloseable {
           .asRuntimeException();
     }
     long foreignCount = countForeignSnapshots(organizationId);
-    if (organizationId != ownOrganizationId && foreignCount >= MAX_FOREIGN_SNAPSHOTS) {
+    if (isForeign(organizationId) && foreignCount >= MAX_FOREIGN_SNAPSHOTS) {
       throw Status.RESOURCE_EXHAUSTED
           .withDescription("this peer holds " + foreignCount + " snapshots for other organizations")
           .asRuntimeException();

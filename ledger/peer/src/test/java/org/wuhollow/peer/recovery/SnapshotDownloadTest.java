@@ -1,6 +1,7 @@
 package org.wuhollow.peer.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -19,9 +20,11 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -182,6 +185,26 @@ class SnapshotDownloadTest {
 
     assertThat(bufferedCount).hasPositiveValue();
     assertThat(largeCallCount).hasValueBetween(1, 2);
+  }
+
+  @Test
+  void downloadOverASlowLinkSucceedsAtALaterAttempt() {
+    PeerConnections.Call<String> slowCall =
+        stub -> {
+          if (Objects.requireNonNull(stub.getCallOptions().getDeadline())
+                  .timeRemaining(TimeUnit.SECONDS)
+              < 16) {
+            throw Status.DEADLINE_EXCEEDED.asRuntimeException();
+          }
+          return "part";
+        };
+    ThrowingCallable attempt =
+        () ->
+            new ParallelDownload(connections, genesis.getPeers(), 8)
+                .downloadParts(8, _ -> slowCall, (_, _) -> {});
+
+    assertThatThrownBy(attempt).isInstanceOf(SourcesUnavailableException.class);
+    assertThatCode(attempt).doesNotThrowAnyException();
   }
 
   @Test

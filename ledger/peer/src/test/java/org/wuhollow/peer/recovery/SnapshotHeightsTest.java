@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SnapshotRange;
@@ -34,6 +35,24 @@ class SnapshotHeightsTest {
 
     assertThat(findSharedHeight(rule, 101, 100)).isEqualTo(500);
     assertThat(findSharedHeight(rule, 501, 500)).isZero();
+  }
+
+  @Test
+  void twoPeersOfOneMemberCannotChooseTheHeight() {
+    Map.of(
+            TestChain.createNode(1, 1),
+            50L,
+            TestChain.createNode(2, 2),
+            50L,
+            TestChain.createNode(3, 3),
+            9_000L,
+            TestChain.createNode(4, 3),
+            9_000L)
+        .forEach(
+            (peer, height) ->
+                ledgers.put(peer, LedgerDescription.newBuilder().setHeight(height).build()));
+
+    assertThat(SnapshotHeights.computeMedian(ledgers, LedgerDescription::getHeight)).isEqualTo(50);
   }
 
   @Test

@@ -1,0 +1,126 @@
+package org.wuhollow.peer.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.stub.StreamObserver;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.ResourceStack;
+import org.wuhollow.node.generator.NetworkGenerator;
+import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.validate.ChainVerifier;
+import org.wuhollow.peer.validate.InvalidBlockException;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.BlockRange;
+import org.wuhollow.protocol.DescribeLedgerRequest;
+import org.wuhollow.protocol.LedgerDescription;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.RecoveryServiceGrpc;
+import org.wuhollow.protocol.StoredBlockList;
+
+class StripedReplayTest {
+  private static final int BLOCK_COUNT = 40;
+
+  private final ResourceStack resources = new ResourceStack();
+  private TestChain chain;
+
+  @AfterEach
+  void closeNodes() {
+    resources.close();
+  }
+
+  @Test
+  void unsignedHeaderOfALaterConfigurationDropsOnlyItsSource(@TempDir Path directory)
+      throws Exception {
+    ClusterDirectory cluster =
+        NetworkGenerator.generate(
+            directory.resolve("cluster"),
+            new NetworkSpecification()
+                .setOrganizationCount(3)
+                .setPeersPerOrganization(1)
+                .setOrdererCount(1));
+    NetworkConfiguration genesis = cluster.loadGenesisConfiguration();
+    SigningKey ordererKey =
+        cluster.getNode(genesis.getOrderers().getFirst().getName()).loadSigningKey();
+    chain = new TestChain(genesis.getGenesisBytes(), _ -> ordererKey);
+    chain.appendEmptyBlocks(BLOCK_COUNT);
+    List<NodeContext> contexts = new ArrayList<>();
+    for (NodeDefinition peer : genesis.getPeers()) {
+      contexts.add(NodeContext.open(cluster.getNode(peer.getName())));
+      resources.push(contexts.getLast());
+    }
+    contexts
+        .get(1)
+        .startServer(List.of(new BlockSource(StripedReplayTest::raiseConfigurationNumber)));
+    contexts.get(2).startServer(List.of(new BlockSource(UnaryOperator.identity())));
+    var verifier = new ChainVerifier(0, genesis.getNetworkId(), genesis);
+
+    new StripedReplay(contexts.getFirst(), new Semaphore(1))
+        .replayBlocks(verifier, BLOCK_COUNT, block -> acceptBlock(verifier, block));
+
+    assertThat(verifier.getHeight()).isEqualTo(BLOCK_COUNT);
+  }
+
+  private static boolean acceptBlock(ChainVerifier verifier, Block block) {
+    try {
+      verifier.verifyNextBlock(block);
+      return true;
+    } catch (InvalidBlockException e) {
+      return false;
+    }
+  }
+
+  private static Block raiseConfigurationNumber(Block block) {
+    BlockHeader header = BlockHeader.decode(block.getSignedHeader().getHeader());
+    var forged =
+        new BlockHeader(
+            header.kind(),
+            header.height(),
+            1,
+            header.timeMs(),
+            header.previousHash(),
+            header.payloadDigests(),
+            header.orderingMetadata());
+    return block.toBuilder()
+        .setSignedHeader(block.getSignedHeader().toBuilder().setHeader(forged.encode()))
+        .build();
+  }
+
+  private final class BlockSource extends RecoveryServiceGrpc.RecoveryServiceImplBase {
+    private final UnaryOperator<Block> blockFilter;
+
+    BlockSource(UnaryOperator<Block> blockFilter) {
+      this.blockFilter = blockFilter;
+    }
+
+    @Override
+    public void describeLedger(
+        DescribeLedgerRequest request, StreamObserver<LedgerDescription> responses) {
+      responses.onNext(
+          LedgerDescription.newBuilder().setFirstHeight(1).setHeight(BLOCK_COUNT).build());
+      responses.onCompleted();
+    }
+
+    @Override
+    public void readBlocks(BlockRange range, StreamObserver<StoredBlockList> responses) {
+      var list = StoredBlockList.newBuilder();
+      for (long height = range.getFirstHeight(); height <= range.getLastHeight(); height++) {
+        list.addBlocksBuilder().setBlock(blockFilter.apply(chain.getBlock(height)));
+      }
+      responses.onNext(list.build());
+      responses.onCompleted();
+    }
+  }
+}
