@@ -19,6 +19,5 @@ after that first start a peer may not become ready, or may not leave a stalled s
 
 **Test.** `SynchronizerTest.headerOfADiscardedChainDoesNotHaltThePeerAgain` and the three tests after it.
 
-**Open.** A peer that replays across the fork takes the discarded blocks if its source sends them, and then halts. Other
-peers are not affected. A block does not show which chain was kept, and a halted peer does not know where the chains part:
-`emptiedPeerRefusesTheBlocksOfADiscardedChain`.
+A source could also send the discarded blocks to an emptied peer. So blocks from before that time
+[need confirmation](bug-old-threshold-forges-blocks.md): `emptiedPeerRefusesTheBlocksOfADiscardedChain`.

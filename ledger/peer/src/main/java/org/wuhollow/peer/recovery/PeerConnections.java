@@ -15,6 +15,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -110,13 +111,23 @@ final class PeerConnections implements AutoCloseable {
       Call<T> call,
       Predicate<Map<NodeDefinition, T>> isEnough)
       throws InterruptedException {
+    return callEach(peers, timeout, _ -> call, isEnough);
+  }
+
+  /** Like {@link #callAll}, with a call that depends on the peer. */
+  <T> Map<NodeDefinition, T> callEach(
+      Collection<NodeDefinition> peers,
+      Duration timeout,
+      Function<NodeDefinition, Call<T>> calls,
+      Predicate<Map<NodeDefinition, T>> isEnough)
+      throws InterruptedException {
     BlockingQueue<Map.Entry<NodeDefinition, Optional<T>>> results = new LinkedBlockingQueue<>();
     Map<NodeDefinition, T> answers = new LinkedHashMap<>();
     List<Thread> threads = new ArrayList<>();
     for (NodeDefinition peer : peers) {
       threads.add(
           Thread.startVirtualThread(
-              () -> results.add(Map.entry(peer, tryCall(peer, timeout, call)))));
+              () -> results.add(Map.entry(peer, tryCall(peer, timeout, calls.apply(peer))))));
     }
     try {
       for (int i = 0; i < threads.size() && !isEnough.test(answers); i++) {

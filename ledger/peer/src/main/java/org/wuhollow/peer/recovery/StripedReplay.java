@@ -11,6 +11,7 @@ import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.block.BlockVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.snapshot.BlockSummaries;
 import org.wuhollow.peer.snapshot.RecoveryService;
@@ -31,6 +32,7 @@ final class StripedReplay implements HistorySource {
 
   private final PeerConnections connections;
   private final PeerSurvey survey;
+  private final BlockConfirmer confirmer;
   private final Semaphore replayPermit;
   private int stripeBlockCount = 2;
   private boolean isRefused;
@@ -40,6 +42,12 @@ final class StripedReplay implements HistorySource {
     this.replayPermit = replayPermit;
     connections = new PeerConnections(context.getTransport());
     survey = new PeerSurvey(context.getNodeId(), context::getConfiguration, connections);
+    confirmer = new BlockConfirmer(context);
+  }
+
+  @Override
+  public boolean confirmBlock(long height, Hash blockHash) throws InterruptedException {
+    return confirmer.confirmBlock(height, blockHash);
   }
 
   @Override

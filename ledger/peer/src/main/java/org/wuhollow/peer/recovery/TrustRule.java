@@ -35,9 +35,11 @@ record TrustRule(OrganizationSet countedIds, int ownOrganizationId, boolean need
         || isSatisfiedWithoutOwnOrganization(peers);
   }
 
-  /** With two members, the other one's word suffices for an only peer, as it does for flags. */
+  /** As {@link #includesTrustedPeer}, except that of two members each accepts the other's word. */
   boolean confirmsCopy(Collection<NodeDefinition> holders) {
-    return includesTrustedPeer(holders) || isSatisfiedBy(holders);
+    return includesTrustedPeer(holders)
+        || countOrganizations(holders.stream().map(NodeDefinition::getOrganizationId))
+            >= getMinOrganizationCount();
   }
 
   boolean isSatisfiedByOrganizations(Set<Integer> organizationIds) {

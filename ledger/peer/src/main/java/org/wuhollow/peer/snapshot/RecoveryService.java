@@ -19,6 +19,7 @@ import java.util.function.LongSupplier;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.peer.commit.BlockLinks;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Threads;
@@ -200,7 +201,12 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
         () -> {
           requireNoHalt();
           var list = BlockSummaryList.newBuilder();
-          readPrefix(range, MAX_SUMMARIZED_BYTES, (_, summary) -> list.addSummaries(summary));
+          readPrefix(
+              range,
+              MAX_SUMMARIZED_BYTES,
+              (block, summary) ->
+                  list.addSummaries(summary)
+                      .addBlockHashes(BlockLinks.computeHash(block).toByteString()));
           return list.build();
         });
   }

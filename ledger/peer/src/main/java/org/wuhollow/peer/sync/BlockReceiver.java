@@ -258,6 +258,14 @@ final class BlockReceiver implements LocalPeer {
     if (ledger.findHalt().isPresent()) {
       return new Failed(Reason.UNAVAILABLE, "this peer is halted");
     }
+    if (needsConfirmation(block.getSignedHeader())
+        && !history.confirmBlock(
+            verifier.getHeight() + 1,
+            BlockHeader.computeHash(block.getSignedHeader().getHeader()))) {
+      return new Failed(
+          Reason.UNAVAILABLE,
+          "too few members' peers confirm its block " + (verifier.getHeight() + 1));
+    }
     VerifiedBlock verified;
     try {
       verified = verifier.verifyNextBlock(block);
@@ -272,5 +280,15 @@ final class BlockReceiver implements LocalPeer {
     onVerified.accept(verified);
     ledger.submitBlock(verified, backlogBytes);
     return null;
+  }
+
+  /** Liars that the latest configuration tolerates can reach the threshold of an earlier one. */
+  private boolean needsConfirmation(SignedHeader header) {
+    NetworkConfiguration verified = getConfiguration();
+    NetworkConfiguration latest = client.getReachableConfiguration(verified);
+    return discardedChains.mayStartDiscardedChain(header)
+        || (latest.getNumber() > verified.getNumber()
+            && !latest.getOrderers().equals(verified.getOrderers())
+            && !HeaderSigners.reachThreshold(latest, header));
   }
 }

@@ -30,8 +30,17 @@ final class DiscardedChainFilter {
   }
 
   boolean mayBeDiscarded(SignedHeader signed) {
+    return isNotLaterThan(signed, maxDiscardedTimeMs);
+  }
+
+  /** Has no margin, since the chains parted before the halt, and live blocks must not wait. */
+  boolean mayStartDiscardedChain(SignedHeader signed) {
+    return isNotLaterThan(signed, maxDiscardedTimeMs - CLOCK_MARGIN_MS);
+  }
+
+  private static boolean isNotLaterThan(SignedHeader signed, long timeMs) {
     try {
-      return BlockHeader.decode(signed.getHeader()).timeMs() <= maxDiscardedTimeMs;
+      return BlockHeader.decode(signed.getHeader()).timeMs() <= timeMs;
     } catch (MalformedDataException _) {
       return false;
     }

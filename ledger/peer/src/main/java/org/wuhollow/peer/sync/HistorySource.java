@@ -1,5 +1,6 @@
 package org.wuhollow.peer.sync;
 
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.protocol.Block;
 
@@ -19,4 +20,9 @@ public interface HistorySource {
    */
   void replayBlocks(ChainVerifier chain, long lastHeight, BlockAcceptor acceptor)
       throws InterruptedException;
+
+  /** Returns whether other peers confirm a block whose signatures prove too little. Can wait. */
+  default boolean confirmBlock(long height, Hash blockHash) throws InterruptedException {
+    return true;
+  }
 }

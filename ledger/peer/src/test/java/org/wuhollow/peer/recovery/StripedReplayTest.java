@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
@@ -24,6 +26,7 @@ import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.peer.validate.InvalidBlockException;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.BlockRange;
+import org.wuhollow.protocol.BlockSummaryList;
 import org.wuhollow.protocol.DescribeLedgerRequest;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
@@ -34,6 +37,8 @@ class StripedReplayTest {
   private static final int BLOCK_COUNT = 40;
 
   private final ResourceStack resources = new ResourceStack();
+  private final List<NodeContext> contexts = new ArrayList<>();
+  private NetworkConfiguration genesis;
   private TestChain chain;
 
   @AfterEach
@@ -41,9 +46,8 @@ class StripedReplayTest {
     resources.close();
   }
 
-  @Test
-  void unsignedHeaderOfALaterConfigurationDropsOnlyItsSource(@TempDir Path directory)
-      throws Exception {
+  @BeforeEach
+  void openPeers(@TempDir Path directory) throws Exception {
     ClusterDirectory cluster =
         NetworkGenerator.generate(
             directory.resolve("cluster"),
@@ -51,16 +55,52 @@ class StripedReplayTest {
                 .setOrganizationCount(3)
                 .setPeersPerOrganization(1)
                 .setOrdererCount(1));
-    NetworkConfiguration genesis = cluster.loadGenesisConfiguration();
+    genesis = cluster.loadGenesisConfiguration();
     SigningKey ordererKey =
         cluster.getNode(genesis.getOrderers().getFirst().getName()).loadSigningKey();
     chain = new TestChain(genesis.getGenesisBytes(), _ -> ordererKey);
     chain.appendEmptyBlocks(BLOCK_COUNT);
-    List<NodeContext> contexts = new ArrayList<>();
+
     for (NodeDefinition peer : genesis.getPeers()) {
       contexts.add(NodeContext.open(cluster.getNode(peer.getName())));
       resources.push(contexts.getLast());
     }
+  }
+
+  @Test
+  void blockIsConfirmedOnlyOnceEnoughMembersAnswerAndNoneContradicts() throws Exception {
+    var replay = new StripedReplay(contexts.getFirst(), new Semaphore(1));
+    Hash forgedHash = computeHash(raiseConfigurationNumber(chain.getBlock(1)));
+    contexts
+        .get(1)
+        .startServer(List.of(new BlockSource(StripedReplayTest::raiseConfigurationNumber)));
+    assertThat(replay.confirmBlock(1, forgedHash)).isFalse();
+
+    contexts.get(2).startServer(List.of(new BlockSource(UnaryOperator.identity())));
+    assertThat(replay.confirmBlock(1, forgedHash)).isFalse();
+    assertThat(replay.confirmBlock(BLOCK_COUNT + 1, forgedHash))
+        .as("a block that no peer has")
+        .isTrue();
+  }
+
+  @Test
+  void blocksOfTwoMembersAreConfirmed() throws Exception {
+    for (NodeContext context : contexts.subList(1, 3)) {
+      context.startServer(List.of(new BlockSource(UnaryOperator.identity())));
+    }
+    var replay = new StripedReplay(contexts.getFirst(), new Semaphore(1));
+
+    assertThat(replay.confirmBlock(1, computeHash(chain.getBlock(1)))).isTrue();
+    assertThat(replay.confirmBlock(2, computeHash(chain.getBlock(2)))).isTrue();
+    assertThat(replay.confirmBlock(3, computeHash(chain.getBlock(2)))).isFalse();
+  }
+
+  private static Hash computeHash(Block block) {
+    return BlockHeader.computeHash(block.getSignedHeader().getHeader());
+  }
+
+  @Test
+  void unsignedHeaderOfALaterConfigurationDropsOnlyItsSource() throws Exception {
     contexts
         .get(1)
         .startServer(List.of(new BlockSource(StripedReplayTest::raiseConfigurationNumber)));
@@ -110,6 +150,16 @@ class StripedReplayTest {
         DescribeLedgerRequest request, StreamObserver<LedgerDescription> responses) {
       responses.onNext(
           LedgerDescription.newBuilder().setFirstHeight(1).setHeight(BLOCK_COUNT).build());
+      responses.onCompleted();
+    }
+
+    @Override
+    public void summarizeBlocks(BlockRange range, StreamObserver<BlockSummaryList> responses) {
+      var list = BlockSummaryList.newBuilder();
+      for (long height = range.getFirstHeight(); height <= range.getLastHeight(); height++) {
+        list.addBlockHashes(computeHash(blockFilter.apply(chain.getBlock(height))).toByteString());
+      }
+      responses.onNext(list.build());
       responses.onCompleted();
     }
 

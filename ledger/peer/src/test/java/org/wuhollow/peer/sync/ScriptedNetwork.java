@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.HeadRequest;
@@ -26,6 +27,9 @@ final class ScriptedNetwork implements DeliveryClient {
     final AtomicInteger headRequestCount = new AtomicInteger();
     final AtomicInteger openedStreamCount = new AtomicInteger();
   }
+
+  /** Whether the peer knows all updates before it has received their blocks. */
+  volatile boolean areUpdatesKnown;
 
   private final TestChain chain;
   private final Map<Integer, Node> nodeById = new ConcurrentHashMap<>();
@@ -51,6 +55,11 @@ final class ScriptedNetwork implements DeliveryClient {
   /** Makes the open streams react to new blocks and changed behavior. */
   void deliverBlocks() {
     streams.forEach(stream -> stream.requestBlocks(0));
+  }
+
+  @Override
+  public NetworkConfiguration getReachableConfiguration(NetworkConfiguration verified) {
+    return areUpdatesKnown ? chain.getConfiguration() : verified;
   }
 
   @Override

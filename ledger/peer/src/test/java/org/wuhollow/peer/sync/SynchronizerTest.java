@@ -17,14 +17,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.block.Batches;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.commit.Halt;
 import org.wuhollow.peer.fixture.Conditions;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.HeadResponse;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Runs peer 6, whose parent is orderer 11, against scripted nodes in simulated time. */
 class SynchronizerTest {
@@ -487,18 +489,45 @@ class SynchronizerTest {
   }
 
   @Test
-  @ExpectedFailure(
-      "a peer that replays across a fork halts if its source sends the discarded blocks")
   void emptiedPeerRefusesTheBlocksOfADiscardedChain() throws Exception {
     appendBlocks(3);
     resolveHalt();
-    Block discardedBlock = createOtherChain(1).getBlock(1);
-    network.getNode(PARENT_ID).blockFilter = _ -> discardedBlock;
-    synchronizer.start(HistorySource.NONE);
+
+    assertOtherFirstBlockIsRefused();
+  }
+
+  @Test
+  void toleratedLiarCannotForgeABlockOfAnEarlierConfiguration() throws Exception {
+    appendBlocks(1);
+    // Orderers 11 and 12 sign the other block.
+    chain.appendUpdate(
+        next -> next.removeOrderers(1).addOrderers(TestChain.createNode(15, 2)).setNextNodeId(16));
+    appendBlocks(1);
+    network.areUpdatesKnown = true;
+
+    assertOtherFirstBlockIsRefused();
+  }
+
+  private void assertOtherFirstBlockIsRefused() throws InterruptedException {
+    Block otherBlock = createOtherChain(1).getBlock(1);
+    network.getNode(PARENT_ID).blockFilter = _ -> otherBlock;
+    synchronizer.start(
+        new HistorySource() {
+          @Override
+          public void replayBlocks(
+              ChainVerifier verifier, long lastHeight, BlockAcceptor acceptor) {}
+
+          @Override
+          public boolean confirmBlock(long height, Hash blockHash) {
+            return blockHash.equals(
+                BlockHeader.computeHash(chain.getBlock(height).getSignedHeader().getHeader()));
+          }
+        });
 
     waitUntil("a block arrives", () -> ledger.get().getHeight() > 0);
 
     assertThat(ledger.get().readBlock(1).getBlock()).isEqualTo(chain.getBlock(1));
+    waitUntilCurrent();
   }
 
   /** Only orderers 11 and 12 have finalized block 3, and the peer has lost it. */
