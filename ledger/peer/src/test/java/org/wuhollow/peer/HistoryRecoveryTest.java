@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
 import io.grpc.StatusRuntimeException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,14 @@ class HistoryRecoveryTest extends PeerNetworkTestBase {
     commitBlocks(80);
     waitUntilArchived(leaf);
     waitUntilArchived(relay);
+  }
+
+  /** No client signs the transactions of a test chain, which the audit reports. */
+  private void assertAuditAcceptsAllFiles() throws Exception {
+    AuditReport report = Auditor.audit(AuditOptions.of(getDirectory(leaf).path()));
+    assertThat(report.failures())
+        .allMatch(failure -> failure.toString().contains("did not sign it"));
+    assertThat(report.peerHeights()).containsEntry(leaf.getName(), chain.getHeight());
   }
 
   private void takeOldestSegmentOffline(NodeDefinition peer) throws IOException {
@@ -272,7 +281,7 @@ class HistoryRecoveryTest extends PeerNetworkTestBase {
     startPeer(leaf);
     waitUntilAllBlocksAreServed(leaf);
 
-    assertThat(Auditor.audit(AuditOptions.of(getDirectory(leaf).path())).failures()).isEmpty();
+    assertAuditAcceptsAllFiles();
   }
 
   @Test
@@ -289,14 +298,19 @@ class HistoryRecoveryTest extends PeerNetworkTestBase {
     startPeer(leaf);
     commitBlocks(40);
     waitUntilArchived(leaf);
+    File lastSegment = listSegments(disk).getLast().toFile();
+    long lastSizeBytes = lastSegment.length();
 
     Files.move(
         Files.createSymbolicLink(directory.resolve("link"), disk),
         getArchiveDirectory(leaf),
         StandardCopyOption.ATOMIC_MOVE);
 
+    waitUntil(
+        "the hidden blocks have moved to the last segment",
+        () -> lastSegment.length() > lastSizeBytes);
     waitUntilAllBlocksAreServed(leaf);
-    assertThat(Auditor.audit(AuditOptions.of(getDirectory(leaf).path())).failures()).isEmpty();
+    assertAuditAcceptsAllFiles();
   }
 
   @Test

@@ -89,13 +89,11 @@ final class HistoryKeeper {
     if (!damagedHeights.isEmpty() || System.nanoTime() - nextFileCheckNanos < 0) {
       return false;
     }
-    if (detectUnknownSegment()) {
-      return true;
-    }
     log.findLastAbsentSegment().ifPresent(this::checkBlock);
     if (damagedHeights.isEmpty()) {
       nextFileCheckNanos = System.nanoTime() + ARCHIVE_CHECK_INTERVAL.toNanos();
-      return false;
+      needsAlignment = log.hasUnknownSegment();
+      return needsAlignment;
     }
     // A shorter file of the same name can hide a segment too.
     checkBlock(log.getArchiveEndHeight());
@@ -107,19 +105,11 @@ final class HistoryKeeper {
     return needsAlignment;
   }
 
-  private boolean detectUnknownSegment() {
-    if (!needsAlignment && log.hasUnknownSegment()) {
-      LOG.info("Reopening the ledger, since the archive's segments have other boundaries");
-      needsAlignment = true;
-    }
-    return needsAlignment;
-  }
-
   /** Repairs one damaged segment. Returns false if no damage is known. */
   boolean repairSegment() throws IOException, InterruptedException {
     damagedHeights.removeIf(height -> height < log.getFirstHeight());
     List<Long> heights = List.copyOf(damagedHeights);
-    if (heights.isEmpty() || detectUnknownSegment()) {
+    if (heights.isEmpty()) {
       return false;
     }
     progress.setPhase(RecoveryProgress.Phase.REPAIRING);

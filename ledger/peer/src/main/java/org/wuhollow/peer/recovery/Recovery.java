@@ -206,6 +206,7 @@ public final class Recovery {
           }
         }
       }
+      LOG.info("Reopening the ledger, since the archive's segments have other boundaries");
     }
   }
 
