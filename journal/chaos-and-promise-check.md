@@ -96,3 +96,17 @@ A second reading went through every message that carries a height, and removed t
 `SessionServiceTest` stops a fake ledger between publication and announcement for the first two, and covers
 the third. The SDK keeps the maximum, so only the first was visible through it. The original run cannot be
 repeated, so its cause stays inferred.
+
+A third reading followed the paths to readiness, and found none that ends below an earlier answer.
+
+| Path | Why it holds |
+|---|---|
+| The peer's disk is intact | A height is published only after the log's sync, and a start replays the whole log before it serves. A snapshot removes no block. |
+| The peer has lost blocks | It needs a quorum of answers from after its start. One is from a correct orderer that accepted the last decision. |
+| That orderer has no final block for it yet, for example because a payload is damaged | Its final sequence is below its accepted one, so the answer does not count. |
+| That orderer has lost the vote | It is not current until its rejoin is complete and it has the highest head of the peers. |
+| The orderers have changed | Each update starts a new round. |
+
+`SynchronizerTest.peerIsNotReadyBelowABlockThatTheQuorumHasOnlyAccepted` scripts the third and fourth, and passed without a change.
+`rejoin-bft.pml` and `rejoin-raft.pml` cover what a complete rejoin means. Release 0.2.0 had a second way to a lower height, which is
+[fixed](bug-ready-below-confirmed-height.md).

@@ -90,6 +90,18 @@ What the simulation changed:
 | With those reservations, a peer had 7 streams while most peers lagged. | They lapse at 5 streams. |
 | Delivery's p99 rises from 90 to 300 ms in the restart phase. A smaller backlog for peers that are not ready did not change that. | None. The cause is probably 48 simultaneous handshakes at each orderer. |
 
+## Peers that are not ready at the end
+
+The later, refitted model ran for 10 minutes at peak after 61 of 960 peers had restarted together (seed 1).
+
+| Median CPU speed | Not ready after 30 s | After 120 s | After 600 s |
+|---|---|---|---|
+| 1 | 7 | 0 | 0 |
+| 0.85 | 17 | 1 | 1 |
+
+The last one had a speed of 0.53, where validation and fixed costs need 0.46 before any network work. It lagged by 22 s, and
+was ready 18 s after the load ended. So these peers lack CPU, and do not hang.
+
 ## What limits 10,000 machines
 
 On paper, for 2,500 organizations of 4 peers at 12,000 tx/s, the most severe first:
