@@ -205,10 +205,20 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
     if (locator.getExpiryHeight() == 0 && lacksOldBlocks) {
       return TransactionStatus.newBuilder().setTransactionId(locator.getTransactionId()).build();
     }
-    if (verdict != null && verdict.getHeight() <= getHeight()) {
+    long searchedHeight =
+        locator.getExpiryHeight() == 0
+            ? getHeight()
+            : Math.min(getHeight(), locator.getExpiryHeight());
+    if (verdict != null && verdict.getHeight() <= searchedHeight) {
       return verdict;
     }
-    boolean isExpired = locator.getExpiryHeight() > 0 && locator.getExpiryHeight() <= getHeight();
+    if (locator.getExpiryHeight() == 0) {
+      return TransactionStatus.newBuilder()
+          .setTransactionId(locator.getTransactionId())
+          .setIsSearchComplete(true)
+          .build();
+    }
+    boolean isExpired = locator.getExpiryHeight() <= getHeight();
     return TransactionStatus.newBuilder()
         .setTransactionId(locator.getTransactionId())
         .setState(isExpired ? TransactionStatus.State.EXPIRED : TransactionStatus.State.PENDING)

@@ -29,6 +29,22 @@ class LaggingPeerTest extends SimulatedClientTest {
   }
 
   @Test
+  void wrongExpiryHeightHidesNoVerdict() {
+    runExpecting(Outcome.Committed.class, createIncrement("a"));
+    Hash id = runExpecting(Outcome.Committed.class, createIncrement("b")).transactionId();
+
+    assertThat(loop.await(client.getStatus(id, 1)).getState())
+        .isEqualTo(TransactionStatus.State.DECIDED);
+    assertThat(loop.await(client.getStatus(new Hash(1, 2, 3, 4), 1)).getState())
+        .isEqualTo(TransactionStatus.State.EXPIRED);
+
+    network.getPeer(11).lacksOldBlocks = true;
+    network.getPeer(12).lacksOldBlocks = true;
+    assertThat(loop.await(client.getStatus(id, 1)).getState())
+        .isEqualTo(TransactionStatus.State.UNKNOWN);
+  }
+
+  @Test
   void leavesACutOffPeerWhoseResultsOthersRefuse() {
     network.getPeer(11).maxHeight = 0;
     network.getPeer(11).hasInitialState = true;

@@ -1,5 +1,6 @@
 package org.wuhollow.client.internal.engine;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.routing.ConfigurationFollower;
 import org.wuhollow.client.internal.routing.Peer;
@@ -19,7 +20,7 @@ final class StatusCall extends RetryingCall {
 
   private final Topology topology;
   private final ConfigurationFollower follower;
-  private final TransactionLocator locator;
+  private final List<TransactionLocator> locators;
   private final OpenCall<TransactionStatus> call;
   private int peerIndex;
   private int awaitedCount;
@@ -35,13 +36,17 @@ final class StatusCall extends RetryingCall {
     this.topology = topology;
     this.follower = follower;
     this.peerIndex = peerIndex;
-    this.locator = locator;
+    // A peer searches only the window of an expiry height, and the caller's can be wrong.
+    this.locators =
+        locator.getExpiryHeight() == 0
+            ? List.of(locator)
+            : List.of(locator, locator.toBuilder().clearExpiryHeight().build());
     this.call = call;
   }
 
   @Override
   protected @Nullable SessionRequest createRequest() {
-    StatusRequest request = StatusRequest.newBuilder().addTransactions(locator).build();
+    StatusRequest request = StatusRequest.newBuilder().addAllTransactions(locators).build();
     return call.isOpen() ? topology.createRequest().setStatus(request).build() : null;
   }
 
@@ -52,12 +57,12 @@ final class StatusCall extends RetryingCall {
 
   @Override
   public boolean isValid(Peer peer, SessionResponse response) {
-    return response.getStatus().getStatusesCount() == 1;
+    return response.getStatus().getStatusesCount() == locators.size();
   }
 
   @Override
   public void onSuccess(Peer peer, SessionResponse response) {
-    recordStatus(response.getStatus().getStatuses(0));
+    recordStatuses(response.getStatus().getStatusesList());
     SessionRequest request = createRequest();
     if (request != null) {
       awaitedCount = topology.getOwnGroup().sendToOthers(peer, request, this::handleOtherResponse);
@@ -75,13 +80,22 @@ final class StatusCall extends RetryingCall {
   }
 
   private void handleOtherResponse(SessionResponse response) {
-    response.getStatus().getStatusesList().forEach(this::recordStatus);
+    if (response.getStatus().getStatusesCount() == locators.size()) {
+      recordStatuses(response.getStatus().getStatusesList());
+    }
     if (--awaitedCount == 0) {
       call.complete(unknownStatus);
     }
   }
 
-  private void recordStatus(TransactionStatus status) {
+  /** {@code PENDING} and {@code EXPIRED} count only after a search of all blocks. */
+  private void recordStatuses(List<TransactionStatus> statuses) {
+    TransactionStatus inWindow = statuses.getFirst();
+    TransactionStatus inLedger = statuses.getLast();
+    TransactionStatus status =
+        inWindow.getState() == TransactionStatus.State.DECIDED || inLedger.getIsSearchComplete()
+            ? inWindow
+            : inLedger;
     if (status.getState() != TransactionStatus.State.UNKNOWN) {
       call.complete(status);
     } else if (!unknownStatus.getIsSearchComplete()) {
