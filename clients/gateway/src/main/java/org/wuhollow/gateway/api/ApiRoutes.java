@@ -134,12 +134,13 @@ public final class ApiRoutes {
     OpenApiDocument openApi = new OpenApiDocument();
     addPublicRead("/openapi.json", () -> openApi.getResponse(client.getConfiguration()));
     addPublicRead("/metrics", metrics::scrapeMetrics);
+    Response liveness = Response.ofJson(Map.of("state", "live"));
     // The second path of each pair is that of peers and orderers.
     for (String path : List.of("/healthz", "/health/live")) {
-      addPublicRead(path, () -> Response.ofJson(Map.of("state", "live")));
+      router.addRoute("GET", path, _ -> Endpoint.Admission.ofResponse(liveness));
     }
     for (String path : List.of("/readyz", "/health/ready")) {
-      addPublicRead(path, this::describeReadiness);
+      router.addRoute("GET", path, _ -> Endpoint.Admission.ofResponse(describeReadiness()));
     }
     ConsoleFiles.addRoutes(router);
   }

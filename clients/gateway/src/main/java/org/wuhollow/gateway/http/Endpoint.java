@@ -9,25 +9,30 @@ public interface Endpoint {
     void handleBody(byte[] body, Responder responder);
   }
 
-  /**
-   * A request that may send a body of up to {@code maxBodyBytes}.
-   *
-   * @param isPublic whether it needs no token, in which case it runs without waiting for a body
-   */
-  record Admission(int maxBodyBytes, Action action, boolean isPublic) {
+  /** What a request holds until its response. Only a private one waits for its body. */
+  enum Access {
+    PRIVATE,
+    /** Needs no token, and so can take only a part of the request memory. */
+    PUBLIC,
+    /** Needs no token, and its response exists already. Like a refusal, it reserves no memory. */
+    IMMEDIATE
+  }
+
+  /** A request that may send a body of up to {@code maxBodyBytes}. */
+  record Admission(int maxBodyBytes, Action action, Access access) {
     /** Tolerates the empty object that some clients send. */
     private static final int MAX_IGNORED_BODY_BYTES = 2;
 
     public Admission(int maxBodyBytes, Action action) {
-      this(maxBodyBytes, action, false);
+      this(maxBodyBytes, action, Access.PRIVATE);
     }
 
     public Admission withAction(Action otherAction) {
-      return new Admission(maxBodyBytes, otherAction, isPublic);
+      return new Admission(maxBodyBytes, otherAction, access);
     }
 
     public Admission asPublic() {
-      return new Admission(maxBodyBytes, action, true);
+      return new Admission(maxBodyBytes, action, Access.PUBLIC);
     }
 
     public static Admission withoutBody(Consumer<Responder> action) {
@@ -35,7 +40,10 @@ public interface Endpoint {
     }
 
     public static Admission ofResponse(Response response) {
-      return withoutBody(responder -> responder.sendResponse(response)).asPublic();
+      return new Admission(
+          MAX_IGNORED_BODY_BYTES,
+          (_, responder) -> responder.sendResponse(response),
+          Access.IMMEDIATE);
     }
   }
 

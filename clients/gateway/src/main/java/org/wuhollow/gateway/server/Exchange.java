@@ -87,13 +87,15 @@ final class Exchange implements Responder {
             admitted, Parameters.parseInteger("Content-Length", declaredBytes, 0, Long.MAX_VALUE));
       }
       long callBytes = estimateCallBytes(request, headers);
-      if (admitted.isPublic()) {
+      if (admitted.access() == Endpoint.Access.PUBLIC) {
         loop.getPublicRequestMemory().reserveBytes(callBytes);
         publicReservedBytes = callBytes;
       }
-      reserveBytes(callBytes);
+      if (admitted.access() != Endpoint.Access.IMMEDIATE) {
+        reserveBytes(callBytes);
+      }
       admission = admitted;
-      if (admitted.isPublic()) {
+      if (admitted.access() != Endpoint.Access.PRIVATE) {
         receiveEnd();
       }
       return true;

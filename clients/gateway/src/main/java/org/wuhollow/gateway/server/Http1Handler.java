@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -43,6 +44,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
 
   private @Nullable CurrentRequest currentRequest;
   private boolean isClosing;
+  private boolean hasInputEnded;
 
   /** The current request, until it is both received and answered. */
   private final class CurrentRequest implements Exchange.Framing {
@@ -117,6 +119,23 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     }
   }
 
+  boolean isIdle() {
+    return currentRequest == null;
+  }
+
+  /** A client that has closed only its output still expects its responses. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent
+        && !isIdle()
+        && connection.getLoop().tryAddHalfClosed(connection)) {
+      hasInputEnded = true;
+      processMessages(context);
+    } else {
+      context.fireUserEventTriggered(event);
+    }
+  }
+
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     isClosing = true;
@@ -137,8 +156,12 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
         }
         currentRequest = null;
       }
-      if (waitingMessages.isEmpty() || (currentRequest != null && currentRequest.isReceived)) {
+      boolean isAwaitingResponse = currentRequest != null && currentRequest.isReceived;
+      if (waitingMessages.isEmpty() || isAwaitingResponse) {
         connection.setInputPaused(!waitingMessages.isEmpty());
+        if (hasInputEnded && !isAwaitingResponse) {
+          var _ = context.close();
+        }
         return;
       }
       HttpObject message = waitingMessages.remove();

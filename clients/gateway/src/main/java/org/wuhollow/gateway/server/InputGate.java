@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -19,6 +20,8 @@ final class InputGate extends ChannelDuplexHandler {
   private final Queue<ByteBuf> waitingInput = new ArrayDeque<>(1);
   private boolean isDecoding;
   private boolean isResumptionQueued;
+  private boolean hasInputEnded;
+  private boolean isShutdownWaiting;
 
   InputGate(Connection connection) {
     this.connection = connection;
@@ -35,10 +38,22 @@ final class InputGate extends ChannelDuplexHandler {
     decodeInput(context);
   }
 
+  /** The end of the input must not overtake the input that waits here. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      hasInputEnded = true;
+      isShutdownWaiting = true;
+      decodeInput(context);
+    } else {
+      context.fireUserEventTriggered(event);
+    }
+  }
+
   /** The codecs request reads by themselves when automatic reading is off. */
   @Override
   public void read(ChannelHandlerContext context) {
-    if (waitingInput.isEmpty()) {
+    if (waitingInput.isEmpty() && !hasInputEnded) {
       context.read();
     }
   }
@@ -75,6 +90,10 @@ final class InputGate extends ChannelDuplexHandler {
       connection.getLoop().enforceUnsentLimit();
     }
     context.channel().config().setAutoRead(waitingInput.isEmpty());
+    if (isShutdownWaiting && waitingInput.isEmpty()) {
+      isShutdownWaiting = false;
+      context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    }
   }
 
   private void queueResumption(ChannelHandlerContext context) {

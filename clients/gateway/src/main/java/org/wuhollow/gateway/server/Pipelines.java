@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -28,6 +29,20 @@ final class Pipelines {
   private static final String LAST_HANDLER = "failures";
 
   private static final class FailureHandler extends ChannelInboundHandlerAdapter {
+    private final Connection connection;
+
+    FailureHandler(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof ChannelInputShutdownEvent) {
+        connection.closeNow();
+      }
+      context.fireUserEventTriggered(event);
+    }
+
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       closeFailedConnection(context, cause);
@@ -63,21 +78,26 @@ final class Pipelines {
   }
 
   private static final class UpgradeHandler extends HttpServerUpgradeHandler {
-    UpgradeHandler(HttpServerCodec codec, Connection connection) {
+    private final Http1Handler http1;
+
+    UpgradeHandler(HttpServerCodec codec, Connection connection, Http1Handler http1) {
       super(
           codec,
           protocol ->
               AsciiString.contentEquals(Http2CodecUtil.HTTP_UPGRADE_PROTOCOL_NAME, protocol)
                   ? new Http2ServerUpgradeCodec(Http2Handler.create(connection))
                   : null);
+      this.http1 = http1;
     }
 
     /**
      * A request with a body stays on HTTP/1.1, since an upgrade buffers it before authentication.
+     * So does one behind an open request, whose response an upgrade would lose.
      */
     @Override
     protected boolean shouldHandleUpgradeRequest(HttpRequest request) {
-      return request.decoderResult().isSuccess()
+      return http1.isIdle()
+          && request.decoderResult().isSuccess()
           && HttpUtil.getContentLength(request, 0L) == 0
           && !request.headers().contains(HttpHeaderNames.TRANSFER_ENCODING);
     }
@@ -88,13 +108,16 @@ final class Pipelines {
   static void addHandlers(Channel channel, Connection connection, @Nullable SslContext tls) {
     if (tls == null) {
       HttpServerCodec codec = createHttp1Codec();
+      var http1 = new Http1Handler(connection);
       channel
           .pipeline()
           .addLast(
               new InputGate(connection),
               new CleartextHttp2ServerUpgradeHandler(
-                  codec, new UpgradeHandler(codec, connection), Http2Handler.create(connection)),
-              new Http1Handler(connection));
+                  codec,
+                  new UpgradeHandler(codec, connection, http1),
+                  Http2Handler.create(connection)),
+              http1);
     } else {
       channel
           .pipeline()
@@ -103,7 +126,7 @@ final class Pipelines {
               new InputGate(connection),
               new ProtocolSelector(connection));
     }
-    channel.pipeline().addLast(LAST_HANDLER, new FailureHandler());
+    channel.pipeline().addLast(LAST_HANDLER, new FailureHandler(connection));
   }
 
   private static HttpServerCodec createHttp1Codec() {

@@ -29,6 +29,7 @@ final class ServerLoop {
   private static final int MAX_WRITE_BATCH_SIZE = 1_024;
   private static final int MAX_WRITE_BACKLOG = 2 * MAX_WRITE_BATCH_SIZE;
   private static final int MAX_DRAINING_STREAM_COUNT = 1_024;
+  private static final int CONNECTIONS_PER_HALF_CLOSED = 32;
   private static final int TIMEOUT_CHECKS_PER_TIMEOUT = 6;
 
   private final Endpoint endpoint;
@@ -37,6 +38,7 @@ final class ServerLoop {
   private final IntConsumer statusListener;
   private final BatchingWindow<Runnable> writes;
   private final Set<Connection> connections = new HashSet<>();
+  private final Set<Connection> halfClosedConnections = new HashSet<>();
   private final Set<Connection> unflushedConnections = new LinkedHashSet<>();
   private final Map<AsciiString, AsciiString> encodedHeaders = new LinkedHashMap<>();
   private Map<String, String> lastHeaders = Map.of();
@@ -97,6 +99,14 @@ final class ServerLoop {
     drainingStreamCount--;
   }
 
+  /** A client that has left looks half-closed too, so these must not take all connections. */
+  boolean tryAddHalfClosed(Connection connection) {
+    if (halfClosedConnections.size() * CONNECTIONS_PER_HALF_CLOSED < limits.maxConnectionCount()) {
+      halfClosedConnections.add(connection);
+    }
+    return halfClosedConnections.contains(connection);
+  }
+
   Connection addConnection(Channel channel) {
     Connection connection = new Connection(this, channel);
     connections.add(connection);
@@ -107,6 +117,7 @@ final class ServerLoop {
                 _ -> {
                   connection.recordClose();
                   connections.remove(connection);
+                  halfClosedConnections.remove(connection);
                   unflushedConnections.remove(connection);
                 });
     return connection;

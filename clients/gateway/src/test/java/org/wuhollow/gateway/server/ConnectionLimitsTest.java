@@ -8,6 +8,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,11 +18,13 @@ import org.wuhollow.gateway.http.Endpoint;
 import org.wuhollow.gateway.http.MemoryBudget;
 import org.wuhollow.gateway.http.Response;
 import org.wuhollow.gateway.http.Router;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 class ConnectionLimitsTest {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(6);
   private static final int LARGE_RESPONSE_BYTES = 1 << 20;
+  private static final String DELAYED_REQUEST = "GET /delayed HTTP/1.1\r\nHost: h\r\n\r\n";
 
   private final MemoryBudget requestMemory = new MemoryBudget(8 << 20);
 
@@ -132,6 +137,82 @@ class ConnectionLimitsTest {
     }
   }
 
+  @Test
+  void readyResponseNeedsNoRequestMemory() throws IOException {
+    try (HttpServer server = startServer(LONG_TIMEOUT, 64 << 20);
+        Socket socket = sendRequests(server, "")) {
+      requestMemory.reserveBytes(requestMemory.getMaxBytes());
+      socket.getOutputStream().write("GET /small HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+
+      assertThat(readResponses(socket)).startsWith("HTTP/1.1 200");
+      requestMemory.releaseBytes(requestMemory.getMaxBytes());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 200})
+  void halfClosedClientGetsItsResponses(int requestCount) throws IOException {
+    try (HttpServer server = startServer(LONG_TIMEOUT, 64 << 20);
+        Socket socket = sendRequests(server, DELAYED_REQUEST.repeat(requestCount))) {
+      socket.shutdownOutput();
+
+      assertThat(readResponses(socket).split("HTTP/1.1 200", -1)).hasSize(requestCount + 1);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("a half-closed client that reads slowly gets a truncated large response")
+  void halfClosedClientGetsResponsesThatExceedTheSocketBuffers() throws IOException {
+    String requests =
+        DELAYED_REQUEST.repeat(20) + "GET /large HTTP/1.1\r\nHost: h\r\n\r\n".repeat(4);
+    try (HttpServer server = startServer(LONG_TIMEOUT, 64 << 20);
+        var socket = new Socket()) {
+      socket.setReceiveBufferSize(8_192);
+      socket.connect(server.getAddress());
+      socket.getOutputStream().write(requests.getBytes(UTF_8));
+      socket.shutdownOutput();
+
+      assertThat(readResponses(socket).length()).isGreaterThan(4 * LARGE_RESPONSE_BYTES);
+    }
+  }
+
+  @Test
+  void departedClientsDoNotTakeAllConnections() throws IOException {
+    try (HttpServer server = startServer(LONG_TIMEOUT, 64 << 20)) {
+      for (int index = 0; index < 200; index++) {
+        sendRequests(server, "GET /unanswered HTTP/1.1\r\nHost: h\r\n\r\n").close();
+      }
+      try (Socket socket = sendRequests(server, "GET /small HTTP/1.0\r\n\r\n")) {
+        assertThat(readResponses(socket)).startsWith("HTTP/1.1 200");
+      }
+    }
+  }
+
+  @Test
+  void upgradeBehindAnOpenRequestIsIgnored() throws IOException {
+    String upgrade =
+        "GET /small HTTP/1.1\r\nHost: h\r\nConnection: Upgrade, HTTP2-Settings\r\n"
+            + "Upgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n\r\n";
+    try (HttpServer server = startServer(LONG_TIMEOUT, 64 << 20);
+        Socket socket = sendRequests(server, DELAYED_REQUEST + upgrade)) {
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+          .isEqualTo("HTTP/1.1 200");
+      socket.shutdownOutput();
+      assertThat(readResponses(socket)).containsOnlyOnce("HTTP/1.1 200");
+    }
+  }
+
+  private static Socket sendRequests(HttpServer server, String requests) throws IOException {
+    var socket = new Socket(server.getAddress().getAddress(), server.getAddress().getPort());
+    socket.setSoTimeout(60_000);
+    socket.getOutputStream().write(requests.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static String readResponses(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  }
+
   private HttpServer startServer(Duration idleTimeout, long maxUnsentBytes) throws IOException {
     Router router = new Router();
     Response large = Response.ofText("text/plain", "a".repeat(LARGE_RESPONSE_BYTES));
@@ -144,6 +225,14 @@ class ConnectionLimitsTest {
             Endpoint.Admission.withoutBody(
                 responder ->
                     responder.sendResponse(Response.ofJson(requestMemory.getUsedBytes()))));
+    router.addRoute("GET", "/unanswered", _ -> Endpoint.Admission.withoutBody(_ -> {}));
+    Executor delayed = CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS);
+    router.addRoute(
+        "GET",
+        "/delayed",
+        _ ->
+            Endpoint.Admission.withoutBody(
+                responder -> delayed.execute(() -> responder.sendResponse(Response.ofJson(1)))));
     return new HttpServer(
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
         null,

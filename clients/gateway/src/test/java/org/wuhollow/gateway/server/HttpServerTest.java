@@ -208,7 +208,7 @@ class HttpServerTest {
   @Test
   void fullBudgetRefusesRequests() {
     requestMemory.reserveBytes(requestMemory.getMaxBytes());
-    var response = sendGet("/text/a").join();
+    var response = sendGet("/open").join();
     requestMemory.releaseBytes(requestMemory.getMaxBytes());
     assertThat(response.statusCode()).isEqualTo(503);
     assertThat(response.headers().firstValue("retry-after")).contains("1");
