@@ -52,7 +52,9 @@ export function createButton(label, handleClick, className = "") {
 export function encodeQuery(values) {
   return new URLSearchParams(
     Object.entries(values).flatMap(([name, value]) => (value === undefined ? [] : [[name, value]])),
-  ).toString();
+  )
+    .toString()
+    .replaceAll("+", "%20");
 }
 
 /** @param {string} page @param {TextValues} parameters */

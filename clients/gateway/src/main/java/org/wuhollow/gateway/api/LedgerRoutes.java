@@ -141,7 +141,7 @@ final class LedgerRoutes {
   }
 
   Response getReference(Request request, Caller caller) {
-    String key = Parameters.parse(request, "key").getText("key");
+    String key = Parameters.parseIdempotencyKey(request);
     long height = client.getHeight();
     return client
         .findOutcome(caller.identity(), key)

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,19 @@ public final class Parameters {
       }
     }
     return parameters;
+  }
+
+  /**
+   * Returns the only parameter, {@code key}. Clients disagree on whether + is a space, and the
+   * answer for the wrong key would call a committed operation never applied.
+   */
+  public static String parseIdempotencyKey(Request request) {
+    String key = parse(request, "key").getText("key");
+    if (Objects.requireNonNull(request.getQuery()).contains("+")) {
+      throw Problem.ofInvalidRequest(
+          "the + in query parameter 'key' is ambiguous; write %2B for a plus sign, or %20 for a space");
+    }
+    return key;
   }
 
   /** For a contract's arguments, whose names the SDK or the peer checks. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,17 @@ class RequestParsingTest {
                 },
                 Problem.class))
         .isPositive();
+  }
+
+  @Test
+  void plusSignInAnIdempotencyKeyMustBeEncoded() {
+    assertThat(
+            Parameters.parseIdempotencyKey(new Request("GET", "/?key=a%2Bb%20c", _ -> List.of())))
+        .isEqualTo("a+b c");
+    assertThatThrownBy(
+            () -> Parameters.parseIdempotencyKey(new Request("GET", "/?key=a+b", _ -> List.of())))
+        .isInstanceOf(Problem.class)
+        .hasMessageContaining("%2B");
   }
 
   @Test
