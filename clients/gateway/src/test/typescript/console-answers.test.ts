@@ -313,6 +313,44 @@ test("an open review follows the ledger, and says that it has changed", async ()
   await saveScreenshot(page, "changed-review");
 });
 
+test("a submission is not applied with effects that changed after its review", async () => {
+  await issueReceipts([9001], { commodity: "canola" });
+  const page = await openConsole("warehouse1", "Stock");
+  await clickButton(page, "Adjust", "canola");
+  assert.match(await reviewForm(page, { measured: "55,000", reason: "Count" }), /by 1,000 to/);
+  await page.route(
+    "**/transactions/adjust_stock",
+    async (route) => {
+      await issueReceipts([9002], { commodity: "canola" });
+      await route.continue();
+    },
+    { times: 1 },
+  );
+  await clickButton(page, "Submit");
+  const outcome = page.locator("body:not(:has(dialog)) .confirmation, dialog .alert");
+  assert.match(await outcome.innerText(), /Not applied: its effects changed/);
+  assert.match(await submitForm(page), /Decreases by 57,000 to 55,000/);
+});
+
+test("an unsettled load-out is recognized in another unit", async () => {
+  await issueReceipts([9003], { commodity: "rye" });
+  const page = await openConsole("trader1", "Operations");
+  const reviewLoadOut = async (quantity: string) => {
+    await clickButton(page, "Load out");
+    return reviewForm(page, { warehouse: "warehouse1", serial: "9003", quantity });
+  };
+  await reviewLoadOut("100 bu");
+  await runWhilePaused(/orderer/, async () => {
+    await clickButton(page, "Submit");
+    await page.reload();
+  });
+  assert.doesNotMatch(await reviewLoadOut("100"), /submitted this before/);
+  await clickButton(page, "Cancel");
+  assert.match(await reviewLoadOut("5,600"), /submitted this before/);
+  await confirmForm(page);
+  assert.match(await page.locator(".confirmation").innerText(), /was applied, once/);
+});
+
 test("a search continues after a page that ended early", async () => {
   await issueReceipts([14]);
   const page = await openConsole("trader1", "Operations");

@@ -10,6 +10,7 @@ import { describeOutcome, describeRequest } from "./submission-list.js";
 import { createActions, createAlert, createNotice } from "./widgets.js";
 
 /** @typedef {import("./submissions.js").Submission} Submission */
+/** @typedef {import("./submissions.js").Review} Review */
 
 const REVIEW_INTERVAL_MS = 3_000;
 /** The functions whose caller pays or lends for receipts. */
@@ -114,14 +115,19 @@ export class TransactionForm {
     this.#showEditing(createAlert(`Not submitted: ${error.message}`));
   }
 
-  /** @param {Record<string, string>} values */
-  #listDuplicates(values) {
-    return this.#operations.submissions.listDuplicates(this.#path, values, this.#openedMs);
+  /** @param {Record<string, string>} values @param {Review} [review] */
+  #listDuplicates(values, review) {
+    return this.#operations.submissions.listDuplicates(this.#path, values, this.#openedMs, review);
   }
 
-  /** @param {Submission} duplicate @param {Record<string, string>} values */
-  #showDuplicate(duplicate, values) {
-    const duplicates = this.#listDuplicates(values);
+  /** @param {Record<string, string>} values @param {Review} review @param {string[]} separateKeys */
+  #findDuplicate(values, review, separateKeys) {
+    return this.#listDuplicates(values, review).findLast(({ key }) => !separateKeys.includes(key));
+  }
+
+  /** @param {Submission} duplicate @param {Record<string, string>} values @param {Review} [review] */
+  #showDuplicate(duplicate, values, review) {
+    const duplicates = this.#listDuplicates(values, review);
     const shownKeys = duplicates.map(({ key }) => key);
     const notice = createNotice(
       "You have submitted this before. Submit settles that submission, and does not apply it a second time.",
@@ -155,23 +161,29 @@ export class TransactionForm {
     if (effects instanceof Error) {
       return this.#showRefusal(effects);
     }
-    this.#showEffects(effects, values, separateKeys, false);
+    const duplicate = this.#findDuplicate(values, effects.review, separateKeys);
+    if (duplicate) {
+      this.#showDuplicate(duplicate, values, effects.review);
+    } else {
+      this.#showEffects(effects, values, separateKeys, false);
+    }
   }
 
   /**
-   * @param {Node[]} effects @param {Record<string, string>} values @param {string[]} separateKeys
-   * @param {boolean} hasChanged
+   * @param {{nodes: Node[], review: Review}} effects @param {Record<string, string>} values
+   * @param {string[]} separateKeys @param {boolean} hasChanged
    */
   #showEffects(effects, values, separateKeys, hasChanged) {
+    let { review } = effects;
     const similar = this.#operations.submissions.listSimilar(this.#path, this.#openedMs);
     const signal = this.#showState(
       [
-        ...effects,
+        ...effects.nodes,
         hasChanged && createNotice("The effects have changed since your review. Read them again."),
         similar.length > 0 &&
           createNotice("This is applied in addition to:", ...similar.map(describeRequest)),
       ],
-      [createConfirmationButton("Submit", () => this.#submitValues(values, separateKeys))],
+      [createConfirmationButton("Submit", () => this.#submitValues(values, review, separateKeys))],
     );
     const refreshEffects = async () => {
       if (signal.aborted) {
@@ -180,10 +192,11 @@ export class TransactionForm {
       // The submission itself reports an outage, and the outcome of another tab's duplicate.
       const current = await this.#fetchEffects(values).catch((error) =>
         error instanceof ApiError && error.code === "rejected"
-          ? [createNotice(`This would now be rejected: ${error.message}`)]
-          : effects,
+          ? { nodes: [createNotice(`This would now be rejected: ${error.message}`)], review }
+          : { nodes: effects.nodes, review },
       );
-      if (joinText(current) === joinText(effects)) {
+      if (joinText(current.nodes) === joinText(effects.nodes)) {
+        review = current.review;
         setTimeout(refreshEffects, REVIEW_INTERVAL_MS);
       } else if (!signal.aborted) {
         this.#showEffects(current, values, separateKeys, true);
@@ -204,7 +217,7 @@ export class TransactionForm {
     const receipts = preview.changes.flatMap(({ value }) =>
       value?.kind === "receipt" ? [/** @type {Schemas["Receipt"]} */ (value)] : [],
     );
-    return [
+    const nodes = [
       createElement(
         "div",
         { class: "preview" },
@@ -213,18 +226,23 @@ export class TransactionForm {
       ),
       ...(ACQUISITION_PATH.test(this.#path) ? await listShortfallNotices(receipts) : []),
     ];
+    const deltas = preview.changes.flatMap(({ key, amount }) => (amount ? [key, amount] : []));
+    return { nodes, review: { digest: preview.digest, deltas: deltas.join(" ") } };
   }
 
-  /** @param {Record<string, string>} values @param {string[]} separateKeys */
-  #submitValues(values, separateKeys) {
+  /** @param {Record<string, string>} values @param {Review} review @param {string[]} separateKeys */
+  #submitValues(values, review, separateKeys) {
     // Another tab can have submitted the same values since the review.
-    const duplicate = this.#listDuplicates(values).findLast(
-      ({ key }) => !separateKeys.includes(key),
-    );
+    const duplicate = this.#findDuplicate(values, review, separateKeys);
     if (duplicate) {
       this.#repeatSubmission(duplicate);
     } else {
-      const { key } = this.#operations.submissions.addSubmission(this.#path, this.#summary, values);
+      const { key } = this.#operations.submissions.addSubmission(
+        this.#path,
+        this.#summary,
+        values,
+        review,
+      );
       this.#followSubmission(key, false);
     }
   }

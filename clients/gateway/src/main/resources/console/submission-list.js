@@ -11,10 +11,13 @@ import {
 /** @typedef {import("./submissions.js").Submission} Submission */
 
 /** @param {Submission} submission @returns {Content[]} */
-export function describeOutcome({ outcome, cause, isCancelling }) {
+export function describeOutcome({ outcome, cause, isCancelling, hasOtherEffects }) {
   if (!outcome) {
     const state = isCancelling ? "The cancellation is pending" : "The outcome is not known yet";
     return [`${state}: it can still be applied, and at most once.`, cause && ` (${cause})`];
+  }
+  if (outcome.state === "cancelled" && hasOtherEffects) {
+    return ["Not applied: its effects changed after your review."];
   }
   if (outcome.state !== "committed") {
     return [`Not applied: ${outcome.detail}`];

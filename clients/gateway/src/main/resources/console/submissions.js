@@ -1,6 +1,6 @@
 import { ApiError, fetchJson, postJson } from "./api.js";
 import { encodeQuery } from "./dom.js";
-import { canonicalizeValues } from "./grain-values.js";
+import { canonicalizeValues, isGrainPath } from "./grain-values.js";
 
 const SETTLE_INTERVAL_MS = 2_000;
 const ATTEMPT_HEADERS = { "Timeout-Seconds": "10" };
@@ -18,6 +18,12 @@ const TAB_START_KEY = "wuhollow-tab-start-ms";
  */
 
 /**
+ * @typedef {object} Review What a submission keeps of the preview that its user saw.
+ * @property {string} digest
+ * @property {string} deltas its additions to balances, which are the same in every unit
+ */
+
+/**
  * @typedef {object} Submission
  * @property {string} key its Idempotency-Key
  * @property {string} path
@@ -26,6 +32,8 @@ const TAB_START_KEY = "wuhollow-tab-start-ms";
  * @property {string} identity
  * @property {number} timeMs
  * @property {string} [cause] why the last attempt settled nothing
+ * @property {Review} [review] absent if release 0.2.0 stored the submission
+ * @property {boolean} [hasOtherEffects] than those of its review, which cancels it
  * @property {boolean} [isCancelling]
  * @property {Outcome} [outcome]
  * @property {number} [acknowledgedMs] when the first tab acknowledged the outcome
@@ -96,24 +104,31 @@ export class Submissions extends EventTarget {
   /**
    * Returns those of `listSimilar` that have the same values, in any notation.
    * @param {string} path @param {Record<string, string>} values @param {number} sinceMs
+   * @param {Review} [review] shows whether a quantity in another unit is the same
    */
-  listDuplicates(path, values, sinceMs) {
-    return this.listSimilar(path, sinceMs).filter((other) =>
-      isSameRequest(
-        canonicalizeValues(path, values, other.values),
-        canonicalizeValues(path, other.values, values),
-      ),
-    );
+  listDuplicates(path, values, sinceMs, review) {
+    return this.listSimilar(path, sinceMs).filter((other) => {
+      const hasSameDeltas = review?.deltas && review.deltas === other.review?.deltas;
+      const ignored = isGrainPath(path) && hasSameDeltas ? { quantity: "" } : {};
+      return isSameRequest(
+        { ...canonicalizeValues(path, values, other.values), ...ignored },
+        { ...canonicalizeValues(path, other.values, values), ...ignored },
+      );
+    });
   }
 
-  /** @param {string} path @param {string} summary @param {Record<string, string>} values */
-  addSubmission(path, summary, values) {
+  /**
+   * @param {string} path @param {string} summary @param {Record<string, string>} values
+   * @param {Review} review
+   */
+  addSubmission(path, summary, values, review) {
     const key = crypto.randomUUID();
     const submission = {
       key,
       path,
       summary,
       values,
+      review,
       identity: this.#session.identity,
       timeMs: Date.now(),
     };
@@ -123,12 +138,16 @@ export class Submissions extends EventTarget {
   }
 
   /** @param {Submission} submission */
-  async sendSubmission({ key, path, values }) {
+  async sendSubmission({ key, path, values, review }) {
     if (!this.#activeKeys.has(key)) {
       this.#activeKeys.add(key);
       await this.#recordAnswer(
         key,
-        postJson(path, values, { ...ATTEMPT_HEADERS, "Idempotency-Key": key }),
+        postJson(path, values, {
+          ...ATTEMPT_HEADERS,
+          "Idempotency-Key": key,
+          ...(review && { "Preview-Digest": review.digest }),
+        }),
       );
       this.#activeKeys.delete(key);
     }
@@ -206,6 +225,11 @@ export class Submissions extends EventTarget {
         throw error;
       }
       const { code, message } = error;
+      if (code === "effects_changed") {
+        this.#updateSubmission(key, { hasOtherEffects: true });
+        await this.cancelSubmission(key);
+        return;
+      }
       this.#updateSubmission(
         key,
         error.isSettled

@@ -1,6 +1,7 @@
 package org.wuhollow.client;
 
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.TransactionStatus;
 
 /**
@@ -16,6 +17,15 @@ public interface AttemptListener {
    * operation ends as {@link Outcome.Failed} with {@link ErrorCode#UNAUTHORIZED}.
    */
   default boolean isAuthorized() {
+    return true;
+  }
+
+  /**
+   * Called with the result of each transaction before it first leaves in a bundle. Validators apply
+   * exactly that result, or nothing. If this returns false or throws, the operation ends as {@link
+   * Outcome.Refused} with {@link ErrorCode#CONFLICT}.
+   */
+  default boolean acceptsResult(TransactionResult result) {
     return true;
   }
 

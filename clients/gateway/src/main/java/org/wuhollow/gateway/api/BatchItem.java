@@ -88,7 +88,7 @@ record BatchItem(
             fields.get("min_height"),
             fields.get("token"));
     // A malformed option must refuse the batch before any item starts.
-    var _ = new CallOptions(null, 0, null).applyItem(item);
+    var _ = new CallOptions(null, 0, null, null).applyItem(item);
     return item;
   }
 }

@@ -7,7 +7,11 @@ import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.Request;
 
 /** The options of a call. They are headers, so that no name can collide with an argument. */
-record CallOptions(@Nullable String idempotencyKey, long minHeight, @Nullable Duration timeout) {
+record CallOptions(
+    @Nullable String idempotencyKey,
+    long minHeight,
+    @Nullable Duration timeout,
+    @Nullable String previewDigest) {
   static final long MAX_HEIGHT = 999_999_999_999_999_999L;
   private static final long MAX_TIMEOUT_SECONDS = 300;
   private static final int MAX_KEY_LENGTH = 128;
@@ -27,14 +31,16 @@ record CallOptions(@Nullable String idempotencyKey, long minHeight, @Nullable Du
         seconds == null
             ? null
             : Duration.ofSeconds(
-                Parameters.parseInteger("Timeout-Seconds", seconds, 1, MAX_TIMEOUT_SECONDS)));
+                Parameters.parseInteger("Timeout-Seconds", seconds, 1, MAX_TIMEOUT_SECONDS)),
+        request.findHeader("preview-digest"));
   }
 
   CallOptions applyItem(BatchItem item) {
     return new CallOptions(
         item.idempotencyKey(),
         Math.max(minHeight, parseHeight("min_height", item.minHeight())),
-        timeout);
+        timeout,
+        previewDigest);
   }
 
   Duration getTimeout(Duration defaultTimeout) {

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Query;
@@ -80,7 +81,7 @@ final class ContractCalls {
 
   private Endpoint.Admission admitCancellation(Request request, Caller caller) {
     checkWritable(caller);
-    String key = Parameters.parse(request, "key").getText("key");
+    String key = Parameters.parseIdempotencyKey(request);
     Duration timeout = CallOptions.parse(request).getTimeout(Operation.DEFAULT_TIMEOUT);
     return Endpoint.Admission.withoutBody(
         responder ->
@@ -101,11 +102,17 @@ final class ContractCalls {
             ? call.toOperation().withGeneratedReference()
             : call.toOperation().withReference(callerKey);
     String key = operation.reference();
+    AttemptListener authorization = authenticator.createSubmissionCheck(call.caller());
+    String digest = call.options().previewDigest();
+    PreviewCondition condition =
+        digest == null ? null : new PreviewCondition(digest, operation, authorization);
     respondWhenDone(
-        client.submit(operation.withListener(authenticator.createSubmissionCheck(call.caller()))),
+        client.submit(operation.withListener(condition == null ? authorization : condition)),
         outcome -> {
           metrics.recordTransaction(outcome, System.nanoTime() - startNanos);
-          return OutcomeResponses.describeOutcome(key, outcome);
+          return condition != null && condition.isViolated()
+              ? OutcomeResponses.describeChangedEffects(key)
+              : OutcomeResponses.describeOutcome(key, outcome);
         },
         consumer);
   }
@@ -137,9 +144,14 @@ final class ContractCalls {
   }
 
   private void previewTransaction(Call call, Consumer<Response> consumer) {
+    Operation operation = call.toOperation();
     respondWhenDone(
-        checkTokenAfter(client.simulate(call.toOperation()), call.caller()),
-        simulation -> Response.ofJson(documents.describePreview(call.contract(), simulation)),
+        checkTokenAfter(client.simulate(operation), call.caller()),
+        simulation ->
+            Response.ofJson(
+                documents
+                    .describePreview(call.contract(), simulation)
+                    .put("digest", PreviewCondition.computeDigest(operation, simulation.result()))),
         consumer);
   }
 

@@ -39,7 +39,7 @@ final class ContractOperations {
       ObjectNode document, FunctionDefinition function, JsonNode annotation) {
     ObjectNode operation =
         addOperation(document, "post", "transactions", function.getName(), annotation);
-    addSharedParameters(operation, "IdempotencyKey");
+    addSharedParameters(operation, "IdempotencyKey", "PreviewDigest");
     ObjectNode body =
         putJsonSchema(operation.putObject("requestBody").put("required", true))
             .put("type", "object")

@@ -37,6 +37,15 @@ final class OutcomeResponses {
     };
   }
 
+  /** An earlier request under the key can still commit, so this settles nothing. */
+  static Response describeChangedEffects(String key) {
+    return describeProblem(
+        new Problem(
+            ProblemCode.EFFECTS_CHANGED,
+            "not settled: the transaction would not have the effects of Preview-Digest, so this request submitted nothing"),
+        Json.createObject().put("idempotency_key", key).put("settled", false));
+  }
+
   static Response describeCancellation(String key, Outcome outcome) {
     ObjectNode json = Json.createObject().put("idempotency_key", key);
     return switch (outcome) {

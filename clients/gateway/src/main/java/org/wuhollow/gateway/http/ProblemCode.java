@@ -13,6 +13,7 @@ public enum ProblemCode {
    * Not 409, which tells a client that the operation was not applied: an earlier attempt can be.
    */
   CONFLICT(503),
+  EFFECTS_CHANGED(412),
   TOO_LARGE(413),
   UNSUPPORTED_MEDIA_TYPE(415),
   REJECTED(422),

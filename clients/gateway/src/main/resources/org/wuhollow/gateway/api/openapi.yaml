@@ -259,6 +259,11 @@ components:
         Unique within the organization. A repeated request is applied only once, and gets the same
         answer. Without it, the gateway generates a key and returns it as idempotency_key.
       schema: {type: string, pattern: "^[ -~]{1,128}$"}
+    PreviewDigest:
+      name: Preview-Digest
+      in: header
+      description: The digest of a preview. A transaction that would have other effects is not submitted.
+      schema: {$ref: "#/components/schemas/Hash"}
     MinHeight:
       name: Min-Height
       in: header
@@ -292,7 +297,7 @@ components:
         code:
           type: string
           enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, conflict,
-            too_large, unsupported_media_type, rejected, cancelled, idempotency_key_reused,
+            effects_changed, too_large, unsupported_media_type, rejected, cancelled, idempotency_key_reused,
             internal_error, not_implemented, contract_failed, overloaded, unavailable, unresolved]
         detail: {type: string}
         idempotency_key: {type: string}
@@ -529,8 +534,9 @@ components:
       allOf:
         - $ref: "#/components/schemas/QueryAnswer"
         - type: object
-          required: [changes]
+          required: [changes, digest]
           properties:
+            digest: {$ref: "#/components/schemas/Hash"}
             changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
     TransactionContent:
       allOf:

@@ -3,6 +3,7 @@ package org.wuhollow.client.internal.submission;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.client.AttemptListener;
 
@@ -42,10 +43,11 @@ interface OpenOperation {
   /** Returns the organizations that have not endorsed an attempt, the most recent one last. */
   List<Integer> getRefusingOrganizationIds();
 
-  default boolean isAuthorized() {
-    var isAuthorized = new AtomicBoolean();
-    notifyListener(listener -> isAuthorized.set(listener.isAuthorized()));
-    return isAuthorized.get();
+  /** Returns false if the listener throws. */
+  default boolean testListener(Predicate<AttemptListener> condition) {
+    var isSatisfied = new AtomicBoolean();
+    notifyListener(listener -> isSatisfied.set(condition.test(listener)));
+    return isSatisfied.get();
   }
 
   default void notifyListener(Consumer<AttemptListener> notification) {

@@ -374,11 +374,17 @@ public final class OperationCoordinator {
       for (int index : indexes.stream().toArray()) {
         Attempt attempt = endorsedSet.getAttempt(index);
         MutableOperation operation = (MutableOperation) attempt.operation;
-        if (!operation.isAuthorized()) {
+        if (!operation.testListener(AttemptListener::isAuthorized)) {
           String message = "the caller's authorization ended before the transaction was submitted";
           reportOutcome(
               operation,
               new Outcome.Failed(ErrorCode.UNAUTHORIZED, message, operation.orderedCount));
+          continue;
+        }
+        if (!operation.testListener(listener -> listener.acceptsResult(attempt.result))) {
+          String message = "not settled: the caller did not accept the transaction's result";
+          reportOutcome(
+              operation, new Outcome.Refused(ErrorCode.CONFLICT, message, operation.orderedCount));
           continue;
         }
         authorizedIndexes.set(index);
