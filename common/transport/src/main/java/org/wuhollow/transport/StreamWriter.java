@@ -103,6 +103,10 @@ public final class StreamWriter<T extends MessageLite> {
     return state == State.OPEN && queue.isEmpty() && stream.isReady();
   }
 
+  public synchronized long getQueuedBytes() {
+    return queuedBytes;
+  }
+
   public synchronized boolean isClosed() {
     return state != State.OPEN;
   }

@@ -2,6 +2,7 @@ package org.wuhollow.peer.endorse;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.Collections;
 import java.util.List;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -10,12 +11,22 @@ import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.reference.ReferenceChecker;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.QueryOutcome;
 import org.wuhollow.protocol.QueryResponse;
 import org.wuhollow.protocol.SignedQuery;
 
 /** Answers authenticated queries from one snapshot. Thread-safe. */
 public final class QueryEvaluator {
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
+
+  /** The SDK repeats a query with this code, but fails one that is {@code OVERLOADED}. */
+  private static final QueryOutcome DEFERRED =
+      QueryOutcome.newBuilder()
+          .setFailure(
+              Failure.newBuilder()
+                  .setCode(Failure.Code.UNAVAILABLE)
+                  .setMessage("the results of the client's other queries fill its session"))
+          .build();
 
   private final Authenticator authenticator;
   private final FunctionRunner runner;
@@ -37,9 +48,6 @@ public final class QueryEvaluator {
     long responseBytes = 0;
     for (SignedQuery signed : queries) {
       try {
-        if (responseBytes > MAX_RESPONSE_BYTES) {
-          throw new RequestFailure(Failure.Code.OVERLOADED, "the response is full");
-        }
         RequestFailure.checkDeadline(deadlineNanos);
         ByteString value = evaluateQuery(snapshot, connectionOrganizationId, signed);
         responseBytes += value.size();
@@ -48,8 +56,19 @@ public final class QueryEvaluator {
         responseBytes += e.getFailure().getSerializedSize();
         response.addOutcomesBuilder().setFailure(e.getFailure());
       }
+      if (responseBytes > MAX_RESPONSE_BYTES) {
+        response.removeOutcomes(response.getOutcomesCount() - 1);
+        break;
+      }
     }
-    return response.build();
+    return response.mergeFrom(deferQueries(queries.size() - response.getOutcomesCount())).build();
+  }
+
+  /** Returns a response that makes the client repeat {@code queryCount} queries. */
+  public static QueryResponse deferQueries(int queryCount) {
+    return QueryResponse.newBuilder()
+        .addAllOutcomes(Collections.nCopies(queryCount, DEFERRED))
+        .build();
   }
 
   private ByteString evaluateQuery(

@@ -110,11 +110,13 @@ final class RequestHandler {
             sendResponse(
                 request,
                 response.setQuery(
-                    evaluator.evaluateQueries(
-                        snapshot,
-                        organizationId,
-                        message.getQuery().getQueriesList(),
-                        request.arrivalNanos() + EXECUTION_TIMEOUT_NANOS)),
+                    request.session().hasBacklog()
+                        ? QueryEvaluator.deferQueries(message.getQuery().getQueriesCount())
+                        : evaluator.evaluateQueries(
+                            snapshot,
+                            organizationId,
+                            message.getQuery().getQueriesList(),
+                            request.arrivalNanos() + EXECUTION_TIMEOUT_NANOS)),
                 configuration);
         case STATUS ->
             sendResponse(

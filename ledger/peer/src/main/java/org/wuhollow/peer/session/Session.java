@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.endorse.QueryEvaluator;
 import org.wuhollow.peer.endorse.Requester;
 import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.protocol.EndorseRequest;
@@ -18,6 +19,9 @@ final class Session implements Requester {
   private static final Status OVER_BUDGET =
       Status.RESOURCE_EXHAUSTED.withDescription(
           "the organization's unanswered requests exceed its share of the peer's memory");
+
+  /** With one more query response, this leaves room in the writer's queue for other responses. */
+  private static final long MAX_BACKLOG_BYTES = 4 << 20;
 
   private final int organizationId;
   private final StreamWriter<SessionResponse> writer;
@@ -103,10 +107,24 @@ final class Session implements Requester {
     if (loadMeter != null) {
       response.setLoad(loadMeter.getReport());
     }
-    if (!writer.offer(response.build())) {
+    boolean isAccepted =
+        response.hasQuery() ? offerQueryResponse(response) : writer.offer(response.build());
+    if (!isAccepted) {
       // Dropping a notification silently would leave its transaction pending forever.
       close(Status.RESOURCE_EXHAUSTED.withDescription("the client does not read its responses"));
     }
+  }
+
+  boolean hasBacklog() {
+    return writer.getQueuedBytes() > MAX_BACKLOG_BYTES;
+  }
+
+  /** Other workers can have added to the backlog while the queries were evaluated. */
+  private synchronized boolean offerQueryResponse(SessionResponse.Builder response) {
+    if (hasBacklog()) {
+      response.setQuery(QueryEvaluator.deferQueries(response.getQuery().getOutcomesCount()));
+    }
+    return writer.offer(response.build());
   }
 
   void close(Status status) {

@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
-import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
-import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,6 +57,7 @@ import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.EndorseResponse;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.QueryOutcome;
 import org.wuhollow.protocol.QueryRequest;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
@@ -67,7 +68,6 @@ import org.wuhollow.protocol.StatusRequest;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.protocol.ValidityFlag;
-import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.Transport;
 
@@ -470,7 +470,6 @@ class SessionServiceTest {
 
   /** 16 requests have about 6 MB of results each, and the client reads them late. */
   @Test
-  @ExpectedFailure("a peer closes a session whose concurrent queries have over 32 MiB of results")
   void answersAllConcurrentQueriesWithLargeResults() throws Exception {
     int requestCount = 16;
     for (int index = 0; index < 1_000; index++) {
@@ -485,37 +484,50 @@ class SessionServiceTest {
                     configuration.getNetworkId(),
                     ByteString.copyFromUtf8("clerk")))
             .build();
-    var queries = QueryRequest.newBuilder().addAllQueries(Collections.nCopies(50, query));
+    int queryCount = 50;
+    IntFunction<SessionRequest> requestFactory =
+        count ->
+            SessionRequest.newBuilder()
+                .setRequestId(1)
+                .setQuery(
+                    QueryRequest.newBuilder().addAllQueries(Collections.nCopies(count, query)))
+                .build();
     var call =
         SessionServiceGrpc.newBlockingV2Stub(transport.getChannel(context.getNodeId()))
             .withWaitForReady()
             .openSession();
-    // The peer drops this watch when it closes the session.
-    StatusRequest.Builder watch = StatusRequest.newBuilder().setWatch(true);
-    watch
-        .addTransactionsBuilder()
-        .setTransactionId(new Hash(1, 0, 0, 0).toByteString())
-        .setExpiryHeight(1);
-    call.write(SessionRequest.newBuilder().setRequestId(1).setStatus(watch).build());
-    call.read();
-    Gauge watchCount =
-        context.getMeterRegistry().get("wuhollow.session.depth").tag("queue", "watches").gauge();
-
     for (int index = 0; index < requestCount; index++) {
-      call.write(SessionRequest.newBuilder().setRequestId(2 + index).setQuery(queries).build());
+      call.write(requestFactory.apply(queryCount));
     }
-    for (int pollCount = 0; pollCount < 1_000 && watchCount.value() > 0; pollCount++) {
+    Timer executions =
+        context.getMeterRegistry().get("wuhollow.session.execution").tag("kind", "query").timer();
+    for (int pollCount = 0; pollCount < 200 && executions.count() < requestCount; pollCount++) {
       TimeUnit.MILLISECONDS.sleep(50);
     }
 
+    int answerCount = 0;
     for (int count = 0; count < requestCount; count++) {
-      try {
-        call.read();
-      } catch (StatusException e) {
-        throw new AssertionError(
-            "the session ended after " + count + " responses: " + e.getStatus(), e);
-      }
+      answerCount += countAnswers(call.read());
     }
+    // Like the SDK, the client repeats the queries that the peer has deferred.
+    for (int count = 0; count < requestCount && answerCount < requestCount * queryCount; count++) {
+      call.write(requestFactory.apply(queryCount));
+      answerCount += countAnswers(call.read());
+    }
+    assertThat(answerCount).isEqualTo(requestCount * queryCount);
+
+    call.write(requestFactory.apply(4 * queryCount));
+    SessionResponse fullResponse = call.read();
+    assertThat(countAnswers(fullResponse)).isBetween(1, 4 * queryCount - 1);
+  }
+
+  /** The SDK repeats a query that is {@code UNAVAILABLE}, and fails it for any other code. */
+  private static int countAnswers(SessionResponse response) {
+    List<QueryOutcome> outcomes = response.getQuery().getOutcomesList();
+    List<QueryOutcome> deferred = outcomes.stream().filter(QueryOutcome::hasFailure).toList();
+    assertThat(deferred)
+        .allMatch(outcome -> outcome.getFailure().getCode() == Failure.Code.UNAVAILABLE);
+    return outcomes.size() - deferred.size();
   }
 
   @Test
