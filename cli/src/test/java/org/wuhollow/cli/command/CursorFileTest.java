@@ -11,7 +11,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.client.reader.EventCursor;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 final class CursorFileTest {
   /** Its arguments are the cursor file, the number of blocks, and the number of events in each. */
@@ -65,11 +64,17 @@ final class CursorFileTest {
         .hasContent(EventCursor.START.toString());
   }
 
+  /** Both consumers read once and close, so the command cannot tell them apart. */
+  @ParameterizedTest
+  @CsvSource({"read a; exit 0", "read a; exit 1"})
+  void readOfTheLastLineConfirmsIt(String consumer, @TempDir Path directory) throws Exception {
+    assertThat(runProducer(directory, "\"$@\" 1 1 | { " + consumer + "; }"))
+        .hasContent(EventCursor.atEndOfBlock(1).toString());
+  }
+
   @Test
-  @ExpectedFailure(
-      "a consumer that dies on the last line before the command's exit loses that event")
-  void lastEventIsRepeatedIfItsConsumerFails(@TempDir Path directory) throws Exception {
-    assertThat(runProducer(directory, "\"$@\" 1 1 | { read a; exit 1; }"))
+  void unreadLastLineIsRepeated(@TempDir Path directory) throws Exception {
+    assertThat(runProducer(directory, "\"$@\" 1 2 | { read a; sleep 1; }"))
         .hasContent(EventCursor.START.toString());
   }
 
