@@ -8,7 +8,7 @@ a description or a list of summaries buffer 64 MiB, and nodes ask many sources a
 **Fix.** `ResponseSizeLimits` gives these types limits of 1 to 17 MiB, above what a correct node sends, for every caller of the transport.
 The cache of accepted certificates now keeps digests, since it too was bounded only in count.
 
-The limits are per response: a client has no budget for the responses of all its connections together.
+The limits are per response. [A later fix](bug-direct-memory-in-a-small-heap.md) bounds all of them together.
 
 **Cost.** None.
 

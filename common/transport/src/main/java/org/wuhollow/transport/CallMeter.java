@@ -13,7 +13,10 @@ final class CallMeter extends ServerStreamTracer {
   private static final int CALL_BYTES = 16 << 10;
 
   /** A buffered fragment of any size keeps its whole decrypted TLS record in direct memory. */
-  private static final int TLS_RECORD_BYTES = 16 << 10;
+  static final int TLS_RECORD_BYTES = 16 << 10;
+
+  /** Measured; see journal/bug-direct-memory-in-a-small-heap.md. */
+  private static final int BUFFER_BYTES_PER_BYTE = 2;
 
   private Budget.@Nullable Lease memory;
   private long partialBytes;
@@ -40,7 +43,7 @@ final class CallMeter extends ServerStreamTracer {
   @Override
   public synchronized void inboundWireSize(long sizeBytes) {
     if (memory != null) {
-      long retainedBytes = Math.max(sizeBytes, TLS_RECORD_BYTES);
+      long retainedBytes = BUFFER_BYTES_PER_BYTE * Math.max(sizeBytes, TLS_RECORD_BYTES);
       partialBytes += retainedBytes;
       memory.acquire(retainedBytes);
     }

@@ -48,6 +48,7 @@ final class NodeChannel extends ManagedChannel {
   private final ManagedChannel delegate;
   private final Consumer<NodeChannel> onShutdown;
   private final ClientStreamTracer.Factory tracerFactory;
+  private final PartialResponseMeter responseMeter;
 
   /** The open calls without {@link Transport#IS_IDLE_BETWEEN_REQUESTS}. */
   private final AtomicInteger waitingCallCount = new AtomicInteger();
@@ -66,6 +67,7 @@ final class NodeChannel extends ManagedChannel {
     this.verifier = verifier;
     this.onShutdown = onShutdown;
     this.tracerFactory = tracing.createClientTracerFactory();
+    this.responseMeter = new PartialResponseMeter(node.getName());
     this.delegate =
         createBuilder(node)
             .proxyDetector(address -> null)
@@ -133,6 +135,7 @@ final class NodeChannel extends ManagedChannel {
   private SocketChannel createSocketChannel() {
     SocketChannel socket = EventLoops.createSocketChannel();
     AllocationFailureHandler.installOn(socket);
+    responseMeter.addSocket(socket);
     socket
         .pipeline()
         .addFirst(new SilenceDetector(), new ServerCertificateHandler(verifier, node.getId()));
@@ -149,7 +152,8 @@ final class NodeChannel extends ManagedChannel {
                 .build(),
             ResponseSizeLimits.applyLimit(method, options)
                 .withOnReadyThreshold(TransportLimits.READY_THRESHOLD_BYTES)
-                .withStreamTracerFactory(tracerFactory)),
+                .withStreamTracerFactory(tracerFactory)
+                .withStreamTracerFactory(responseMeter)),
         options.getOption(Transport.IS_IDLE_BETWEEN_REQUESTS));
   }
 

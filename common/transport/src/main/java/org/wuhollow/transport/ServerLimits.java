@@ -15,7 +15,6 @@ record ServerLimits(
     int handshakeCount, int connectionCount, long memoryBytes, double eventLoopCoreCount) {
   private static final int MAX_FILE_DESCRIPTORS = 32_768;
 
-  /** The JVM limits direct memory, which holds most of the bytes, to the size of the heap. */
   static ServerLimits forProcess() {
     int descriptorCount =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
@@ -24,9 +23,7 @@ record ServerLimits(
     return new ServerLimits(
         descriptorCount / 16,
         descriptorCount / 2,
-        Math.max(
-            Runtime.getRuntime().maxMemory() / 4,
-            TransportLimits.MAX_RESPONSE_BYTES + TransportLimits.MAX_REQUEST_BYTES),
+        TransportLimits.MEMORY_BUDGET_BYTES,
         EventLoops.THREAD_COUNT / 3.0);
   }
 }

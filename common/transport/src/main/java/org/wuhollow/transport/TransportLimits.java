@@ -15,6 +15,16 @@ public final class TransportLimits {
   /** Largest request. A server buffers up to this much for each stream. */
   public static final int MAX_REQUEST_BYTES = 16 << 20;
 
+  /**
+   * Bounds what a server holds for its callers, and separately all partly received responses. The
+   * JVM limits direct memory to the heap's size, so a small heap lowers the minimum.
+   */
+  static final long MEMORY_BUDGET_BYTES =
+      Math.clamp(
+          (long) MAX_RESPONSE_BYTES + MAX_REQUEST_BYTES,
+          Runtime.getRuntime().maxMemory() / 4,
+          Runtime.getRuntime().maxMemory() * 5 / 16);
+
   public static final int MAX_STREAMS_PER_CONNECTION = 256;
 
   /** Protobuf fields in one message, nested ones included. */

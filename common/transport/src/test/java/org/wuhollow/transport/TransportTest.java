@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
@@ -27,6 +29,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
@@ -68,6 +71,7 @@ class TransportTest {
   private final List<SigningKey> adminKeys = List.of(SigningKey.generate(), SigningKey.generate());
   private final List<Transport> transports = new ArrayList<>();
   private final CompletableFuture<StreamWriter<Block>> deliveryWriter = new CompletableFuture<>();
+  private final List<StreamWriter<Block>> deliveryWriters = new CopyOnWriteArrayList<>();
   private volatile NetworkConfiguration configuration;
   private int port;
   private ServerLimits limits = ServerLimits.forProcess();
@@ -507,7 +511,7 @@ class TransportTest {
 
   @Test
   void completeRequestsReleaseTheirBytes() throws IOException {
-    limits = new ServerLimits(8, 8, 32 << 20, 1);
+    limits = new ServerLimits(8, 8, 64 << 20, 1);
     startServer(issueNode(north, "orderer1"));
     var stub =
         DeliveryServiceGrpc.newBlockingStub(
@@ -516,6 +520,57 @@ class TransportTest {
         HeadRequest.newBuilder().setNonce(ByteString.copyFrom(new byte[15 << 20])).build();
     for (int index = 0; index < 4; index++) {
       assertThat(stub.getHead(request).getFirstHeight()).isEqualTo(203);
+    }
+  }
+
+  @Test
+  void concurrentRequestsLeaveDirectMemoryInASmallHeap() throws Exception {
+    var request = HeadRequest.newBuilder().setNonce(ByteString.copyFrom(new byte[3 << 20])).build();
+    try (var server =
+        new SmallHeapProcess(directory, configuration, issueNode(north, "orderer1"), 0)) {
+      List<ListenableFuture<HeadResponse>> responses = new ArrayList<>();
+      for (TlsCredential credential :
+          List.of(
+              issueNode(south, "south-peer1"),
+              south.issueClientCredential(now, VALIDITY),
+              north.issueClientCredential(now, VALIDITY))) {
+        var stub =
+            DeliveryServiceGrpc.newFutureStub(openTransport(credential).getChannel(1))
+                .withWaitForReady();
+        for (int index = 0; index < 30; index++) {
+          responses.add(stub.getHead(request));
+        }
+      }
+      Futures.successfulAsList(responses).get(120, SECONDS);
+
+      assertThat(server.readPeakDirectBytes())
+          .isBetween(3L << 20, SmallHeapProcess.HEAP_BYTES * 7L / 8);
+    }
+  }
+
+  @Test
+  void concurrentResponsesLeaveDirectMemoryInASmallHeap() throws Exception {
+    int streamCount = 60;
+    Block block = Block.newBuilder().addPayloads(ByteString.copyFrom(new byte[3 << 20])).build();
+    limits = new ServerLimits(8, 8, 1 << 30, 1);
+    RpcServer server = startServer(issueNode(north, "orderer1"));
+    try (var client =
+        new SmallHeapProcess(
+            directory, configuration, issueNode(south, "south-peer1"), streamCount)) {
+      waitUntil(() -> deliveryWriters.size() == streamCount);
+      // With the event loops held, all responses start together, and HTTP/2 interleaves them.
+      var offered = new CompletableFuture<Boolean>();
+      Transport.runOnEventLoops(offered::join);
+      try {
+        deliveryWriters.forEach(writer -> writer.offer(block));
+      } finally {
+        offered.complete(true);
+      }
+      deliveryWriters.forEach(StreamWriter::complete);
+      waitUntil(() -> server.getMemoryBytes() < 64 << 10);
+
+      assertThat(client.readPeakDirectBytes())
+          .isBetween(3L << 20, SmallHeapProcess.HEAP_BYTES * 7L / 8);
     }
   }
 
@@ -579,7 +634,8 @@ class TransportTest {
 
           @Override
           public void deliver(DeliverRequest request, StreamObserver<Block> responses) {
-            deliveryWriter.complete(StreamWriter.forServer(responses, 1 << 20, () -> {}));
+            deliveryWriters.add(StreamWriter.forServer(responses, 1 << 20, () -> {}));
+            deliveryWriter.complete(deliveryWriters.getFirst());
           }
         };
     return openTransport(credential)
