@@ -22,7 +22,8 @@ final class WaitLogger {
     } else if (nowMs >= logTimeMs) {
       logTimeMs = nowMs + INTERVAL_MS;
       LOG.warn(
-          "{} waiting_for: {}; waiting_for_peers: {}",
+          "{} waiting_for: {}; waiting_for_peers: {}. If all these nodes were replaced or moved,"
+              + " copy a current updates.bin into this node's directory and restart it.",
           wait.reason().getDescription(),
           status.listAwaitedOrdererNames(configuration),
           status.listAwaitedPeerNames(configuration));

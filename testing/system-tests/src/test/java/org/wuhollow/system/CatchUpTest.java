@@ -342,7 +342,7 @@ class CatchUpTest {
   }
 
   /** A failed call counts as false. */
-  private static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+  static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
     long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
     while (true) {
       try {

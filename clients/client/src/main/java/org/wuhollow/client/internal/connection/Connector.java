@@ -1,5 +1,6 @@
 package org.wuhollow.client.internal.connection;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.NodeDefinition;
@@ -54,6 +55,13 @@ public interface Connector {
 
   /** Authenticates nodes against {@code configuration} from now on. */
   void updateConfiguration(NetworkConfiguration configuration);
+
+  /**
+   * Returns the configuration in the client's directory, if it is a later one than {@code known}.
+   */
+  default Optional<NetworkConfiguration> findStoredConfiguration(NetworkConfiguration known) {
+    return Optional.empty();
+  }
 
   /** Closes all connections. */
   void close();

@@ -167,7 +167,10 @@ public final class DefaultLedgerClient implements LedgerClient, HeightRecorder {
   public CompletableFuture<NetworkConfiguration> refreshConfiguration() {
     return startCall(
         Query.DEFAULT_TIMEOUT,
-        call -> follower.refresh(call::isOpen, () -> call.complete(getConfiguration())));
+        call -> {
+          call.setProgress(follower.describeSilence());
+          follower.refresh(call::isOpen, () -> call.complete(getConfiguration()));
+        });
   }
 
   @Override

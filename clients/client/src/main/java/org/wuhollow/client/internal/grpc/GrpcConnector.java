@@ -6,6 +6,7 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.LoggerFactory;
@@ -13,6 +14,7 @@ import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.internal.connection.Connector;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.protocol.ConfigurationUpdateResponse;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.OrderingServiceGrpc;
@@ -146,6 +148,20 @@ final class GrpcConnector implements Connector {
     if (configuration.getAndSet(next).getNumber() < next.getNumber()) {
       // The next start then finds the network even if all nodes known so far are replaced.
       UpdatesFile.recordUpdates(directoryPath, next);
+    }
+  }
+
+  @Override
+  public Optional<NetworkConfiguration> findStoredConfiguration(NetworkConfiguration known) {
+    try {
+      return Optional.of(UpdatesFile.applyUpdates(directoryPath, known.rewindTo(0)))
+          .filter(
+              stored ->
+                  stored.getNumber() > known.getNumber()
+                      && known.isReachedBy(stored.listUpdates()));
+    } catch (IOException | UnsupportedVersionException e) {
+      LoggerFactory.getLogger(GrpcConnector.class).warn(e.getMessage());
+      return Optional.empty();
     }
   }
 

@@ -1,7 +1,9 @@
 package org.wuhollow.client.internal.routing;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,11 +29,16 @@ import org.wuhollow.protocol.SignedHeader;
 public final class ConfigurationFollower implements Peer.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ConfigurationFollower.class);
   private static final long BACKGROUND_INTERVAL_MS = 2_000;
+  private static final long WARNING_INTERVAL_MS = 60_000;
 
   private final EventLoop loop;
   private final Topology topology;
   private long backgroundTimeMs;
   private int fallbackIndex;
+  // The organizations whose peers a fetch has tried since the last message from any peer.
+  private final Set<Integer> silentOrganizationIds = new HashSet<>();
+  private long fileCheckTimeMs;
+  private long warningTimeMs;
 
   public ConfigurationFollower(Topology topology) {
     this.loop = topology.getLoop();
@@ -41,6 +48,13 @@ public final class ConfigurationFollower implements Peer.Listener {
   /** Fetches updates, with retries while {@code isNeeded}, and then runs {@code callback}. */
   public void refresh(BooleanSupplier isNeeded, Runnable callback) {
     new Fetch(isNeeded, callback).start();
+  }
+
+  /** Returns what a user can do if no peer answers. */
+  public String describeSilence() {
+    return "no peer of configuration "
+        + getNumber()
+        + " has answered; if all were replaced or moved, copy a current updates.bin from any member into the client's directory";
   }
 
   /** Starts a refresh unless one started recently. */
@@ -57,6 +71,7 @@ public final class ConfigurationFollower implements Peer.Listener {
 
   @Override
   public void onMessage(Peer peer, SessionResponse response) {
+    silentOrganizationIds.clear();
     if (response.getConfigurationNumber() > getNumber()) {
       refreshInBackground();
     }
@@ -66,10 +81,25 @@ public final class ConfigurationFollower implements Peer.Listener {
     return topology.getConfiguration().getNumber();
   }
 
+  private void recordSilence(int organizationId) {
+    silentOrganizationIds.add(organizationId);
+    long nowMs = loop.getTimeMs();
+    if (silentOrganizationIds.size() < topology.getConfiguration().getOrganizations().size()
+        || nowMs < fileCheckTimeMs) {
+      return;
+    }
+    fileCheckTimeMs = nowMs + BACKGROUND_INTERVAL_MS;
+    if (!topology.tryLoadStoredConfiguration() && nowMs >= warningTimeMs) {
+      warningTimeMs = nowMs + WARNING_INTERVAL_MS;
+      LOG.warn("Cannot find the network: {}", describeSilence());
+    }
+  }
+
   private final class Fetch extends RetryingCall {
     private final BooleanSupplier isNeeded;
     private final Runnable callback;
     private long knownNumber;
+    private int organizationId;
     private boolean hasFailed;
 
     Fetch(BooleanSupplier isNeeded, Runnable callback) {
@@ -93,16 +123,19 @@ public final class ConfigurationFollower implements Peer.Listener {
     @Override
     protected PeerCall.Route createRoute() {
       if (!hasFailed || topology.getOwnGroup().checkAvailability()) {
+        organizationId = topology.getOrganizationId();
         return topology.createReadRoute(0);
       }
       List<Organization> organizations = topology.getConfiguration().getOrganizations();
-      int id = organizations.get(Math.floorMod(fallbackIndex++, organizations.size())).getId();
-      return new PeerCall.Route(topology.getGroup(id), new LatencyEstimator(), 0);
+      organizationId =
+          organizations.get(Math.floorMod(fallbackIndex++, organizations.size())).getId();
+      return new PeerCall.Route(topology.getGroup(organizationId), new LatencyEstimator(), 0);
     }
 
     @Override
     protected void onRetry(Failure failure) {
       hasFailed = true;
+      recordSilence(organizationId);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -162,6 +163,13 @@ public final class Topology {
   /** Starts a request that no peer answers from a lower height than the client has seen. */
   public SessionRequest.Builder createRequest() {
     return SessionRequest.newBuilder().setMinHeight(getHeight());
+  }
+
+  /** Adopts the updates that an operator has copied into the client's directory. */
+  boolean tryLoadStoredConfiguration() {
+    Optional<NetworkConfiguration> stored = connector.findStoredConfiguration(configuration);
+    stored.ifPresent(this::updateConfiguration);
+    return stored.isPresent();
   }
 
   void updateConfiguration(NetworkConfiguration next) {
