@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.ClientIdentity;
@@ -21,6 +24,8 @@ import org.wuhollow.gateway.http.ProblemCode;
  */
 public final class Authenticator {
   private static final String SCHEME = "Bearer ";
+  private static final Duration ROTATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration ROTATION_POLL_INTERVAL = Duration.ofMillis(100);
 
   /** Loads the signing key of an identity. */
   public interface IdentityLoader {
@@ -67,6 +72,23 @@ public final class Authenticator {
   /** Throws if the token was revoked or has expired since {@code caller} was authenticated. */
   public void checkToken(Caller caller) {
     checkExpiry(refreshCaller(Objects.requireNonNull(leasesByTokenId.get(caller.tokenId()))));
+  }
+
+  /**
+   * Returns {@code caller} with the key that replaces its admin key, or empty if none appears in
+   * time. A command activates that key only after the peers have begun to refuse the old one.
+   */
+  public Optional<Caller> awaitRotatedKey(Caller caller) {
+    long deadlineNanos = System.nanoTime() + ROTATION_TIMEOUT.toNanos();
+    while (caller.identity().name().equals(ClientIdentity.ADMIN_NAME)
+        && System.nanoTime() - deadlineNanos < 0) {
+      Caller current = reloadAdminKey(caller);
+      if (!current.equals(caller)) {
+        return Optional.of(current);
+      }
+      LockSupport.parkNanos(ROTATION_POLL_INTERVAL.toNanos());
+    }
+    return Optional.empty();
   }
 
   /** Returns a listener that stops an operation once {@link #checkToken} would throw. */

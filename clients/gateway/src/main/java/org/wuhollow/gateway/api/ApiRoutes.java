@@ -87,7 +87,7 @@ public final class ApiRoutes {
     addBlockingRead("/v1/session", network::getSession);
     addBlockingRead("/v1/network", network::getNetwork);
     addBlockingRead("/v1/metrics", network::getMetrics);
-    EventRoute events = new EventRoute(reader, this::checkAccess);
+    EventRoute events = new EventRoute(reader, authenticator, this::checkAccess);
     tokenRouter.addRoute(
         "GET",
         "/v1/events",

@@ -14,11 +14,13 @@ import org.wuhollow.client.reader.EventFilter;
 import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.http.ConcurrencyLimit;
 import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.Parameters;
 import org.wuhollow.gateway.http.Problem;
+import org.wuhollow.gateway.http.ProblemCode;
 import org.wuhollow.gateway.http.Request;
 import org.wuhollow.gateway.http.Responder;
 
@@ -32,12 +34,14 @@ final class EventRoute {
   private static final int MAX_UNSENT_BYTES = 64 * 1024;
 
   private final LedgerReader reader;
+  private final Authenticator authenticator;
   private final TransactionDocuments documents;
   private final Consumer<Caller> accessChecker;
   private final ConcurrencyLimit streamLimit =
       new ConcurrencyLimit("event streams", 64, Duration.ZERO);
 
-  EventRoute(LedgerReader reader, Consumer<Caller> accessChecker) {
+  EventRoute(LedgerReader reader, Authenticator authenticator, Consumer<Caller> accessChecker) {
+    this.authenticator = authenticator;
     this.reader = reader;
     this.documents = TransactionDocuments.createDecoding(reader::getConfiguration);
     this.accessChecker = accessChecker;
@@ -64,12 +68,8 @@ final class EventRoute {
     streamLimit.acquirePermit();
     try (EventStream stream = reader.withIdentity(caller.identity()).openEvents(cursor, filter)) {
       responder.startStream("text/event-stream");
-      try {
-        if (!request.isHead()) {
-          copyEvents(stream, caller, responder);
-        }
-      } catch (Problem | LedgerException | CompletionException e) {
-        writeMessage(responder, "problem", stream.getCursor(), Problem.fromFailure(e).toJson());
+      if (!request.isHead()) {
+        followStream(stream, filter, caller, responder);
       }
     } catch (IOException e) {
       // The consumer has closed the connection, which is how a stream normally ends.
@@ -77,6 +77,31 @@ final class EventRoute {
       streamLimit.releasePermit();
     }
     responder.endStream();
+  }
+
+  /** Ends with a problem, unless that is the refusal of an admin key that was rotated. */
+  private void followStream(
+      EventStream stream, EventFilter filter, Caller caller, Responder responder)
+      throws IOException {
+    try {
+      copyEvents(stream, caller, responder);
+    } catch (Problem | LedgerException | CompletionException e) {
+      Problem problem = Problem.fromFailure(e);
+      EventCursor cursor = stream.getCursor();
+      stream.close();
+      Optional<Caller> rotated =
+          problem.getCode() == ProblemCode.FORBIDDEN
+              ? authenticator.awaitRotatedKey(caller)
+              : Optional.empty();
+      if (rotated.isEmpty()) {
+        writeMessage(responder, "problem", cursor, problem.toJson());
+        return;
+      }
+      try (EventStream next =
+          reader.withIdentity(rotated.get().identity()).openEvents(cursor, filter)) {
+        followStream(next, filter, rotated.get(), responder);
+      }
+    }
   }
 
   /** Ends only with an exception. */

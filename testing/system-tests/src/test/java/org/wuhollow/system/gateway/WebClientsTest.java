@@ -122,6 +122,40 @@ class WebClientsTest {
   }
 
   @Test
+  void eventStreamFollowsARotatedAdminKey() throws IOException {
+    TestGateway gateway = gateways.get("shipper1");
+    Process stream =
+        Curl.startCurl(
+            "--no-buffer", "--oauth2-bearer", gateway.getToken(), gateway.getUrl() + "/v1/events");
+    try {
+      assertThat(stream.inputReader().readLine()).isEqualTo("event: checkpoint");
+      String file = directory.resolve("rotation").toString();
+      cluster
+          .runCommand("config propose rotate-keys --admin --as shipper1 --out", file)
+          .assertSuccess();
+      for (String name : List.of("shipper1", "bank1", "trader1")) {
+        cluster.runCommand("config sign --as " + name, file).assertSuccess();
+      }
+      cluster.runCommand("config submit --as shipper1", file).assertSuccess();
+      cluster
+          .runCommand("identity enroll dispatcher --roles shipper --as shipper1")
+          .assertSuccess();
+
+      // Each checkpoint follows a check of the key, which can use an answer of the last 2 s.
+      assertThat(
+              stream
+                  .inputReader()
+                  .lines()
+                  .dropWhile(line -> !line.contains("dispatcher"))
+                  .filter("event: checkpoint"::equals)
+                  .limit(3))
+          .hasSize(3);
+    } finally {
+      stream.destroyForcibly();
+    }
+  }
+
+  @Test
   void badRequestsGetProblemDetails() throws IOException {
     postToBank(bankToken, "{\"owner\":\"trader1\",\"account\":7}")
         .assertProblem(400, "invalid_request", "'account' must be a JSON string");
