@@ -20,14 +20,16 @@ import org.wuhollow.transport.UpdatesFile;
 
 /** An orderer and a client miss the updates that give every other node a new address. */
 class OutdatedUpdatesFileTest {
-  private static final String[] MEMBERS = {"alder", "birch", "cedar"};
+  private static final String[] MEMBERS = {"alder", "birch", "cedar", "dogwood", "elm"};
 
   @Test
   void bothNameTheFileAndContinueWithACopy(@TempDir Path root) throws Exception {
     try (var consortium = new Consortium(root)) {
-      for (String name : MEMBERS) {
+      for (String name : List.of("alder", "birch", "cedar")) {
         consortium.createMember(name, name + "-orderer1", name + "-peer1");
       }
+      consortium.createMember("dogwood", "dogwood-orderer1");
+      consortium.createMember("elm", "elm-orderer1");
       consortium.agreeOnNetwork("name: test\nordering: raft\n", GovernanceTest.OPENING_CALLS);
       consortium.signAndJoin();
       consortium.startMembers(MEMBERS);
@@ -37,9 +39,13 @@ class OutdatedUpdatesFileTest {
       }
       TestCluster cedar = consortium.getMember("cedar");
       cedar.runCommand("cluster stop cedar-orderer1").assertSuccess();
-      moveNodes(consortium, "alder-orderer1");
-      consortium.startMembers("alder");
-      moveNodes(consortium, "birch-orderer1", "alder-peer1", "birch-peer1", "cedar-peer1");
+      for (String name : List.of("alder", "birch")) {
+        moveNodes(consortium, name + "-orderer1", name + "-peer1");
+        consortium.startMembers(name);
+      }
+      moveNodes(consortium, "dogwood-orderer1");
+      consortium.startMembers("dogwood");
+      moveNodes(consortium, "elm-orderer1", "cedar-peer1");
       Path currentFile = consortium.getPrivatePath("alder").resolve(UpdatesFile.FILE_NAME);
 
       Path orderer = cedar.getDirectory().getNode("cedar-orderer1").path();
