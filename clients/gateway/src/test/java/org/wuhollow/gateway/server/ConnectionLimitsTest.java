@@ -191,8 +191,14 @@ class ConnectionLimitsTest {
   @Test
   void upgradeBehindAnOpenRequestIsIgnored() throws IOException {
     String upgrade =
-        "GET /small HTTP/1.1\r\nHost: h\r\nConnection: Upgrade, HTTP2-Settings\r\n"
-            + "Upgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n\r\n";
+        """
+        GET /small HTTP/1.1\r
+        Host: h\r
+        Connection: Upgrade, HTTP2-Settings\r
+        Upgrade: h2c\r
+        HTTP2-Settings: AAMAAABk\r
+        \r
+        """;
     try (HttpServer server = startServer(LONG_TIMEOUT, 64 << 20);
         Socket socket = sendRequests(server, DELAYED_REQUEST + upgrade)) {
       assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
