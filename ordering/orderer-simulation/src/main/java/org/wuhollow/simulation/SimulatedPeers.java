@@ -1,4 +1,5 @@
 package org.wuhollow.simulation;
+import org.wuhollow.protocol.SignedHeader;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
@@ -37,6 +38,7 @@ public final class SimulatedPeers {
 
   private final NavigableMap<Long, Block> blocks = new TreeMap<>();
   private final Map<Integer, Long> maxHeightsByPeer = new HashMap<>();
+  private final Map<Integer, SignedHeader> falseHeadsByPeer = new HashMap<>();
   private boolean withholdsBlocks;
 
   public SimulatedPeers(EventQueue events) {
@@ -75,6 +77,10 @@ public final class SimulatedPeers {
   /** Makes the peer one that has received no block above {@code height}. */
   public void setMaxHeight(int peerId, long height) {
     maxHeightsByPeer.put(peerId, height);
+  }
+
+  public void setFalseHead(int peerId, SignedHeader head) {
+    falseHeadsByPeer.put(peerId, head);
   }
 
   /** Makes all peers show their heads, but send no block. */
@@ -140,6 +146,10 @@ public final class SimulatedPeers {
   }
 
   private HeadResponse getHead(int peerId) {
+    SignedHeader falseHead = falseHeadsByPeer.get(peerId);
+    if (falseHead != null) {
+      return HeadResponse.newBuilder().setHead(falseHead).build();
+    }
     Map.Entry<Long, Block> head = getLedger(peerId).lastEntry();
     return head == null
         ? HeadResponse.getDefaultInstance()

@@ -353,6 +353,7 @@ public final class Orderer implements AutoCloseable {
           getConfiguration().getNumber(),
           header.height());
       listener.onConfiguration(getConfiguration());
+      survey.discardHeadOfEndedEpoch();
       updateSubmissions.answerAll();
       statusExchange.broadcastIfDue();
       publishStatus();

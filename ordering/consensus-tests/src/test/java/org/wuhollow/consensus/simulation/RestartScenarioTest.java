@@ -333,6 +333,42 @@ class RestartScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void peersHeadOfAnEndedEpochDoesNotKeepAnEmptyOrdererWaiting() {
+    ScriptedScenario forgery = new ScriptedScenario() {};
+    forgery.startNetwork(4, Topology.Change.NONE);
+    forgery.orderBlocks(9);
+    startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
+    orderUpdate();
+    forgery.machines.getFirst().call(orderer -> peers.setFalseHead(listPeerIds().getLast(), orderer.getBlockSource().readBlock(10).getSignedHeader()));
+    stopOrderers(selectMachines(1));
+    machines.getFirst().eraseDisk();
+
+    startOrderers(1);
+
+    orderBlocks(1);
+  }
+
+  @Test
+  void emptyOrderersFetchTheBlocksOfARemovedOrdererFromThePeers() {
+    startNetwork(4, Topology.Change.REPLACE_ORDERER);
+    network.addRule(
+        (sender, recipient, message, _) ->
+            message.hasHeaderSignature() && !selectMachines(1, 4).containsAll(List.of(sender, recipient)) ? SimulatedNetwork.Rule.DROP : 0,
+        FOREVER_MS);
+    orderBlocks(5);
+    network.clearFaults();
+    orderUpdate();
+    orderBlocks(1);
+    stopOrderers(machines);
+    machines.forEach(Machine::eraseDisk);
+    startOrderers(1, 2, 3);
+
+    continueFromPeers();
+
+    orderBlocks(3);
+  }
+
+  @Test
   void viewsOutlastSlowDisks() {
     startNetwork(4, Topology.Change.NONE);
     machines.forEach(machine -> machine.delayDisk(12_000, FOREVER_MS));

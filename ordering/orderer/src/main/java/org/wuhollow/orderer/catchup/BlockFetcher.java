@@ -72,6 +72,9 @@ public final class BlockFetcher {
     /** The last request until its response. A response is still used after the timeout. */
     @Nullable OpenRequest request;
 
+    /** The store's height when this source sent a block that lacks witnesses. */
+    long unconfirmedAtHeight = -1;
+
     boolean isAwaited;
     long responseDelayMs;
     long requestTimeMs = Long.MIN_VALUE;
@@ -83,7 +86,7 @@ public final class BlockFetcher {
     }
   }
 
-  private record OpenRequest(Source source, BlockRequest request, long sourceHeight) {}
+  private record OpenRequest(Source source, BlockRequest request, long minHeight, long sourceHeight) {}
 
   private record Answer(OpenRequest request, BlockResponse response) {}
 
@@ -92,6 +95,7 @@ public final class BlockFetcher {
   private final Supplier<NetworkConfiguration> latestKnownConfiguration;
   private final Consumer<Block> onFinal;
   private final Map<Integer, Source> sources = new TreeMap<>();
+  private final BlockWitnesses witnesses = new BlockWitnesses();
   private final TreeSet<Long> damagedHeights = new TreeSet<>();
   private final NavigableMap<Long, Answer> earlyAnswersByHeight = new TreeMap<>();
   private int rangeBlockCount = BlockServer.MAX_RESPONSE_BLOCKS / 4;
@@ -154,7 +158,7 @@ public final class BlockFetcher {
         sources.values().stream()
             .filter(source -> !source.isAwaited && !isSilent(source) && nowMs >= source.retryTimeMs)
             .sorted(
-                Comparator.comparingLong((Source source) -> source.responseDelayMs)
+                Comparator.comparing(this::isUnconfirmed).thenComparingLong(source -> source.responseDelayMs)
                     .thenComparingLong(source -> source.requestTimeMs))
             .toList();
     List<Source> ahead =
@@ -164,6 +168,10 @@ public final class BlockFetcher {
     } else if (sources.values().stream().noneMatch(source -> source.isAwaited)) {
       requestDamagedBlock(available);
     }
+  }
+
+  private boolean isUnconfirmed(Source source) {
+    return source.unconfirmedAtHeight == store.getHeight();
   }
 
   private boolean isSilent(Source source) {
@@ -229,15 +237,24 @@ public final class BlockFetcher {
 
   /** Skipping discards the local blocks, so it takes the word of more than the lying orderers. */
   private void requestAcrossGap(List<Source> prunedSources) {
-    NetworkConfiguration stored = store.getConfigurations().getCurrent();
-    NetworkConfiguration latest = latestKnownConfiguration.get();
-    if (includesCorrectOrderer(prunedSources, stored)
-        || (latest.getNumber() > stored.getNumber()
-            && includesCorrectOrderer(prunedSources, latest))) {
+    if (includesCorrectOrderer(prunedSources, store.getConfigurations().getCurrent())
+        || (isConfigurationSuperseded()
+            && includesCorrectOrderer(prunedSources, latestKnownConfiguration.get()))) {
+      long startHeight = prunedSources.stream().anyMatch(this::isUnconfirmed) ? findCommonHeight(prunedSources) : store.getHeight() + 1;
       sendRequest(
-          Collections.min(prunedSources, Comparator.comparingLong(source -> source.firstHeight)),
-          createRequest(store.getHeight() + 1).setAllowsGap(true).build());
+          Collections.min(prunedSources, Comparator.comparing(this::isUnconfirmed).thenComparingLong(source -> isUnconfirmed(source) ? source.requestTimeMs : source.firstHeight)),
+          createRequest(startHeight).setAllowsGap(true).build());
     }
+  }
+
+  /** Returns the lowest height that enough of {@code prunedSources} hold to confirm its block. */
+  private long findCommonHeight(List<Source> prunedSources) {
+    return prunedSources.stream()
+        .mapToLong(source -> source.firstHeight)
+        .sorted()
+        .limit(latestKnownConfiguration.get().getHeaderSignatureThreshold())
+        .max()
+        .orElseThrow();
   }
 
   private static boolean includesCorrectOrderer(
@@ -274,7 +291,7 @@ public final class BlockFetcher {
   private void sendRequest(Source source, BlockRequest request) {
     source.requestTimeMs = getTimeMs();
     source.isAwaited = true;
-    source.request = new OpenRequest(source, request, source.height);
+    source.request = new OpenRequest(source, request, request.getAllowsGap() ? store.getHeight() + 1 : request.getStartHeight(), source.height);
     environment
         .sender()
         .send(source.ordererId, OrdererMessage.newBuilder().setBlockRequest(request).build());
@@ -289,7 +306,7 @@ public final class BlockFetcher {
     source.request = null;
     source.isAwaited = false;
     source.responseDelayMs = getTimeMs() - source.requestTimeMs;
-    long startHeight = answered.request().getStartHeight();
+    long startHeight = answered.minHeight();
     if (startHeight <= store.getHeight() + 1) {
       applyAnswer(new Answer(answered, response));
     } else if (earlyAnswersByHeight.size() < MAX_RANGE_COUNT) {
@@ -310,7 +327,7 @@ public final class BlockFetcher {
     boolean isComplete =
         response.getRequest().getIsRepair()
             ? applyRepair(response)
-            : applyBlocks(response, answer.request().sourceHeight());
+            : applyBlocks(response, answer.request());
     if (!isComplete) {
       backOff(answer.request().source());
     } else if (response.getBlocksCount() > 0) {
@@ -324,28 +341,53 @@ public final class BlockFetcher {
   }
 
   /** Returns whether the source sent all that it could be expected to. */
-  private boolean applyBlocks(BlockResponse response, long sourceHeight) {
+  private boolean applyBlocks(BlockResponse response, OpenRequest request) {
     if (response.getBlocksCount() > BlockServer.MAX_RESPONSE_BLOCKS) {
       return false;
     }
-    long minHeight = response.getRequest().getStartHeight();
+    Source source = request.source();
+    response.getBlocksList().forEach(block -> recordWitness(source.ordererId, block));
+    long minHeight = request.minHeight();
     for (Block block : response.getBlocksList()) {
       BlockHeader header = verifyBlock(block);
       // Valid blocks outside the request would make a response look full, and its source fast.
-      if (header == null
-          || header.height() < minHeight
-          || !appendBlock(header, block, response.getRequest().getAllowsGap())) {
+      if (header == null || header.height() < minHeight) {
+        return false;
+      }
+      if (lacksWitness(header, block)) {
+        boolean isRepeated = isUnconfirmed(source);
+        source.unconfirmedAtHeight = store.getHeight();
+        return !isRepeated;
+      }
+      if (!appendBlock(header, block, response.getRequest().getAllowsGap())) {
         return false;
       }
       minHeight = header.height() + 1;
     }
-    return isFull(response) || store.getHeight() >= sourceHeight;
+    return isFull(response) || store.getHeight() >= request.sourceHeight();
   }
 
   /** Takes a block from a peer. Returns false if it is invalid or follows a gap. */
-  public boolean applyBlock(Block block) {
+  public boolean applyBlock(int peerId, Block block) {
+    recordWitness(peerId, block);
     BlockHeader header = verifyBlock(block);
-    return header != null && appendBlock(header, block, /* allowsGap= */ false);
+    return header != null && (lacksWitness(header, block) || appendBlock(header, block, /* allowsGap= */ false));
+  }
+
+  private void recordWitness(int senderId, Block block) {
+    if (isConfigurationSuperseded()) {
+      witnesses.recordBlock(senderId, block);
+    }
+  }
+
+  private boolean lacksWitness(BlockHeader header, Block block) {
+    return header.height() > store.getHeight()
+        && isConfigurationSuperseded()
+        && !witnesses.hasCorrectWitness(block, latestKnownConfiguration.get());
+  }
+
+  private boolean isConfigurationSuperseded() {
+    return latestKnownConfiguration.get().getNumber() > store.getConfigurations().getCurrent().getNumber();
   }
 
   private boolean appendBlock(BlockHeader header, Block block, boolean allowsGap) {

@@ -1,7 +1,7 @@
 package org.wuhollow.orderer.catchup;
 
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.orderer.consensus.Scheduler;
@@ -20,7 +20,7 @@ public final class PeerBlockFetcher {
   private final BlockStore store;
   private final PeerLedgerClient client;
   private final PeerHeadSurvey survey;
-  private final Predicate<Block> applyBlock;
+  private final BiPredicate<Integer, Block> applyBlock;
   private long lastSeenHeight = -1;
   private long fetchTimeMs;
   private int failureCount;
@@ -33,7 +33,7 @@ public final class PeerBlockFetcher {
       BlockStore store,
       PeerLedgerClient client,
       PeerHeadSurvey survey,
-      Predicate<Block> applyBlock) {
+      BiPredicate<Integer, Block> applyBlock) {
     this.scheduler = scheduler;
     this.store = store;
     this.client = client;
@@ -72,7 +72,7 @@ public final class PeerBlockFetcher {
             .setStartHeight(store.getHeight() + 1)
             .setEndHeight(endHeight)
             .build(),
-        block -> applyBlock.test(block) && !store.isBacklogged(),
+        block -> applyBlock.test(peerId, block) && !store.isBacklogged(),
         () -> finishRange(endHeight));
   }
 

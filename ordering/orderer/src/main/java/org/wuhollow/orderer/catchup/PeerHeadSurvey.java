@@ -44,6 +44,7 @@ public final class PeerHeadSurvey {
   private final Set<Integer> answeredIds = new HashSet<>();
   private final Set<Integer> askedIds = new HashSet<>();
   private ChainTip highestHead;
+  private long highestHeadEpoch;
   private long lastUpdateHeight;
   private long repeatTimeMs = Long.MAX_VALUE;
 
@@ -67,6 +68,14 @@ public final class PeerHeadSurvey {
       if (!answeredIds.contains(peerId) && askedIds.add(peerId)) {
         client.fetchHead(peerId, response -> acceptResponse(peerId, response));
       }
+    }
+  }
+
+  /** Asks again if the highest head is a forged block of an epoch that has ended below it. */
+  public void discardHeadOfEndedEpoch() {
+    if (highestHead.height() > store.getHeight() && highestHeadEpoch < store.getConfigurations().getCurrent().getNumber()) {
+      discardHeads();
+      restartSurvey();
     }
   }
 
@@ -146,6 +155,7 @@ public final class PeerHeadSurvey {
         environment.signer().verifyFinalHeader(configuration, head);
         if (header.height() > highestHead.height()) {
           highestHead = ChainTip.ofHeader(head.getHeader());
+          highestHeadEpoch = header.configurationNumber();
           onConfiguration.accept(configuration);
         }
         if (header.kind() == BlockHeader.Kind.CONFIGURATION) {
