@@ -1,5 +1,4 @@
 package org.wuhollow.simulation;
-import org.wuhollow.protocol.SignedHeader;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.ConfigurationResponse;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.testsupport.EventQueue;
 

@@ -1,18 +1,14 @@
 package org.wuhollow.orderer;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.wuhollow.protocol.Block;
-import org.wuhollow.protocol.replication.BlockResponse;
-import org.wuhollow.protocol.replication.OrdererMessage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.orderer.runtime.OrdererSettings;
-import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.replication.BlockResponse;
+import org.wuhollow.protocol.replication.OrdererMessage;
 
 /** A network grows from 4 to 7 orderers, after which two liars can sign its first blocks again. */
 class ForgedHistoryTest {
@@ -42,8 +38,10 @@ class ForgedHistoryTest {
             return false;
           }
           if (recipientId <= 2 && message.hasBlockRequest()) {
-            BlockResponse.Builder lie = BlockResponse.newBuilder().setRequest(message.getBlockRequest()).addBlocks(forged);
-            cluster.send(recipientId, senderId, OrdererMessage.newBuilder().setBlockResponse(lie).build());
+            BlockResponse.Builder lie =
+                BlockResponse.newBuilder().setRequest(message.getBlockRequest()).addBlocks(forged);
+            cluster.send(
+                recipientId, senderId, OrdererMessage.newBuilder().setBlockResponse(lie).build());
             return false;
           }
           return true;
@@ -60,7 +58,10 @@ class ForgedHistoryTest {
   private void startOrderer(int id, int retainedSegmentCount) {
     cluster.settings = new OrdererSettings(8 << 20, 4_000, 8_000, retainedSegmentCount);
     cluster.start(id);
-    cluster.orderers.get(id).setLatestKnownConfiguration(cluster.orderers.get(1).getConfiguration());
+    cluster
+        .orderers
+        .get(id)
+        .setLatestKnownConfiguration(cluster.orderers.get(1).getConfiguration());
   }
 
   private void addOrderer(int id) {
@@ -69,7 +70,9 @@ class ForgedHistoryTest {
     orderer.submitConfigurationUpdate(
         1,
         TestNetworks.createUpdate(
-            orderer.getConfiguration(), next -> next.addOrderers(TestNetworks.createNode(id, 5 + id % 2)).setNextNodeId(id + 1)),
+            orderer.getConfiguration(),
+            next ->
+                next.addOrderers(TestNetworks.createNode(id, 5 + id % 2)).setNextNodeId(id + 1)),
         _ -> {});
     cluster.waitUntil(() -> orderer.getConfiguration().findOrderer(id) != null);
     startOrderer(id, 2 + 50 * (id - 200));
@@ -78,16 +81,22 @@ class ForgedHistoryTest {
 
   private void pruneBlocks() {
     for (int organizationId : List.of(1, 2, 3, 4)) {
-      cluster.orderers.values().forEach(each -> each.reportPeerHeight(organizationId, cluster.chain.size()));
+      cluster
+          .orderers
+          .values()
+          .forEach(each -> each.reportPeerHeight(organizationId, cluster.chain.size()));
     }
     cluster.events.runFor(10_000);
-    assertThat(cluster.orderers.values()).allMatch(each -> each.getBlockSource().getFirstHeight() > 1);
+    assertThat(cluster.orderers.values())
+        .allMatch(each -> each.getBlockSource().getFirstHeight() > 1);
   }
 
   /** Returns another block 1, with the signatures of the orderers 1 and 2. */
   private static Block forgeFirstBlock() {
     SimulatedCluster other = SimulatedCluster.startByzantine();
-    other.filter = (senderId, recipientId, message) -> !message.hasHeaderSignature() || Math.max(senderId, recipientId) <= 2;
+    other.filter =
+        (senderId, recipientId, message) ->
+            !message.hasHeaderSignature() || Math.max(senderId, recipientId) <= 2;
     other.orderBlocks(1, 1, 7);
     return other.chain.get(1L);
   }

@@ -203,9 +203,10 @@ class RestartScenarioTest extends ScriptedScenario {
     orderBlocks(3);
   }
 
-  @Test
-  void selfVouchedOrdererEntersAnEpochWithANewPeer() {
-    startNetwork(4, Topology.Change.REPLACE_PEERS);
+  @ParameterizedTest
+  @CsvSource({"REPLACE_PEERS", "ADD_ORDERER", "REPLACE_ORDERER"})
+  void selfVouchedOrdererEntersAnEpochWithANewPeer(Topology.Change change) {
+    startNetwork(4, change);
     stopOrderers(selectMachines(1, 4));
     startOrderers(1);
     orderBlocks(1);
@@ -339,7 +340,14 @@ class RestartScenarioTest extends ScriptedScenario {
     forgery.orderBlocks(9);
     startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
     orderUpdate();
-    forgery.machines.getFirst().call(orderer -> peers.setFalseHead(listPeerIds().getLast(), orderer.getBlockSource().readBlock(10).getSignedHeader()));
+    forgery
+        .machines
+        .getFirst()
+        .call(
+            orderer ->
+                peers.setFalseHead(
+                    listPeerIds().getLast(),
+                    orderer.getBlockSource().readBlock(10).getSignedHeader()));
     stopOrderers(selectMachines(1));
     machines.getFirst().eraseDisk();
 
@@ -353,7 +361,10 @@ class RestartScenarioTest extends ScriptedScenario {
     startNetwork(4, Topology.Change.REPLACE_ORDERER);
     network.addRule(
         (sender, recipient, message, _) ->
-            message.hasHeaderSignature() && !selectMachines(1, 4).containsAll(List.of(sender, recipient)) ? SimulatedNetwork.Rule.DROP : 0,
+            message.hasHeaderSignature()
+                    && !selectMachines(1, 4).containsAll(List.of(sender, recipient))
+                ? SimulatedNetwork.Rule.DROP
+                : 0,
         FOREVER_MS);
     orderBlocks(5);
     network.clearFaults();

@@ -86,7 +86,8 @@ public final class BlockFetcher {
     }
   }
 
-  private record OpenRequest(Source source, BlockRequest request, long minHeight, long sourceHeight) {}
+  private record OpenRequest(
+      Source source, BlockRequest request, long minHeight, long sourceHeight) {}
 
   private record Answer(OpenRequest request, BlockResponse response) {}
 
@@ -158,7 +159,8 @@ public final class BlockFetcher {
         sources.values().stream()
             .filter(source -> !source.isAwaited && !isSilent(source) && nowMs >= source.retryTimeMs)
             .sorted(
-                Comparator.comparing(this::isUnconfirmed).thenComparingLong(source -> source.responseDelayMs)
+                Comparator.comparing(this::isUnconfirmed)
+                    .thenComparingLong(source -> source.responseDelayMs)
                     .thenComparingLong(source -> source.requestTimeMs))
             .toList();
     List<Source> ahead =
@@ -240,9 +242,16 @@ public final class BlockFetcher {
     if (includesCorrectOrderer(prunedSources, store.getConfigurations().getCurrent())
         || (isConfigurationSuperseded()
             && includesCorrectOrderer(prunedSources, latestKnownConfiguration.get()))) {
-      long startHeight = prunedSources.stream().anyMatch(this::isUnconfirmed) ? findCommonHeight(prunedSources) : store.getHeight() + 1;
+      long startHeight =
+          prunedSources.stream().anyMatch(this::isUnconfirmed)
+              ? findCommonHeight(prunedSources)
+              : store.getHeight() + 1;
       sendRequest(
-          Collections.min(prunedSources, Comparator.comparing(this::isUnconfirmed).thenComparingLong(source -> isUnconfirmed(source) ? source.requestTimeMs : source.firstHeight)),
+          Collections.min(
+              prunedSources,
+              Comparator.comparing(this::isUnconfirmed)
+                  .thenComparingLong(
+                      source -> isUnconfirmed(source) ? source.requestTimeMs : source.firstHeight)),
           createRequest(startHeight).setAllowsGap(true).build());
     }
   }
@@ -291,7 +300,12 @@ public final class BlockFetcher {
   private void sendRequest(Source source, BlockRequest request) {
     source.requestTimeMs = getTimeMs();
     source.isAwaited = true;
-    source.request = new OpenRequest(source, request, request.getAllowsGap() ? store.getHeight() + 1 : request.getStartHeight(), source.height);
+    source.request =
+        new OpenRequest(
+            source,
+            request,
+            request.getAllowsGap() ? store.getHeight() + 1 : request.getStartHeight(),
+            source.height);
     environment
         .sender()
         .send(source.ordererId, OrdererMessage.newBuilder().setBlockRequest(request).build());
@@ -371,7 +385,8 @@ public final class BlockFetcher {
   public boolean applyBlock(int peerId, Block block) {
     recordWitness(peerId, block);
     BlockHeader header = verifyBlock(block);
-    return header != null && (lacksWitness(header, block) || appendBlock(header, block, /* allowsGap= */ false));
+    return header != null
+        && (lacksWitness(header, block) || appendBlock(header, block, /* allowsGap= */ false));
   }
 
   private void recordWitness(int senderId, Block block) {
@@ -387,7 +402,8 @@ public final class BlockFetcher {
   }
 
   private boolean isConfigurationSuperseded() {
-    return latestKnownConfiguration.get().getNumber() > store.getConfigurations().getCurrent().getNumber();
+    return latestKnownConfiguration.get().getNumber()
+        > store.getConfigurations().getCurrent().getNumber();
   }
 
   private boolean appendBlock(BlockHeader header, Block block, boolean allowsGap) {

@@ -27,7 +27,8 @@ final class BlockWitnesses {
   private final Map<Integer, SequencedSet<Hash>> hashesBySender = new HashMap<>();
 
   void recordBlock(int senderId, Block block) {
-    SequencedSet<Hash> hashes = hashesBySender.computeIfAbsent(senderId, _ -> new LinkedHashSet<>());
+    SequencedSet<Hash> hashes =
+        hashesBySender.computeIfAbsent(senderId, _ -> new LinkedHashSet<>());
     hashes.addLast(computeHash(block));
     if (hashes.size() > MAX_HASHES_PER_SENDER) {
       hashes.removeFirst();
@@ -42,15 +43,25 @@ final class BlockWitnesses {
     Hash hash = computeHash(block);
     Set<Integer> nodeIds = new HashSet<>();
     block.getSignedHeader().getSignaturesList().forEach(each -> nodeIds.add(each.getNodeId()));
-    hashesBySender.entrySet().stream().filter(entry -> entry.getValue().contains(hash)).forEach(entry -> nodeIds.add(entry.getKey()));
+    hashesBySender.entrySet().stream()
+        .filter(entry -> entry.getValue().contains(hash))
+        .forEach(entry -> nodeIds.add(entry.getKey()));
     List<Integer> ordererOwnerIds = listOwnerIds(nodeIds, latest::findOrderer);
     long peerOwnerCount =
-        listOwnerIds(nodeIds, latest::findPeer).stream().distinct().filter(id -> !ordererOwnerIds.contains(id)).count();
+        listOwnerIds(nodeIds, latest::findPeer).stream()
+            .distinct()
+            .filter(id -> !ordererOwnerIds.contains(id))
+            .count();
     return ordererOwnerIds.size() + peerOwnerCount >= latest.getHeaderSignatureThreshold();
   }
 
-  private static List<Integer> listOwnerIds(Set<Integer> nodeIds, Function<Integer, @Nullable NodeDefinition> findNode) {
-    return nodeIds.stream().map(findNode).filter(Objects::nonNull).map(NodeDefinition::getOrganizationId).toList();
+  private static List<Integer> listOwnerIds(
+      Set<Integer> nodeIds, Function<Integer, @Nullable NodeDefinition> findNode) {
+    return nodeIds.stream()
+        .map(findNode)
+        .filter(Objects::nonNull)
+        .map(NodeDefinition::getOrganizationId)
+        .toList();
   }
 
   private static Hash computeHash(Block block) {

@@ -73,7 +73,8 @@ public final class PeerHeadSurvey {
 
   /** Asks again if the highest head is a forged block of an epoch that has ended below it. */
   public void discardHeadOfEndedEpoch() {
-    if (highestHead.height() > store.getHeight() && highestHeadEpoch < store.getConfigurations().getCurrent().getNumber()) {
+    if (highestHead.height() > store.getHeight()
+        && highestHeadEpoch < store.getConfigurations().getCurrent().getNumber()) {
       discardHeads();
       restartSurvey();
     }
