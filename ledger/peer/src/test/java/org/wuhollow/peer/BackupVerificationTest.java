@@ -221,4 +221,24 @@ class BackupVerificationTest extends PeerNetworkTestBase {
     PeerBackup.restoreBackup(backup.path(), peer);
     assertThat(peer.getDataDirectory().resolve(name)).doesNotExist();
   }
+
+  @Test
+  void snapshotIsReplacedInADataDirectoryOnAnotherFileSystem() throws Exception {
+    createBackup();
+    Path disk = Files.createTempDirectory(Path.of("/dev/shm"), "backup");
+    try {
+      Path blockDirectory = Files.createDirectory(disk.resolve("blocks"));
+      for (Path segment : listSegments(backup.getDataDirectory().resolve("blocks"))) {
+        Files.copy(segment, blockDirectory.resolve(segment.getFileName()));
+      }
+      LocalFileSystem.INSTANCE.deleteRecursively(backup.getDataDirectory());
+      Files.createSymbolicLink(backup.getDataDirectory(), disk);
+
+      createBackup();
+
+      assertThat(disk.resolve("snapshot/manifest")).exists();
+    } finally {
+      LocalFileSystem.INSTANCE.deleteRecursively(disk);
+    }
+  }
 }

@@ -51,6 +51,10 @@ public final class PeerBackup {
   /** In a peer's data directory, from the start of a restore until the copy is verified. */
   private static final String RESTORE_MARKER_NAME = "restore-unfinished";
 
+  // An update renames these within the data directory, which can be on another file system.
+  private static final String NEW_SNAPSHOT_NAME = "new-snapshot";
+  private static final String PREVIOUS_SNAPSHOT_NAME = "previous-snapshot";
+
   private PeerBackup() {}
 
   /** Calls {@link #createBackup(NodeDirectory, Path, long)} without a rate limit. */
@@ -139,7 +143,8 @@ public final class PeerBackup {
       var _ = peer.loadApprovedConfiguration(peer.loadGenesisConfiguration());
       files.copyInitialState(backup, peer);
       for (String name : FILE_SYSTEM.listNames(backup.getDataDirectory())) {
-        if (isOwnBackup || !name.equals(BackupFiles.REFERENCE_INDEX_NAME)) {
+        if (!Set.of(NEW_SNAPSHOT_NAME, PREVIOUS_SNAPSHOT_NAME).contains(name)
+            && (isOwnBackup || !name.equals(BackupFiles.REFERENCE_INDEX_NAME))) {
           files.copyRecursively(
               backup.getDataDirectory().resolve(name), peer.getDataDirectory().resolve(name));
         }
@@ -299,7 +304,7 @@ public final class PeerBackup {
   /** Between the two moves the backup has no snapshot, and a restored peer rebuilds its state. */
   private static void replaceSnapshot(NodeDirectory backup) throws IOException {
     Path current = Recovery.getStagingDirectory(backup.getDataDirectory());
-    Path previous = backup.path().resolve("previous-snapshot");
+    Path previous = backup.getDataDirectory().resolve(PREVIOUS_SNAPSHOT_NAME);
     FILE_SYSTEM.deleteRecursively(previous);
     if (!Files.exists(getNewSnapshotDirectory(backup))) {
       return;
@@ -313,7 +318,7 @@ public final class PeerBackup {
   }
 
   private static Path getNewSnapshotDirectory(NodeDirectory backup) {
-    return backup.path().resolve("new-snapshot");
+    return backup.getDataDirectory().resolve(NEW_SNAPSHOT_NAME);
   }
 
   private static void requireEmpty(Path directory, Set<String> ignoredNames) throws IOException {
