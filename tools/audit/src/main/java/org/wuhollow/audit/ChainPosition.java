@@ -29,11 +29,12 @@ record ChainPosition(long height, BlockVerdict verdict, Epoch epoch, long horizo
     Configuration configuration = Configuration.parseFrom(record.readBytes());
     ByteString configurationHash = ByteString.copyFrom(record.readBytes());
     long membersVersion = configuration.getRulesVersion() > 2 ? record.readUvarint() : 0;
+    long earlierMaxExpiryHeight = configuration.getRulesVersion() > 2 ? record.readUvarint() : 0;
     return new ChainPosition(
         height,
         new BlockVerdict(
             blockHash, stored.getFlags(), stored.getFlagSubjectsList(), stored.getCommitHash()),
-        new Epoch(configuration, configurationHash, membersVersion),
+        new Epoch(configuration, configurationHash, membersVersion, earlierMaxExpiryHeight),
         record.readUvarint());
   }
 
@@ -52,7 +53,9 @@ record ChainPosition(long height, BlockVerdict verdict, Epoch epoch, long horizo
             .writeBytes(epoch.getConfiguration().toByteArray())
             .writeBytes(epoch.getHash());
     if (epoch.getConfiguration().getRulesVersion() > 2) {
-      record.writeUvarint(epoch.getMembersVersion());
+      record
+          .writeUvarint(epoch.getMembersVersion())
+          .writeUvarint(epoch.getEarlierMaxExpiryHeight());
     }
     return record.writeUvarint(horizon);
   }

@@ -138,7 +138,7 @@ final class ChainReader implements AutoCloseable {
     authenticateBlock(header, block, height + 1, blockHash, epoch, verifier);
     Epoch nextEpoch =
         header.isConfiguration()
-            ? UpdateChecker.applyUpdate(epoch, block.getPayloads(0), verifier)
+            ? UpdateChecker.applyUpdate(epoch, header.height(), block.getPayloads(0), verifier)
             : epoch;
     horizon = epoch.computeHorizon(horizon, header.height());
     ChainBlock appended =

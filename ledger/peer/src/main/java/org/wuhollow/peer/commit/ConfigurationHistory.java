@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.wuhollow.core.codec.ByteReader;
@@ -26,7 +27,11 @@ import org.wuhollow.storage.SegmentedLog;
 final class ConfigurationHistory implements AutoCloseable {
   /** The blocks from {@code firstHeight} up to the next epoch share one configuration. */
   private record Epoch(
-      long firstHeight, long windowBlocks, int rulesVersion, long earlierHorizon) {}
+      long firstHeight,
+      long windowBlocks,
+      int rulesVersion,
+      long earlierHorizon,
+      long earlierMaxExpiryHeight) {}
 
   private final SegmentedLog log;
   private final List<Epoch> epochs = new CopyOnWriteArrayList<>();
@@ -130,14 +135,25 @@ final class ConfigurationHistory implements AutoCloseable {
 
   /** Returns the {@linkplain Horizons horizon} of a block up to the next unknown update. */
   long getHorizon(long height) {
-    for (int i = epochs.size() - 1; i >= 0; i--) {
-      Epoch epoch = epochs.get(i);
-      if (epoch.firstHeight() <= height) {
-        return Horizons.computeHorizon(
-            epoch.earlierHorizon(), height, epoch.rulesVersion(), epoch.windowBlocks());
-      }
-    }
-    return 0;
+    return findEpoch(height)
+        .map(
+            epoch ->
+                Horizons.computeHorizon(
+                    epoch.earlierHorizon(), height, epoch.rulesVersion(), epoch.windowBlocks()))
+        .orElse(0L);
+  }
+
+  /** See {@link Horizons#computeMaxExpiryHeight}. */
+  long getMaxExpiryHeight(long height) {
+    return findEpoch(height)
+        .map(
+            epoch ->
+                Horizons.computeMaxExpiryHeight(
+                    epoch.earlierMaxExpiryHeight(),
+                    height,
+                    epoch.rulesVersion(),
+                    epoch.windowBlocks()))
+        .orElse(0L);
   }
 
   /** Returns the first block with an ID or a reference that matters above {@code height}. */
@@ -148,6 +164,15 @@ final class ConfigurationHistory implements AutoCloseable {
   @Override
   public void close() {
     log.close();
+  }
+
+  private Optional<Epoch> findEpoch(long height) {
+    for (int i = epochs.size() - 1; i >= 0; i--) {
+      if (epochs.get(i).firstHeight() <= height) {
+        return Optional.of(epochs.get(i));
+      }
+    }
+    return Optional.empty();
   }
 
   private void loadUpdates(long configurationNumber) {
@@ -167,6 +192,7 @@ final class ConfigurationHistory implements AutoCloseable {
             updateHeight + 1,
             configuration.getLimits().getExpiryWindowBlocks(),
             configuration.getRulesVersion(),
-            getHorizon(updateHeight)));
+            getHorizon(updateHeight),
+            getMaxExpiryHeight(updateHeight)));
   }
 }

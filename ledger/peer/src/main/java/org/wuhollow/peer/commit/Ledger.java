@@ -81,6 +81,7 @@ public final class Ledger implements LedgerView, AutoCloseable {
         new ValidationPipeline(
             head.commitHash(),
             storage.configurations().getHorizon(head.height()),
+            storage.configurations().getMaxExpiryHeight(head.height()),
             published::acquire,
             storage.duplicateIndex(),
             settings.validationThreadCount(),

@@ -104,6 +104,11 @@ final class CallBatch {
 
   private Call decodeCall(int index) {
     ByteString bytes = proposals.get(index).getProposal();
-    return new Call(FunctionRunner.decodeProposal(bytes, snapshot.getConfiguration()), snapshot);
+    Proposal proposal =
+        proposals.get(index).getIsCancellation()
+                && bytes.size() < snapshot.getConfiguration().getLimits().getMaxBundleBytes()
+            ? FunctionRunner.decodeProposal(bytes)
+            : FunctionRunner.decodeProposal(bytes, snapshot.getConfiguration());
+    return new Call(proposal, snapshot);
   }
 }

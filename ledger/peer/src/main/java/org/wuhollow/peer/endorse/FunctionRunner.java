@@ -51,6 +51,10 @@ public final class FunctionRunner {
           Failure.Code.INVALID_REQUEST,
           "the request has " + bytes.size() + " bytes; max_transaction_bytes is " + maxBytes);
     }
+    return decodeProposal(bytes);
+  }
+
+  static Proposal decodeProposal(ByteString bytes) {
     try {
       return Proposal.decode(bytes, NetworkConfiguration.RULES_VERSION);
     } catch (MalformedDataException e) {

@@ -14,4 +14,14 @@ public final class Horizons {
       long earlierHorizon, long height, int rulesVersion, long windowBlocks) {
     return rulesVersion == 1 ? height : Math.max(earlierHorizon, height - windowBlocks - 1);
   }
+
+  /**
+   * Returns the highest expiry height that a block up to {@code height} admits under rules version
+   * 3 or later, or 0. {@code earlierMax} is that of an earlier block of the same epoch, or of its
+   * update.
+   */
+  public static long computeMaxExpiryHeight(
+      long earlierMax, long height, int rulesVersion, long windowBlocks) {
+    return rulesVersion < 3 ? 0 : Math.max(earlierMax, height + windowBlocks);
+  }
 }

@@ -39,14 +39,20 @@ final class StatelessValidator {
   private final long height;
   private final long timeMs;
   private final long horizon;
+  private final long maxExpiryHeight;
   private final EndorsementVerifier endorsementVerifier;
 
-  StatelessValidator(VerifiedBlock block, long horizon, EndorsementVerifier endorsementVerifier) {
+  StatelessValidator(
+      VerifiedBlock block,
+      long horizon,
+      long maxExpiryHeight,
+      EndorsementVerifier endorsementVerifier) {
     configuration = block.configuration();
     limits = configuration.getLimits();
     height = block.height();
     timeMs = block.timeMs();
     this.horizon = horizon;
+    this.maxExpiryHeight = maxExpiryHeight;
     this.endorsementVerifier = endorsementVerifier;
   }
 
@@ -140,7 +146,10 @@ final class StatelessValidator {
     ByteReader resultReader = bundle.createResultReader(entryIndex);
     int resultOffset = resultReader.getArrayOffset();
     int resultLength = resultReader.getRemaining();
-    if (proposalReader.getRemaining() + resultLength > limits.getMaxTransactionBytes()) {
+    // A lowered limit must not keep a transaction in flight from getting a verdict.
+    boolean hasSizeLimit = resultLength > 0 || configuration.getRulesVersion() < 3;
+    if (hasSizeLimit
+        && proposalReader.getRemaining() + resultLength > limits.getMaxTransactionBytes()) {
       return Verdict.of(ValidityFlag.MALFORMED);
     }
     ProposalView proposal;
@@ -218,7 +227,10 @@ final class StatelessValidator {
 
   private @Nullable Verdict checkAge(ProposalView proposal, boolean isCancellation) {
     long remainingBlocks = proposal.expiryHeight() - height;
-    if (remainingBlocks < 0 || remainingBlocks > limits.getExpiryWindowBlocks()) {
+    boolean isInWindow =
+        remainingBlocks <= limits.getExpiryWindowBlocks()
+            || (isCancellation && proposal.expiryHeight() <= maxExpiryHeight);
+    if (remainingBlocks < 0 || !isInWindow) {
       return Verdict.of(ValidityFlag.OUTSIDE_WINDOW);
     }
     if (isCancellation || configuration.getRulesVersion() == 1) {

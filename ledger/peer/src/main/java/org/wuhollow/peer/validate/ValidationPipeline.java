@@ -68,16 +68,20 @@ public final class ValidationPipeline implements AutoCloseable {
   /** The horizon of the last started block. */
   private long horizon;
 
+  private long maxExpiryHeight;
+
   /**
    * Starts the threads.
    *
    * @param commitHash the commit hash before the first submitted block
    * @param horizon the horizon of the block before the first submitted one
+   * @param maxExpiryHeight the highest expiry height that a block up to that one admits
    * @param snapshots returns the latest committed state
    */
   public ValidationPipeline(
       Hash commitHash,
       long horizon,
+      long maxExpiryHeight,
       Supplier<StateSnapshot> snapshots,
       DuplicateIndex duplicateIndex,
       int threadCount,
@@ -86,6 +90,7 @@ public final class ValidationPipeline implements AutoCloseable {
       Consumer<Throwable> onFatalError) {
 
     this.horizon = horizon;
+    this.maxExpiryHeight = maxExpiryHeight;
     maxStartedTransactions = threadCount * STARTED_TRANSACTIONS_PER_THREAD;
     this.snapshots = snapshots;
     blockValidator = new BlockValidator(commitHash, duplicateIndex);
@@ -137,7 +142,13 @@ public final class ValidationPipeline implements AutoCloseable {
             block.height(),
             configuration.getRulesVersion(),
             configuration.getLimits().getExpiryWindowBlocks());
-    var validator = new StatelessValidator(block, horizon, endorsementVerifier);
+    maxExpiryHeight =
+        Horizons.computeMaxExpiryHeight(
+            maxExpiryHeight,
+            block.height(),
+            configuration.getRulesVersion(),
+            configuration.getLimits().getExpiryWindowBlocks());
+    var validator = new StatelessValidator(block, horizon, maxExpiryHeight, endorsementVerifier);
     List<Future<Slice>> slices = new ArrayList<>();
     List<ByteString> bundles = block.bundles();
     int transactionCount = 0;

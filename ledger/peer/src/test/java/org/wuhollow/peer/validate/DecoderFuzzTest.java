@@ -186,7 +186,7 @@ class DecoderFuzzTest {
                       List.of(),
                       configuration,
                       configuration);
-              var validator = new StatelessValidator(verified, 0, new EndorsementVerifier());
+              var validator = new StatelessValidator(verified, 0, 0, new EndorsementVerifier());
               var slice = new Slice();
               validator.validateBundle(updated.endorse(List.of(transaction)).encode(), slice);
               assertThat(slice.size()).isEqualTo(1);

@@ -28,6 +28,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.Authorization;
@@ -324,6 +326,43 @@ class ValidityRulesTest {
                 createTransaction().setReference("s").setCheckedHeight(1),
                 createTransaction().setReference("r").setResult(ByteString.EMPTY)))
         .containsExactly(OUTSIDE_WINDOW, VALID, CANCELLED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void transactionThatLoweredLimitsExcludeCanBeCancelled(boolean isReopened) throws Exception {
+    chain.appendWindowUpdate(100);
+    chain.appendUpdate(
+        next ->
+            next.setLimits(
+                next.getLimits().toBuilder()
+                    .setExpiryWindowBlocks(4)
+                    .setMaxTransactionBytes(4_096)));
+    long maxExpiryHeight = chain.getHeight() + 100;
+    chain.appendWindowUpdate(5);
+    ledger.catchUp();
+    if (isReopened) {
+      ledger.reopen();
+    }
+    var longLived = new TestTransaction(1, maxExpiryHeight);
+    var neverAdmissible = new TestTransaction(2, maxExpiryHeight + 1).setResult(ByteString.EMPTY);
+    var large =
+        new TestTransaction(3, chain.getHeight() + 4)
+            .setArgument(ByteString.copyFrom(new byte[5_000]));
+    assertThat(ledger.commit(longLived, large)).containsExactly(OUTSIDE_WINDOW, MALFORMED);
+
+    assertThat(
+            ledger.commit(
+                longLived.setResult(ByteString.EMPTY),
+                large.setResult(ByteString.EMPTY),
+                neverAdmissible))
+        .containsExactly(CANCELLED, CANCELLED, OUTSIDE_WINDOW);
+
+    chain.appendEmptyBlocks(94);
+    ledger.catchUp();
+    ledger.reopen();
+    assertThat(ledger.commit(new TestTransaction(1, maxExpiryHeight)))
+        .containsExactly(ValidityFlag.DUPLICATE);
   }
 
   @Test

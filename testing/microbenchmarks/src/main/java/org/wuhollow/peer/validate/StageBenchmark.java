@@ -153,7 +153,7 @@ public class StageBenchmark {
   }
 
   private static Slice validateBundles(VerifiedBlock block, EndorsementVerifier verifier) {
-    var validator = new StatelessValidator(block, 0, verifier);
+    var validator = new StatelessValidator(block, 0, 0, verifier);
     var slice = new Slice();
     block.bundles().forEach(bundle -> validator.validateBundle(bundle, slice));
     return slice;

@@ -28,6 +28,7 @@ public final class Epoch {
   private final Configuration configuration;
   private final ByteString hash;
   private final long membersVersion;
+  private final long earlierMaxExpiryHeight;
   private final Map<Integer, Organization> organizations;
   private final Map<Integer, NodeDefinition> peers;
   private final Map<Integer, NodeDefinition> orderers;
@@ -35,10 +36,14 @@ public final class Epoch {
 
   /** Creates the epoch of the genesis. */
   public Epoch(Configuration configuration, ByteString hash) {
-    this(configuration, hash, 0);
+    this(configuration, hash, 0, 0);
   }
 
-  public Epoch(Configuration configuration, ByteString hash, long membersVersion) {
+  public Epoch(
+      Configuration configuration,
+      ByteString hash,
+      long membersVersion,
+      long earlierMaxExpiryHeight) {
     BadDataException.require(
         configuration.getRulesVersion() >= 1 && configuration.getRulesVersion() <= RULES_VERSION,
         "the configuration has rules_version "
@@ -47,6 +52,7 @@ public final class Epoch {
     this.configuration = configuration;
     this.hash = hash;
     this.membersVersion = membersVersion;
+    this.earlierMaxExpiryHeight = earlierMaxExpiryHeight;
     organizations = indexById(configuration.getOrganizationsList(), Organization::getId);
     peers = indexById(configuration.getPeersList(), NodeDefinition::getId);
     orderers = indexById(configuration.getOrderersList(), NodeDefinition::getId);
@@ -63,6 +69,13 @@ public final class Epoch {
    */
   public long getMembersVersion() {
     return membersVersion;
+  }
+
+  /**
+   * Returns the highest expiry height that an earlier epoch from rules version 3 on admitted, or 0.
+   */
+  public long getEarlierMaxExpiryHeight() {
+    return earlierMaxExpiryHeight;
   }
 
   public ByteString getHash() {

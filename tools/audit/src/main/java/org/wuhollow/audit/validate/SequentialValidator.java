@@ -39,7 +39,7 @@ public final class SequentialValidator {
     var context = new BlockContext(header, epoch, horizon);
     List<Candidate> candidates = List.of();
     if (header.isConfiguration()) {
-      epoch = UpdateChecker.applyUpdate(epoch, block.getPayloads(0), verifier);
+      epoch = UpdateChecker.applyUpdate(epoch, header.height(), block.getPayloads(0), verifier);
     } else {
       candidates = statelessValidator.validateBatches(context, block.getPayloadsList());
     }

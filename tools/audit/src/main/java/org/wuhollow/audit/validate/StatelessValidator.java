@@ -113,8 +113,11 @@ public final class StatelessValidator {
       return Candidate.reject(ValidityFlag.MALFORMED, null);
     }
     Proposal proposal = transaction.proposal();
-    if (proposal.expiryHeight() < height
-        || proposal.expiryHeight() - height > limits.getExpiryWindowBlocks()) {
+    long maxExpiryHeight =
+        Math.max(
+            height + limits.getExpiryWindowBlocks(),
+            transaction.result() == null ? block.epoch().getEarlierMaxExpiryHeight() : 0);
+    if (proposal.expiryHeight() < height || proposal.expiryHeight() > maxExpiryHeight) {
       return Candidate.reject(ValidityFlag.OUTSIDE_WINDOW, transaction);
     }
     Result result = transaction.result();
@@ -141,7 +144,9 @@ public final class StatelessValidator {
       Limits limits,
       int rulesVersion) {
     require(
-        encoded.proposal().length + encoded.result().length <= limits.getMaxTransactionBytes(),
+        (rulesVersion > 2 && encoded.result().length == 0)
+            || encoded.proposal().length + encoded.result().length
+                <= limits.getMaxTransactionBytes(),
         "the transaction exceeds max_transaction_bytes");
     Proposal proposal = Proposal.decode(encoded.proposal(), rulesVersion);
     Result result =

@@ -38,7 +38,8 @@ public final class UpdateChecker {
   }
 
   /** Returns the epoch that a configuration block's payload starts. */
-  public static Epoch applyUpdate(Epoch current, ByteString payload, SignatureVerifier verifier) {
+  public static Epoch applyUpdate(
+      Epoch current, long height, ByteString payload, SignatureVerifier verifier) {
     SignedConfigurationUpdate signed;
     ConfigurationUpdate update;
     try {
@@ -72,7 +73,12 @@ public final class UpdateChecker {
                 after.getRulesVersion() > 2
                         && !after.getOrganizationsList().equals(before.getOrganizationsList())
                     ? after.getNumber()
-                    : current.getMembersVersion()));
+                    : current.getMembersVersion(),
+                before.getRulesVersion() > 2
+                    ? Math.max(
+                        current.getEarlierMaxExpiryHeight(),
+                        height + before.getLimits().getExpiryWindowBlocks())
+                    : 0));
     signed.getApprovalsList().forEach(approval -> checker.addApproval(approval, verifier));
     checker.checkOrganizations();
     checker.checkNodes(before.getOrderersList(), after.getOrderersList());
