@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.governance.KeyRotation;
 import org.wuhollow.governance.Member;
 import org.wuhollow.governance.NetworkInstaller;
 import org.wuhollow.node.NodeDirectory;
@@ -81,7 +82,7 @@ final class MemberCommand {
   void syncMember(@Mixin ClientOptions clientOptions, @Mixin Output output)
       throws IOException, InterruptedException {
     Member member = clientOptions.loadMember();
-    NetworkConfiguration configuration = member.fetchConfiguration(0);
+    NetworkConfiguration configuration = new KeyRotation(member).fetchConfiguration();
     printEffects(
         output, configuration, new NetworkInstaller(member).installConfiguration(configuration));
   }

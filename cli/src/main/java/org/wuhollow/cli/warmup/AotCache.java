@@ -1,5 +1,9 @@
 package org.wuhollow.cli.warmup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -17,6 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.node.NodeRole;
 import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.transport.PublicFiles;
 
 /**
  * Creates the JDK's cache of loaded and linked classes for a node's next start. {@code
@@ -67,6 +72,8 @@ final class AotCache {
           try (FileChannel channel = FileChannel.open(output)) {
             channel.force(true);
           }
+          String checksum = MoreFiles.asByteSource(output).hash(Hashing.sha256()).toString();
+          PublicFiles.writeFile(Path.of(file + ".sha256"), checksum.getBytes(UTF_8));
           Files.move(output, file, StandardCopyOption.ATOMIC_MOVE);
           LOG.info("Created the AOT cache {}", file);
         }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,14 +13,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.CertificateAuthority;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.PemFiles;
 import org.wuhollow.transport.PublicFiles;
 import org.wuhollow.transport.SigningKeyFiles;
 import org.wuhollow.transport.TlsCredential;
+import org.wuhollow.transport.UpdatesFile;
 
 /**
  * Replaces a member's keys. Every proposal gets keys of its own, which wait in {@code next/keys/}
@@ -47,8 +51,45 @@ public final class KeyRotation {
 
   public ByteString prepareTlsRoot() throws IOException {
     Path file = generateWaitingPath(OrganizationDirectory.AUTHORITY_FILE);
-    CertificateAuthority.generate(member.getName(), Instant.now()).root().write(file);
+    // A rotation is also the remedy for a lost root key.
+    CertificateAuthority authority =
+        Files.exists(member.getPath().resolve(OrganizationDirectory.AUTHORITY_FILE))
+            ? member.organization().loadCertificateAuthority().generateSuccessor(Instant.now())
+            : CertificateAuthority.generate(member.getName(), Instant.now());
+    authority.root().write(file);
     return readCertificate(file);
+  }
+
+  /** Fetches the configuration, also if it has replaced the member's TLS root by a waiting one. */
+  public NetworkConfiguration fetchConfiguration() throws IOException, InterruptedException {
+    try {
+      return member.fetchConfiguration(0);
+    } catch (IOException failure) {
+      for (Path file : listWaitingFiles(OrganizationDirectory.AUTHORITY_FILE)) {
+        try {
+          return fetchUnderRoot(new CertificateAuthority(TlsCredential.read(file)));
+        } catch (IOException e) {
+          failure.addSuppressed(e);
+        }
+      }
+      throw failure;
+    }
+  }
+
+  /** Leaves the member's credential, which is the valid one if no update lists that root. */
+  private NetworkConfiguration fetchUnderRoot(CertificateAuthority authority)
+      throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory(member.getPath().resolve("next"), "client");
+    try {
+      NetworkInstaller.writeNetworkFiles(
+          directory, UpdatesFile.readConfiguration(member.getPath()));
+      authority
+          .issueClientCredential(Instant.now(), Duration.ofHours(1))
+          .write(directory.resolve(OrganizationDirectory.CREDENTIAL_FILE));
+      return Member.of(OrganizationDirectory.load(directory)).fetchConfiguration(0);
+    } finally {
+      LocalFileSystem.INSTANCE.deleteRecursively(directory);
+    }
   }
 
   private ByteString prepareSigningKey(String name) throws IOException {
@@ -88,19 +129,24 @@ public final class KeyRotation {
   /** Returns the files in the order of {@code listedKeys}, in which the newest key is the last. */
   private List<Path> findWaitingFiles(
       String name, List<ByteString> listedKeys, PublicKeyReader reader) throws IOException {
-    Path unprefixedFile = getNextFile(name);
-    Path directory = unprefixedFile.resolveSibling("");
-    if (Files.notExists(directory)) {
-      return List.of();
-    }
     Map<ByteString, Path> filesByKey = new HashMap<>();
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(directory, "*" + unprefixedFile.getFileName())) {
-      for (Path file : files) {
-        filesByKey.put(reader.readPublicKey(file), file);
-      }
+    for (Path file : listWaitingFiles(name)) {
+      filesByKey.put(reader.readPublicKey(file), file);
     }
     return listedKeys.stream().flatMap(key -> Stream.ofNullable(filesByKey.get(key))).toList();
+  }
+
+  private List<Path> listWaitingFiles(String name) throws IOException {
+    Path unprefixedFile = getNextFile(name);
+    Path directory = unprefixedFile.resolveSibling("");
+    List<Path> waitingFiles = new ArrayList<>();
+    if (!Files.notExists(directory)) {
+      try (DirectoryStream<Path> files =
+          Files.newDirectoryStream(directory, "*" + unprefixedFile.getFileName())) {
+        files.forEach(waitingFiles::add);
+      }
+    }
+    return waitingFiles;
   }
 
   private String activateFile(Path waitingFile, String name, long configurationNumber)

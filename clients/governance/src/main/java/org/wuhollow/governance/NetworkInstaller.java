@@ -247,7 +247,7 @@ public final class NetworkInstaller {
     }
   }
 
-  private static void writeNetworkFiles(Path directory, NetworkConfiguration configuration)
+  static void writeNetworkFiles(Path directory, NetworkConfiguration configuration)
       throws IOException {
     UpdatesFile.writeUpdates(directory, configuration);
     Path genesisFile = directory.resolve(GenesisFile.FILE_NAME);

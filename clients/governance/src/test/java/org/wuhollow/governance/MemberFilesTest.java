@@ -38,6 +38,7 @@ import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.transport.CertificateAuthority;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.SigningKeyFiles;
+import org.wuhollow.transport.TlsCredential;
 import org.wuhollow.transport.Transport;
 
 /** The offline steps of a network whose only founder is alder. */
@@ -266,6 +267,36 @@ final class MemberFilesTest {
           .hasMessageContaining("would lose the quorum");
       member.renewCertificates(authority, Duration.ofDays(1));
       submitter.checkRunningOrderers(configuration, next, Duration.ofMinutes(1));
+    }
+  }
+
+  @Test
+  void rotatedCertificatesAreValidForANodeThatMissedTheRotations() throws IOException {
+    NetworkConfiguration stale = configuration;
+    CertificateAuthority retired = member.organization().loadCertificateAuthority();
+    for (int rotation = 0; rotation < 7; rotation++) {
+      stale = rotation == 1 ? configuration : stale;
+      var draft = new ConfigurationDraft(configuration.getMessage());
+      draft
+          .getOrganization("alder")
+          .clearTlsRoots()
+          .addTlsRoots(new KeyRotation(member).prepareTlsRoot());
+      applyDraft(draft);
+      installConfiguration();
+    }
+    assertThat(isOwnCertificateAccepted(stale)).isTrue();
+    assertThat(isOwnCertificateAccepted(configuration)).isTrue();
+
+    var leaf = new CertificateAuthority(TlsCredential.read(getFile("keys/tls.pem")));
+    for (CertificateAuthority issuer : List.of(retired, leaf)) {
+      member.renewCertificates(issuer.generateSuccessor(Instant.now()), Duration.ofDays(1));
+      assertThat(isOwnCertificateAccepted(configuration)).isFalse();
+    }
+  }
+
+  private boolean isOwnCertificateAccepted(NetworkConfiguration known) throws IOException {
+    try (Transport transport = member.organization().openTransport(() -> known)) {
+      return transport.isOwnCertificateAccepted();
     }
   }
 

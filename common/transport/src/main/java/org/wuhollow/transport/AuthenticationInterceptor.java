@@ -15,7 +15,6 @@ import io.grpc.ServerInterceptor;
 import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
 import java.util.Objects;
 import java.util.Set;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -123,7 +122,7 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
 
     private @Nullable CallerIdentity verifySession() {
       try {
-        return verifier.verifyCertificate((X509Certificate) session.getPeerCertificates()[0]);
+        return verifier.verifyCertificate(session.getPeerCertificates());
       } catch (CertificateException | SSLPeerUnverifiedException e) {
         return null;
       }

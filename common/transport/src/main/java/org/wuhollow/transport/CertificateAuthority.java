@@ -6,11 +6,16 @@ import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
@@ -38,6 +43,28 @@ public record CertificateAuthority(TlsCredential root) {
     return new CertificateAuthority(issueCredential(null, subject, now, ROOT_VALIDITY));
   }
 
+  /**
+   * Generates the next root, whose certificates are also valid under this one and its predecessors.
+   */
+  public CertificateAuthority generateSuccessor(Instant now) {
+    TlsCredential next = generate(root.getOrganizationName(), now).root();
+    X509Certificate crossCertificate =
+        signCertificate(
+            getSubjectName(root),
+            root.privateKey(),
+            CertificateSubject.parse(next.certificate()),
+            next.certificate().getPublicKey(),
+            now,
+            ROOT_VALIDITY);
+    return new CertificateAuthority(
+        new TlsCredential(
+            next.privateKey(),
+            next.certificate(),
+            Stream.concat(Stream.of(crossCertificate), root.crossCertificates().stream())
+                .limit(TlsCredential.MAX_CROSS_CERTIFICATES)
+                .toList()));
+  }
+
   /** The certificate speaks only for a node with both {@code nodeName} and {@code signingKey}. */
   public TlsCredential issueNodeCredential(
       String nodeName, ByteString signingKey, Instant now, Duration validity) {
@@ -51,7 +78,11 @@ public record CertificateAuthority(TlsCredential root) {
 
   /** Issues a new key and certificate with the subject of {@code credential}. */
   public TlsCredential renewCredential(TlsCredential credential, Instant now, Duration validity) {
-    return issueCredential(root, CertificateSubject.parse(credential.certificate()), now, validity);
+    CertificateSubject subject = CertificateSubject.parse(credential.certificate());
+    if (subject.unit().equals(CertificateSubject.AUTHORITY_UNIT)) {
+      throw new IllegalArgumentException("the credential to renew is a TLS root");
+    }
+    return issueCredential(root, subject, now, validity);
   }
 
   public TlsCredential issueClientCredential(Instant now, Duration validity) {
@@ -70,26 +101,57 @@ public record CertificateAuthority(TlsCredential root) {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
       KeyPair keyPair = generator.generateKeyPair();
-      X500Name issuerName =
+      X509Certificate certificate =
           issuer == null
-              ? subject.toX500Name()
-              : X500Name.getInstance(issuer.certificate().getSubjectX500Principal().getEncoded());
-      var builder =
-          new JcaX509v3CertificateBuilder(
-              issuerName,
-              new BigInteger(128, RANDOM),
-              Date.from(now.minus(BACKDATING)),
-              Date.from(now.plus(validity)),
-              subject.toX500Name(),
-              keyPair.getPublic());
-      builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(issuer == null));
-      int usage = issuer == null ? KeyUsage.keyCertSign : KeyUsage.digitalSignature;
-      builder.addExtension(Extension.keyUsage, true, new KeyUsage(usage));
-      var signer =
-          new JcaContentSignerBuilder("SHA256withECDSA")
-              .build(issuer == null ? keyPair.getPrivate() : issuer.privateKey());
+              ? signCertificate(
+                  subject.toX500Name(),
+                  keyPair.getPrivate(),
+                  subject,
+                  keyPair.getPublic(),
+                  now,
+                  validity)
+              : signCertificate(
+                  getSubjectName(issuer),
+                  issuer.privateKey(),
+                  subject,
+                  keyPair.getPublic(),
+                  now,
+                  validity);
       return new TlsCredential(
-          keyPair.getPrivate(), TlsCredential.parseCertificate(builder.build(signer).getEncoded()));
+          keyPair.getPrivate(),
+          certificate,
+          issuer == null ? List.of() : issuer.crossCertificates());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot generate a key for " + subject, e);
+    }
+  }
+
+  private static X500Name getSubjectName(TlsCredential credential) {
+    return X500Name.getInstance(credential.certificate().getSubjectX500Principal().getEncoded());
+  }
+
+  private static X509Certificate signCertificate(
+      X500Name issuerName,
+      PrivateKey issuerKey,
+      CertificateSubject subject,
+      PublicKey publicKey,
+      Instant now,
+      Duration validity) {
+    boolean isAuthority = subject.unit().equals(CertificateSubject.AUTHORITY_UNIT);
+    var builder =
+        new JcaX509v3CertificateBuilder(
+            issuerName,
+            new BigInteger(128, RANDOM),
+            Date.from(now.minus(BACKDATING)),
+            Date.from(now.plus(validity)),
+            subject.toX500Name(),
+            publicKey);
+    try {
+      builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(isAuthority));
+      int usage = isAuthority ? KeyUsage.keyCertSign : KeyUsage.digitalSignature;
+      builder.addExtension(Extension.keyUsage, true, new KeyUsage(usage));
+      var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey);
+      return TlsCredential.parseCertificate(builder.build(signer).getEncoded());
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
       throw new IllegalStateException("cannot issue a certificate for " + subject, e);
     }

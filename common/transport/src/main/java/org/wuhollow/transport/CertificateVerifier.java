@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertPathValidator;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
@@ -12,6 +13,7 @@ import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Clock;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
@@ -52,10 +54,12 @@ final class CertificateVerifier {
   }
 
   /**
-   * Verifies {@code certificate} against the roots of the organization that it names. No other
-   * roots count, so an organization that lists a rival's root gains none of the rival's callers.
+   * Verifies the first of {@code chain} against the roots of the organization that it names. No
+   * other roots count, so an organization that lists a rival's root gains none of the rival's
+   * callers.
    */
-  CallerIdentity verifyCertificate(X509Certificate certificate) throws CertificateException {
+  CallerIdentity verifyCertificate(Certificate... chain) throws CertificateException {
+    var certificate = (X509Certificate) chain[0];
     NetworkConfiguration configuration = getConfiguration();
     // Its issuer chooses the size of a certificate.
     HashCode digest = Hashing.sha256().hashBytes(certificate.getEncoded());
@@ -65,7 +69,7 @@ final class CertificateVerifier {
         && clock.instant().isBefore(known.expiry())) {
       return known.identity();
     }
-    CallerIdentity identity = identifyMember(certificate, configuration);
+    CallerIdentity identity = identifyMember(List.of(chain), configuration);
     if (acceptances.size() >= MAX_CACHED_COUNT) {
       acceptances.clear();
     }
@@ -75,8 +79,9 @@ final class CertificateVerifier {
     return identity;
   }
 
-  private CallerIdentity identifyMember(
-      X509Certificate certificate, NetworkConfiguration configuration) throws CertificateException {
+  private CallerIdentity identifyMember(List<Certificate> chain, NetworkConfiguration configuration)
+      throws CertificateException {
+    var certificate = (X509Certificate) chain.getFirst();
     CertificateSubject subject = CertificateSubject.parse(certificate);
     Organization organization = configuration.findOrganization(subject.organizationName());
     if (organization == null) {
@@ -84,7 +89,7 @@ final class CertificateVerifier {
           "the certificate's organization '%s' is not a member of the network"
               .formatted(subject.organizationName()));
     }
-    verifyIssuer(certificate, organization);
+    verifyChain(chain, organization);
     if (organization.getRevokedTlsKeysList().contains(TlsCredential.computeKeyHash(certificate))) {
       throw new CertificateException(
           "certificate " + certificate.getSubjectX500Principal() + " is revoked");
@@ -132,8 +137,26 @@ final class CertificateVerifier {
     return history.definitionsByName().getOrDefault(nodeName, List.of());
   }
 
-  private void verifyIssuer(X509Certificate certificate, Organization organization)
+  /** A chain can continue beyond the listed roots, to retired ones. */
+  private void verifyChain(List<Certificate> chain, Organization organization)
       throws CertificateException {
+    List<CertificateException> failures = new ArrayList<>();
+    for (int length = 1;
+        length <= Math.min(chain.size(), 1 + TlsCredential.MAX_CROSS_CERTIFICATES);
+        length++) {
+      try {
+        verifyIssuer(chain.subList(0, length), organization);
+        return;
+      } catch (CertificateException e) {
+        failures.add(e);
+      }
+    }
+    throw failures.getFirst();
+  }
+
+  private void verifyIssuer(List<Certificate> path, Organization organization)
+      throws CertificateException {
+    var certificate = (X509Certificate) path.getFirst();
     try {
       Set<TrustAnchor> anchors = new HashSet<>();
       for (ByteString root : organization.getTlsRootsList()) {
@@ -143,9 +166,7 @@ final class CertificateVerifier {
       parameters.setRevocationEnabled(false);
       parameters.setDate(Date.from(clock.instant()));
       CertPathValidator.getInstance("PKIX")
-          .validate(
-              CertificateFactory.getInstance("X.509").generateCertPath(List.of(certificate)),
-              parameters);
+          .validate(CertificateFactory.getInstance("X.509").generateCertPath(path), parameters);
     } catch (GeneralSecurityException e) {
       throw new CertificateException(
           "certificate %s (valid until %s) is not accepted for organization %s: %s"

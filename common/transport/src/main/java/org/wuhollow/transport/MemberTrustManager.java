@@ -24,7 +24,7 @@ final class MemberTrustManager extends X509ExtendedTrustManager {
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    verifier.verifyCertificate(chain[0]);
+    verifier.verifyCertificate(chain);
   }
 
   @Override
@@ -42,7 +42,7 @@ final class MemberTrustManager extends X509ExtendedTrustManager {
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    CallerIdentity server = verifier.verifyCertificate(chain[0]);
+    CallerIdentity server = verifier.verifyCertificate(chain);
     if (!server.isNode() || server.nodeId() != expectedServerId) {
       throw new CertificateException(
           String.format(

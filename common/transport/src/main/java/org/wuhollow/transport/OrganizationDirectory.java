@@ -27,7 +27,7 @@ public final class OrganizationDirectory {
   public static final String ADMIN_KEY_FILE = "keys/admin.key";
   public static final String RECOVERY_KEY_FILE = "keys/recovery.key";
   public static final String AUTHORITY_FILE = "keys/tls-ca.pem";
-  private static final String CREDENTIAL_FILE = "keys/tls.pem";
+  public static final String CREDENTIAL_FILE = "keys/tls.pem";
 
   private final Path path;
   private final String name;

@@ -29,7 +29,10 @@ public final class PemFiles {
 
   private PemFiles() {}
 
-  /** Returns the contents of one section per entry of {@code expectedTypes}, in that order. */
+  /**
+   * Returns the contents of one section per entry of {@code expectedTypes}, in that order, and of
+   * any further ones of the last type.
+   */
   static List<byte[]> readSections(Path file, String... expectedTypes) throws IOException {
     List<byte[]> sections = new ArrayList<>();
     String text = new String(Files.readAllBytes(file), US_ASCII);
@@ -39,6 +42,12 @@ public final class PemFiles {
         if (section == null || !section.getType().equals(type)) {
           throw new IOException("it lacks a PEM section of type " + type);
         }
+        sections.add(section.getContent());
+      }
+      String lastType = expectedTypes[expectedTypes.length - 1];
+      for (PemObject section = reader.readPemObject();
+          section != null && section.getType().equals(lastType);
+          section = reader.readPemObject()) {
         sections.add(section.getContent());
       }
     } catch (IOException | DecoderException e) {

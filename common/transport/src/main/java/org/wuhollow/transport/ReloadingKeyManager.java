@@ -59,7 +59,7 @@ final class ReloadingKeyManager extends X509ExtendedKeyManager {
 
   @Override
   public X509Certificate[] getCertificateChain(String alias) {
-    return new X509Certificate[] {getCredential(alias).certificate()};
+    return getCredential(alias).getChain();
   }
 
   @Override

@@ -7,7 +7,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.wuhollow.core.config.NetworkConfiguration;
 
@@ -59,8 +58,7 @@ final class ServerCertificateHandler extends ChannelDuplexHandler {
     }
     try {
       CallerIdentity server =
-          verifier.verifyCertificate(
-              (X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+          verifier.verifyCertificate(tls.engine().getSession().getPeerCertificates());
       // Callers leave a removed node themselves, after the last messages of its configuration.
       boolean isRemoved =
           configuration.findPeer(serverId) == null && configuration.findOrderer(serverId) == null;

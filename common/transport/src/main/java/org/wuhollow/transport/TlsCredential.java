@@ -13,17 +13,32 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.util.io.pem.PemObject;
 
-/** An ECDSA key and its certificate. They share one file, so that a renewal is atomic. */
-public record TlsCredential(PrivateKey privateKey, X509Certificate certificate) {
+/**
+ * An ECDSA key and its certificate. They share one file, so that a renewal is atomic.
+ *
+ * @param crossCertificates of each root by its predecessor, newest first, for verifiers that have
+ *     missed rotations
+ */
+public record TlsCredential(
+    PrivateKey privateKey, X509Certificate certificate, List<X509Certificate> crossCertificates) {
+  static final int MAX_CROSS_CERTIFICATES = 6;
+
   public static TlsCredential read(Path file) throws IOException {
     List<byte[]> sections = PemFiles.readSections(file, PemFiles.PRIVATE_KEY, PemFiles.CERTIFICATE);
     try {
+      List<X509Certificate> crossCertificates = new ArrayList<>();
+      for (byte[] section : sections.subList(2, sections.size())) {
+        crossCertificates.add(parseCertificate(section));
+      }
       return new TlsCredential(
           KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(sections.get(0))),
-          parseCertificate(sections.get(1)));
+          parseCertificate(sections.get(1)),
+          List.copyOf(crossCertificates));
     } catch (GeneralSecurityException e) {
       throw new IOException(file + " holds no valid EC key and certificate: " + e.getMessage(), e);
     }
@@ -34,8 +49,16 @@ public record TlsCredential(PrivateKey privateKey, X509Certificate certificate) 
     PemFiles.writeSections(
         file,
         true,
-        new PemObject(PemFiles.PRIVATE_KEY, privateKey.getEncoded()),
-        new PemObject(PemFiles.CERTIFICATE, encodeCertificate()));
+        Stream.concat(
+                Stream.of(new PemObject(PemFiles.PRIVATE_KEY, privateKey.getEncoded())),
+                Stream.of(getChain())
+                    .map(link -> new PemObject(PemFiles.CERTIFICATE, encodeCertificate(link))))
+            .toArray(PemObject[]::new));
+  }
+
+  X509Certificate[] getChain() {
+    return Stream.concat(Stream.of(certificate), crossCertificates.stream())
+        .toArray(X509Certificate[]::new);
   }
 
   public String getOrganizationName() {
@@ -53,6 +76,10 @@ public record TlsCredential(PrivateKey privateKey, X509Certificate certificate) 
 
   /** Returns the certificate in DER. */
   public byte[] encodeCertificate() {
+    return encodeCertificate(certificate);
+  }
+
+  private static byte[] encodeCertificate(X509Certificate certificate) {
     try {
       return certificate.getEncoded();
     } catch (CertificateEncodingException e) {

@@ -159,7 +159,7 @@ public final class Transport implements AutoCloseable {
 
   public boolean isOwnCertificateAccepted() {
     try {
-      var unused = verifier.verifyCertificate(keyManager.reloadCredential().certificate());
+      var unused = verifier.verifyCertificate(keyManager.reloadCredential().getChain());
       return true;
     } catch (CertificateException e) {
       return false;

@@ -287,6 +287,25 @@ class TransportTest {
   }
 
   @Test
+  void successorsOfARootConnectButAClientsKeyCertifiesNobody() throws IOException {
+    CertificateAuthority successor = north;
+    for (int rotation = 0; rotation < TlsCredential.MAX_CROSS_CERTIFICATES; rotation++) {
+      successor = successor.generateSuccessor(now);
+    }
+    startServer(issueNode(successor, "orderer1"));
+    assertThat(callAs(issueNode(successor, "north-peer1"))).isEqualTo(new CallerIdentity(1, 2));
+
+    TlsCredential client = south.issueClientCredential(now, VALIDITY);
+    var forger =
+        new CertificateAuthority(
+            new TlsCredential(
+                client.privateKey(), client.certificate(), List.of(client.certificate())));
+
+    assertThatThrownBy(() -> callAs(issueNode(forger, "south-peer1")))
+        .hasMessageStartingWith("UNAVAILABLE");
+  }
+
+  @Test
   void writerRefusesMessagesPastItsBoundAndDeliversTheAcceptedOnesInOrder() throws Exception {
     startServer(issueNode(north, "orderer1"));
     Channel channel = openTransport(issueNode(south, "south-peer1")).getChannel(1);

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.BindableService;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -77,6 +78,40 @@ class MaintenanceTest {
       cluster.startCluster().assertSuccess();
       assertThat(processes.listNodeNames()).contains("bank1-peer2");
       cluster.assertConsistent();
+    }
+  }
+
+  @Test
+  void memberWorksAfterAnotherSubmitsTheReplacementOfItsLostRoot(@TempDir Path root)
+      throws Exception {
+    String workload =
+        Files.writeString(
+                root.resolve("workload.yaml"),
+                "key_count: 5000\naccount_count: 100\nclient_count: 20\nphases: [{duration_s: 1, rate: 20}]")
+            .toString();
+    String file = root.resolve("change").toString();
+    try (var cluster = new TestCluster(root.resolve("cluster"))) {
+      cluster.startCluster("--orgs", "3", "--workload", workload).assertSuccess();
+      Path authorityFile =
+          cluster.getDirectory().getOrganizationPath("bank1").resolve("keys/tls-ca.pem");
+      Files.delete(authorityFile);
+      cluster
+          .runCommand("config propose rotate-keys --tls-root --as bank1 --out", file)
+          .assertSuccess();
+      cluster
+          .runCommand("config propose retire-tls-roots bank1 --as bank1 --amend --out", file)
+          .assertSuccess();
+      ORGANIZATIONS.forEach(
+          name -> cluster.runCommand("config sign --as " + name, file).assertSuccess());
+      cluster.runCommand("config submit --as trader1", file).assertSuccess();
+      // Until it notices that it is cut off, this peer would report the old configuration.
+      cluster.getProcesses().stopNodes(List.of("bank1-peer1"));
+
+      cluster.runCommand("member sync --as bank1").assertSuccess();
+
+      assertThat(authorityFile).exists();
+      cluster.startCluster().assertSuccess();
+      cluster.runCommand("bench --as bank1 --workload", workload).assertSuccess();
     }
   }
 

@@ -94,7 +94,7 @@ class WarmUpTest {
         List.of(installation + "/bin/wuhollow", "orderer", "--warm-up-s=1", "--dir=" + node);
 
     runUntilMessage(command, CACHE_MESSAGE);
-    Path cache = getOnlyFile(node.resolve("aot-cache"));
+    Path cache = getOnlyCache(node.resolve("aot-cache"));
     assertThat(runUntilMessage(command, "Started orderer")).doesNotContain("[aot]");
 
     try (var channel = FileChannel.open(cache, StandardOpenOption.WRITE)) {
@@ -102,9 +102,15 @@ class WarmUpTest {
     }
     assertThat(runUntilMessage(command, CACHE_MESSAGE)).contains("Checksum verification failed");
 
+    // The JVM itself verifies the last region, its archived heap, too late to continue without it.
+    byte[] bytes = Files.readAllBytes(cache);
+    bytes[bytes.length - 100_000] ^= 1;
+    Files.write(cache, bytes);
+    assertThat(runUntilMessage(command, CACHE_MESSAGE)).contains("Checksum verification failed");
+
     Files.setLastModifiedTime(installation.resolve("lib/0.jar"), FileTime.fromMillis(0));
     assertThat(runUntilMessage(command, CACHE_MESSAGE)).doesNotContain("[aot]");
-    assertThat(getOnlyFile(node.resolve("aot-cache"))).isNotEqualTo(cache);
+    assertThat(getOnlyCache(node.resolve("aot-cache"))).isNotEqualTo(cache);
   }
 
   private ClusterDirectory generateNetwork() throws IOException {
@@ -134,10 +140,10 @@ class WarmUpTest {
     return root;
   }
 
-  private static Path getOnlyFile(Path parent) throws IOException {
+  private static Path getOnlyCache(Path parent) throws IOException {
     try (Stream<Path> paths = Files.list(parent)) {
-      List<Path> files = paths.toList();
-      assertThat(files).hasSize(1);
+      List<Path> files = paths.sorted().toList();
+      assertThat(files).containsExactly(files.getFirst(), Path.of(files.getFirst() + ".sha256"));
       return files.getFirst();
     }
   }

@@ -117,7 +117,7 @@ public final class Benchmark {
             organizations.size(),
             population.getMembers().getCount(),
             getInstanceCount()));
-    var source = new PeerBlockSource(organizations.firstEntry().getValue(), genesis);
+    var source = new PeerBlockSource(organizations.firstEntry().getValue());
     try (var follower = new LedgerFollower(source, records, progress);
         var clients = new ClientPool(timeline)) {
       openClients(clients, gateways);

@@ -15,6 +15,7 @@ import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.ReaderCredential;
 import org.wuhollow.transport.Transport;
+import org.wuhollow.transport.UpdatesFile;
 
 /** Streams blocks from one of an organization's own peers, and from the next when a stream ends. */
 final class PeerBlockSource implements BlockSource {
@@ -29,8 +30,8 @@ final class PeerBlockSource implements BlockSource {
   private int peerIndex;
   private long nextHeight = 1;
 
-  PeerBlockSource(OrganizationDirectory organization, NetworkConfiguration configuration)
-      throws IOException {
+  PeerBlockSource(OrganizationDirectory organization) throws IOException {
+    NetworkConfiguration configuration = UpdatesFile.readConfiguration(organization.getPath());
     organizationName = organization.getName();
     peers = configuration.getPeers(organization.getOrganizationId(configuration)).reversed();
     credential = organization.signAdminCredential(configuration.getNetworkId());
