@@ -7,9 +7,12 @@
 **Fix.** A tender changes only to become covered, so each further change needs a payment, which the bank endorses. An account that
 cannot cover the loan spares the other reads. The terms could be churned likewise, so an arbiter's own reads now get a turn on keys that other members update.
 
+Conversely, a tender read the former collateral of ended loans, which the bank can change. It now does so only if its queue is full.
+
 **Cost.** A repeated tender is rejected.
 
-**Tests.** `LoanTendersTest.tenderChangesOnlyToBecomeCovered`, `KeyClaimsTest.ownReadGetsATurnAmongARivalsUpdates`.
+**Tests.** `LoanTendersTest.tenderChangesOnlyToBecomeCovered` and `tenderReadsNoReceiptThatTheBankCanChange`,
+ `KeyClaimsTest.ownReadGetsATurnAmongARivalsUpdates`.
 
 **Still open**, by reading. A borrower and two others can forge the tender in every block, and a modified client can hold back endorsed
 withdrawals and order one in each. Leaving those reads unrecorded would let a bank use endorsements from just before a timely tender, and so take

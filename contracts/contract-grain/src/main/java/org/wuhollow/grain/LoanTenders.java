@@ -10,6 +10,7 @@ import java.util.Optional;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.LoanTerms;
+import org.wuhollow.grain.model.TermsStatus;
 
 /**
  * A borrower's standing offers to repay loans, which it records without the bank. Each account has
@@ -27,10 +28,12 @@ record LoanTenders(Request request, LoanId id, LoanTerms terms) {
         findAccount(id).filter(name -> readQueue(name).contains(id.name()));
     boolean wasCovered = earlierAccount.filter(this::isCoveredBy).isPresent();
     List<String> queue = new ArrayList<>(readQueue(account));
-    queue.removeIf(name -> getTenderedAmount(name, account) == 0);
-    if (!queue.contains(id.name())) {
-      queue.add(id.name());
+    queue.removeIf(id.name()::equals);
+    if (queue.size() >= MAX_QUEUE_LENGTH) {
+      // This reads former collateral, whose changes by the bank would invalidate the tender.
+      queue.removeIf(name -> getTenderedAmount(name, account) == 0);
     }
+    queue.add(id.name());
     if (queue.size() > MAX_QUEUE_LENGTH) {
       throw new ContractRejection(
           "account "
@@ -102,6 +105,7 @@ record LoanTenders(Request request, LoanId id, LoanTerms terms) {
     return findAccount(loan)
         .filter(account::equals)
         .flatMap(_ -> state.findRecord(loan.buildTermsKey(), LoanTerms::decode))
+        .filter(loanTerms -> loanTerms.status() != TermsStatus.PAID)
         .filter(new LoanCollateral(state, loan)::isSecured)
         .map(loanTerms -> loanTerms.computeOutstanding().minorUnits())
         .orElse(0L);

@@ -57,6 +57,10 @@ final class TicketSearch {
     String ceiling = firstTicket;
     for (char character : listNextCharacters(matchedCount)) {
       String branch = prefix + character;
+      boolean isSignificant = INSIGNIFICANT_CHARACTERS.indexOf(character) < 0;
+      if (isSignificant && !canStartSpelling(branch)) {
+        continue;
+      }
       if (ceiling.compareTo(branch) < 0) {
         ceiling = seekTicket(branch);
       }
@@ -64,7 +68,6 @@ final class TicketSearch {
         break;
       }
       if (ceiling.startsWith(branch)) {
-        boolean isSignificant = INSIGNIFICANT_CHARACTERS.indexOf(character) < 0;
         Optional<String> found =
             searchBranch(branch, matchedCount + (isSignificant ? 1 : 0), ceiling);
         if (found.isPresent()) {
@@ -73,6 +76,14 @@ final class TicketSearch {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * {@code prefix} ends with a significant character, so later ones only extend its canonical form.
+   */
+  private boolean canStartSpelling(String prefix) {
+    String canonicalPrefix = Tickets.canonicalizeSeparators(prefix);
+    return Tickets.canonicalizeSeparators(ticket).startsWith(canonicalPrefix);
   }
 
   private SortedSet<Character> listNextCharacters(int matchedCount) {

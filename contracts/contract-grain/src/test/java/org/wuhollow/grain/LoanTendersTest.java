@@ -158,4 +158,16 @@ class LoanTendersTest extends GrainTestBase {
         .extracting(access -> new String(access.key(), UTF_8))
         .doesNotContain("tender/2/4/L1");
   }
+
+  @Test
+  void tenderReadsNoReceiptThatTheBankCanChange() {
+    invoke(seller, "withdraw_cash bank=bank account=main amount=200");
+    invoke(seller, "tender_repayment bank=bank loan=L1");
+    harness.setTime(MATURITY);
+    invoke(bank, "enforce_loan loan=L1");
+
+    assertThat(commit(seller, "tender_repayment bank=bank loan=L2").result().keys())
+        .extracting(access -> new String(access.key(), UTF_8))
+        .doesNotContain(RECEIPT_KEY);
+  }
 }

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,5 +123,30 @@ class TicketsTest extends GrainTestBase {
       tickets.add(ticket);
       keys.add(GrainKeys.buildLotKey(1, ticket));
     }
+  }
+
+  @Test
+  void searchAmongDenseTicketsNeedsFewSeeks() {
+    var keys = new TreeSet<String>();
+    for (String day :
+        List.of("0101", "0110", "0111", "1001", "1010", "1011", "1101", "1110", "1111")) {
+      for (int minute = 0; minute < 1_440; minute++) {
+        keys.add(
+            String.format(Locale.ROOT, "lot/1/2026%s-%02d%02d00", day, minute / 60, minute % 60));
+      }
+    }
+    keys.remove("lot/1/20261111-143400");
+    var seekCount = new AtomicInteger();
+    var search =
+        new TicketSearch(
+            1,
+            "20261111-143400",
+            (startKey, _) -> {
+              seekCount.incrementAndGet();
+              return Optional.ofNullable(keys.ceiling(startKey));
+            });
+
+    assertThat(search.findSpelling()).isEmpty();
+    assertThat(seekCount).hasValueLessThan(100);
   }
 }

@@ -176,4 +176,14 @@ class WarehouseOperationsTest extends GrainTestBase {
             access -> access.change() instanceof Change.Write write ? write.value().length : 0)
         .sum();
   }
+
+  @Test
+  void ticketOfVersionTwoWithALeadingSeparatorStaysUsed() {
+    String issue = "issue_receipt site=ames owner=seller grade=2 commodity=corn gross=1 ticket=";
+    invoke(elevator, issue + ".1.0 serial=8");
+    forgeRecord("lot/1/1-0", harness.findEntry("lot/1/1").orElseThrow().value());
+    harness.deleteEntry("lot/1/1");
+
+    assertRejected(elevator, issue + "1 serial=9", "already exists as .1.0");
+  }
 }

@@ -74,17 +74,17 @@ public final class Tickets {
 
   /**
    * Returns the further forms that contract version 2 gave to such spellings. It kept the trailing
-   * zeros of a decimal number after letters, so "T12.0" became "T12-0", and it read ".50" as "5".
+   * zeros of a decimal number after letters or a separator, so "T12.0" became "T12-0", and it read
+   * ".50" as "5".
    */
   public static List<String> listVersionTwoForms(String ticket) {
     String canonical = canonicalize(ticket);
     if (canonical.endsWith("0") && findNumberEnd(canonical, 0) == canonical.length()) {
-      return List.of(canonical.replaceFirst("0+$", ""));
+      return List.of(canonical.replaceFirst("0+$", ""), canonical + "-0");
     }
     int separatorIndex = canonical.indexOf('-');
-    if (canonical.isEmpty()
-        || isDigit(canonical.charAt(0))
-        || separatorIndex != canonical.lastIndexOf('-')) {
+    if (canonical.isEmpty() || separatorIndex != canonical.lastIndexOf('-')) {
+
       return List.of();
     }
     return separatorIndex < 0
