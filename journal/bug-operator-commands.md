@@ -13,5 +13,7 @@
 | `cluster down` returned before the processes had ended. | It waited for their locks. | It waits for the processes too. `LocalClusterTest` |
 | A warm-up could take a disk's last free space. `bench` failed without a temporary directory for it. | No check. | It needs 1 GiB, and is skipped otherwise. `ScratchNetworkTest` |
 | `contract list` called a damaged JAR installed. | It read only file names. | It checks the hash, and says `missing`. `ContractStoreTest` |
+| An upgrade of a contract failed if its JAR's policy named a former member. | That unused policy was parsed. | It is ignored. |
+| A newcomer could not sign a proposal that also removed a member of its name. | Signers and approval files go by name. | `propose` refuses, and names the two steps. |
 | Under the systemd unit, a linked archive was read-only. | `ProtectSystem=strict` | `ReadWritePaths=` names the link. Not run under systemd. |
 | The alerts' test did not run in CI. | No promtool. | `bin/test` unpacks Debian's. conda-forge's `prometheus` does not include it. |

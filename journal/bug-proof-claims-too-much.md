@@ -10,6 +10,9 @@
 | An installed contract's function ran | Nothing checks that result. | The claim has `isResultChecked` and the endorsers, and the commands print what is not proven. Likewise for the signature and result in statements of 0.1.0. |
 | A holder's text is the warehouse's `memo` | Release 0.2.0 signed that. | The file still verifies, and gives the text as `legacy_memo`, if the network ever ran grain version 1. |
 
+The reverse also occurred: `present_documents` with a bill of lading and a `warehouse`, which it ignores, had no proof, because the
+check resolved that name. It now resolves only the names that it needs (`ReportsTest`).
+
 Running an installed contract's `checkEffects` was not chosen: its default checks nothing, so the claim needs the flag anyway.
 
 **Cost.** Under rules versions 1 and 2, an admin's transaction that was in flight during its key's replacement has no proof:

@@ -158,20 +158,32 @@ public final class ConfigurationDraft {
 
   /** An upgrade keeps the contract's ID, and the policy that the members have set. */
   public void putContract(ContractDescriptor descriptor, ByteString codeHash) {
-    ContractDefinition.Builder definition =
-        ContractDefinitions.create(0, descriptor, builder.getOrganizationsList()).toBuilder()
-            .setCodeHash(codeHash);
     int maxId = 0;
     for (int index = 0; index < builder.getContractsCount(); index++) {
       ContractDefinition current = builder.getContracts(index);
       if (current.getName().equals(descriptor.name())) {
+        // The JAR's policy can name a former member.
+        var upgrade =
+            new ContractDescriptor(
+                descriptor.name(),
+                descriptor.version(),
+                "Majority()",
+                descriptor.guardRules(),
+                descriptor.functions());
         builder.setContracts(
-            index, definition.setId(current.getId()).setPolicy(current.getPolicy()));
+            index,
+            defineContract(current.getId(), upgrade, codeHash).setPolicy(current.getPolicy()));
         return;
       }
       maxId = Math.max(maxId, current.getId());
     }
-    builder.addContracts(definition.setId(maxId + 1));
+    builder.addContracts(defineContract(maxId + 1, descriptor, codeHash));
+  }
+
+  private ContractDefinition.Builder defineContract(
+      int id, ContractDescriptor descriptor, ByteString codeHash) {
+    return ContractDefinitions.create(id, descriptor, builder.getOrganizationsList()).toBuilder()
+        .setCodeHash(codeHash);
   }
 
   public void setContractPolicy(String contractName, String policy) {

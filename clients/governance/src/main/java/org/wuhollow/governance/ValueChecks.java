@@ -38,6 +38,16 @@ final class ValueChecks {
               .filter(candidate -> candidate.getId() == member.getId())
               .findFirst()
               .orElse(Organization.getDefaultInstance());
+      // Signers and approval files are selected by name.
+      if (current.getOrganizationsList().stream()
+          .anyMatch(
+              other ->
+                  other.getName().equals(member.getName()) && other.getId() != member.getId())) {
+        throw new IllegalArgumentException(
+            "another member has the name "
+                + member.getName()
+                + "; remove it, and reuse its name in a later proposal");
+      }
       member.getRolesList().stream()
           .filter(role -> !old.getRolesList().contains(role))
           .forEach(role -> requireMatch("a role of " + member.getName(), role, ROLE));

@@ -26,11 +26,13 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeRole;
 import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.HeadRequest;
@@ -298,6 +300,29 @@ final class MemberFilesTest {
     try (Transport transport = member.organization().openTransport(() -> known)) {
       return transport.isOwnCertificateAccepted();
     }
+  }
+
+  @Test
+  void upgradeIgnoresThePolicyOfItsJar() {
+    var draft = new ConfigurationDraft(configuration.getMessage());
+    draft.putContract(
+        new ContractDescriptor("notes", 1, "alder", List.of(), List.of()), ByteString.EMPTY);
+    ContractDefinition first = draft.build().getContractsList().getLast();
+
+    draft.putContract(
+        new ContractDescriptor("notes", 2, "departed", List.of(), List.of()), ByteString.EMPTY);
+
+    assertThat(draft.build().getContractsList().getLast())
+        .isEqualTo(first.toBuilder().setVersion(2).build());
+  }
+
+  @Test
+  void oneProposalCannotGiveAMembersNameToANewcomer() {
+    Configuration.Builder next = configuration.getMessage().toBuilder();
+    next.getOrganizationsBuilder(0).setId(2);
+
+    assertThatThrownBy(() -> ValueChecks.checkNewValues(configuration.getMessage(), next.build()))
+        .hasMessageContaining("in a later proposal");
   }
 
   private Hash computeNetworkId(Normalizer.Form nameForm) throws IOException {

@@ -66,14 +66,13 @@ record EffectsCheck(Request request, CommittedEffects effects) {
 
   private List<String> listExpectedKeys() {
     GrainArguments arguments = request.arguments();
-    int warehouseId = getPartyId("warehouse");
     return switch (effects.function()) {
       case "register_site" ->
-          List.of(GrainKeys.buildSiteKey(warehouseId, arguments.getIdentifier("site")));
+          List.of(GrainKeys.buildSiteKey(getPartyId("warehouse"), arguments.getIdentifier("site")));
       case "adjust_stock" ->
           List.of(
               GrainKeys.buildBalanceKey(
-                  warehouseId,
+                  getPartyId("warehouse"),
                   arguments.getIdentifier("site"),
                   arguments.getConstant("commodity", Commodity.class)));
       case "open_account", "deposit_cash", "withdraw_cash" ->
@@ -95,13 +94,15 @@ record EffectsCheck(Request request, CommittedEffects effects) {
                   arguments.getIdentifier("loan")));
       case "merge_receipts" ->
           arguments.getDistinctList(
-              "serials", item -> GrainKeys.buildReceiptKey(warehouseId, item.getSerial("serials")));
+              "serials",
+              item ->
+                  GrainKeys.buildReceiptKey(getPartyId("warehouse"), item.getSerial("serials")));
       case "request_correction" -> List.of();
-      default -> listTitleKeys(warehouseId);
+      default -> listTitleKeys();
     };
   }
 
-  private List<String> listTitleKeys(int warehouseId) {
+  private List<String> listTitleKeys() {
     if (isGiven("shipment")) {
       return List.of(
           GrainKeys.buildShipmentKey(
@@ -109,7 +110,8 @@ record EffectsCheck(Request request, CommittedEffects effects) {
     }
     if (isGiven("serial")) {
       return List.of(
-          GrainKeys.buildReceiptKey(warehouseId, request.arguments().getSerial("serial")));
+          GrainKeys.buildReceiptKey(
+              getPartyId("warehouse"), request.arguments().getSerial("serial")));
     }
     if (AGREEMENT_PARAMETERS.stream().noneMatch(this::isGiven)) {
       throw new ContractRejection("its arguments name no record");

@@ -141,6 +141,16 @@ class ReportsTest extends GrainTestBase {
         .hasMessage("it lacks the endorsement of buyer");
   }
 
+  @Test
+  void argumentThatTheFunctionIgnoresDeniesNoProof() {
+    checkEffects(
+        seller,
+        "present_documents bank=4 credit=c account=main shipper=1 shipment=s warehouse=nobody",
+        Set.of(1, 2, 4),
+        GrainKeys.buildShipmentKey(1, "s"),
+        "credit/4/c");
+  }
+
   private void checkEffects(
       Caller caller, String command, Set<Integer> endorserIds, String... changedKeys) {
     String[] words = command.split(" ", -1);
