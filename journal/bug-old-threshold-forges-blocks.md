@@ -12,9 +12,12 @@ tolerates, or retired keys, can reach that threshold.
 16,384 hashes per request.
 
 **Rejected.** Linking each block to a current header needs all later headers before the first commit. Counting only
-peers that hold the block would stop a network whose peers all lag behind an update, or whose archives are offline.
+peers that hold the block would stop a network whose peers all lag behind an update. My first version also counted
+peers whose copy is offline, which let one liar confirm any archived block.
 
-**Limit.** The forgery still works if no reachable correct peer holds that height, or if `updates.bin` precedes the growth.
+**Open.** The forgery still works if no reachable correct peer holds that block and enough peers are below it. It also works
+if `updates.bin` precedes the change: `peerThatMissedTheUpdateRefusesABlockOfTheFormerOrderers`. Fetching the updates at each start
+would cover a stopped peer, but not a paused one, and was not tried.
 
 **Cost.** A field in `BlockSummaryList`. During such a replay up to 22 peers of 14 members read those blocks, and it waits
 while no own peer and at most a third of the members answer.

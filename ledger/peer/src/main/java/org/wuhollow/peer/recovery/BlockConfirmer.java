@@ -22,7 +22,7 @@ final class BlockConfirmer {
   /** The hashes of the blocks from {@link #firstHeight} on. */
   private Map<NodeDefinition, List<ByteString>> hashesByPeer = Map.of();
 
-  private List<NodeDefinition> peersWithoutBlock = List.of();
+  private List<NodeDefinition> laggingPeers = List.of();
 
   BlockConfirmer(NodeContext context) {
     connections = new PeerConnections(context.getTransport());
@@ -30,8 +30,8 @@ final class BlockConfirmer {
   }
 
   /**
-   * Returns true if enough peers have the block. Those that lack it count too while none has
-   * another one, since it can be offline, or known only to the orderers.
+   * Returns true if enough peers have the block. Those below its height count too while none has
+   * another one, since only the orderers may have it yet.
    */
   boolean confirmBlock(long height, Hash blockHash) throws InterruptedException {
     if (survey.getConfiguration().getPeers().size() < 2
@@ -55,7 +55,7 @@ final class BlockConfirmer {
           }
         });
     if (peers.size() == hashesByPeer.size() && (index == 0 || !peers.isEmpty())) {
-      peers.addAll(peersWithoutBlock);
+      peers.addAll(laggingPeers);
     }
     return survey.createBlockRule().confirmsCopy(peers);
   }
@@ -73,8 +73,7 @@ final class BlockConfirmer {
               TIMEOUT,
               peer -> createCall(height, Objects.requireNonNull(ledgers.get(peer)).getHeight()),
               this::haveEnoughAgreed);
-      peersWithoutBlock =
-          ledgers.keySet().stream().filter(peer -> !holders.contains(peer)).toList();
+      laggingPeers = SnapshotHeights.listPeers(ledgers, ledger -> ledger.getHeight() < height);
       firstHeight = height;
     }
   }

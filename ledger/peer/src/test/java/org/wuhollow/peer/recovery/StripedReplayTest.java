@@ -84,6 +84,20 @@ class StripedReplayTest {
   }
 
   @Test
+  void peerWhoseCopyIsOfflineConfirmsNothing() throws Exception {
+    contexts
+        .get(1)
+        .startServer(List.of(new BlockSource(StripedReplayTest::raiseConfigurationNumber)));
+    var archivingSource = new BlockSource(UnaryOperator.identity());
+    archivingSource.firstHeight = 2;
+    contexts.get(2).startServer(List.of(archivingSource));
+    var replay = new StripedReplay(contexts.getFirst(), new Semaphore(1));
+
+    assertThat(replay.confirmBlock(1, computeHash(raiseConfigurationNumber(chain.getBlock(1)))))
+        .isFalse();
+  }
+
+  @Test
   void blocksOfTwoMembersAreConfirmed() throws Exception {
     for (NodeContext context : contexts.subList(1, 3)) {
       context.startServer(List.of(new BlockSource(UnaryOperator.identity())));
@@ -140,6 +154,7 @@ class StripedReplayTest {
 
   private final class BlockSource extends RecoveryServiceGrpc.RecoveryServiceImplBase {
     private final UnaryOperator<Block> blockFilter;
+    private volatile long firstHeight = 1;
 
     BlockSource(UnaryOperator<Block> blockFilter) {
       this.blockFilter = blockFilter;
@@ -149,7 +164,10 @@ class StripedReplayTest {
     public void describeLedger(
         DescribeLedgerRequest request, StreamObserver<LedgerDescription> responses) {
       responses.onNext(
-          LedgerDescription.newBuilder().setFirstHeight(1).setHeight(BLOCK_COUNT).build());
+          LedgerDescription.newBuilder()
+              .setFirstHeight(firstHeight)
+              .setHeight(BLOCK_COUNT)
+              .build());
       responses.onCompleted();
     }
 

@@ -27,6 +27,7 @@ import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Runs peer 6, whose parent is orderer 11, against scripted nodes in simulated time. */
 class SynchronizerTest {
@@ -498,14 +499,26 @@ class SynchronizerTest {
 
   @Test
   void toleratedLiarCannotForgeABlockOfAnEarlierConfiguration() throws Exception {
+    replaceOrdererAfterFirstBlock();
+    network.areUpdatesKnown = true;
+
+    assertOtherFirstBlockIsRefused();
+  }
+
+  @Test
+  @ExpectedFailure("a peer that missed a change of orderers accepts blocks of the former ones")
+  void peerThatMissedTheUpdateRefusesABlockOfTheFormerOrderers() throws Exception {
+    replaceOrdererAfterFirstBlock();
+
+    assertOtherFirstBlockIsRefused();
+  }
+
+  private void replaceOrdererAfterFirstBlock() {
     appendBlocks(1);
     // Orderers 11 and 12 sign the other block.
     chain.appendUpdate(
         next -> next.removeOrderers(1).addOrderers(TestChain.createNode(15, 2)).setNextNodeId(16));
     appendBlocks(1);
-    network.areUpdatesKnown = true;
-
-    assertOtherFirstBlockIsRefused();
   }
 
   private void assertOtherFirstBlockIsRefused() throws InterruptedException {
