@@ -346,7 +346,11 @@ public final class Orderer implements AutoCloseable {
     int transactionCount =
         endsEpoch ? 0 : block.getPayloadsList().stream().mapToInt(Batches::countTransactions).sum();
     environment.metrics().recordBlock(transactionCount);
-    admission.getPeerProgress().recordFinalBlock(header.height(), transactionCount, getTimeMs());
+    admission.recordFinalBlock(
+        header.height(),
+        transactionCount,
+        block.getPayloadsList().stream().mapToInt(ByteString::size).sum(),
+        getTimeMs());
     if (endsEpoch) {
       LOG.info(
           "Configuration {} is in force after block {}",

@@ -87,7 +87,9 @@ public final class Admission {
       metrics.countEvent("bundle_paced");
       return createDeferral("the organization exceeds its rate of large transactions", delayMs);
     }
-    delayMs = throttle.acquire(organizationId, transactionCount, nowMs);
+    delayMs =
+        throttle.acquire(
+            organizationId, LaneBatch.computeWeightedCount(transactionCount, bundle.size()), nowMs);
     if (delayMs > 0) {
       metrics.countEvent("bundle_throttled");
       return createDeferral(
@@ -103,6 +105,11 @@ public final class Admission {
     metrics.countAdmittedBytes(configuration.getOrganizationName(organizationId), bundle.size());
     metrics.countEvent("bundle_accepted");
     return ACCEPTED;
+  }
+
+  public void recordFinalBlock(long height, int transactionCount, int sizeBytes, long nowMs) {
+    peerProgress.recordFinalBlock(
+        height, LaneBatch.computeWeightedCount(transactionCount, sizeBytes), nowMs);
   }
 
   public void updateThrottle(NetworkConfiguration configuration, long nowMs) {

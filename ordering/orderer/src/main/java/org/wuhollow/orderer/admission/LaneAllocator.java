@@ -99,7 +99,8 @@ public final class LaneAllocator {
   public void chargeBatch(LaneBatch batch, long nowMs) {
     Lane lane = getLane(batch.laneId(), nowMs);
     lane.cost.add(batch.getCost(), nowMs);
-    transactions.add(batch.transactionCount(), nowMs);
+    transactions.add(
+        LaneBatch.computeWeightedCount(batch.transactionCount(), batch.sizeBytes()), nowMs);
     lane.acknowledged.charge(batch.getCost());
   }
 

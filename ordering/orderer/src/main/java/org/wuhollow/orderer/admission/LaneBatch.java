@@ -34,6 +34,14 @@ public record LaneBatch(
     return (long) transactionCount + sizeBytes / BYTES_PER_COST_UNIT;
   }
 
+  /**
+   * Returns the transaction count by which the peers' capacity is measured and divided. One large
+   * transaction can write thousands of keys, so it counts as several.
+   */
+  static int computeWeightedCount(int transactionCount, int sizeBytes) {
+    return Math.max(transactionCount, sizeBytes / BYTES_PER_COST_UNIT);
+  }
+
   static long computeBundleCost(int transactionCount, int sizeBytes) {
     return BUNDLE_COST + computeContentCost(transactionCount, sizeBytes);
   }

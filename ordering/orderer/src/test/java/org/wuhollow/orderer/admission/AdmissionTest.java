@@ -9,6 +9,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +81,44 @@ class AdmissionTest {
     }
     admission.updateThrottle(configuration, 5_000);
     assertThat(admission.isThrottling()).isEqualTo(isThrottlingExpected);
+  }
+
+  /** Organization 2 offers transactions of 30 KB, and the peers commit 6 MB a second. */
+  @Test
+  void largeTransactionsWithinTheQuotaCauseBoundedLagAndSpareAnotherOrganization() {
+    int peerBytesPerMs = 6_000;
+    ByteString largeBundle = TestNetworks.createBundle(1, 0, 30_000);
+    NavigableMap<Long, Long> heightsByOrderedBytes = new TreeMap<>(Map.of(0L, 0L));
+    long committedBytes = 0;
+    for (long nowMs = 0; nowMs < 60_000; nowMs += STEP_MS) {
+      if (nowMs % 100 == 0) {
+        assertThat(admitBundle(1, 2_500, nowMs)).as("admission at %d ms", nowMs).isTrue();
+      }
+      for (int index = 0; index < 5; index++) {
+        admission.admitBundle(2, largeBundle, configuration, nowMs);
+      }
+      int transactionCount = (int) admission.getQueue().getTransactionCount();
+      int sizeBytes = 0;
+      while (!admission.getQueue().isEmpty()) {
+        sizeBytes += admission.getQueue().removeNext().bundle().size();
+      }
+      long height = 1 + nowMs / STEP_MS;
+      admission.recordFinalBlock(height, transactionCount, sizeBytes, nowMs);
+      long orderedBytes = heightsByOrderedBytes.lastKey() + sizeBytes;
+      heightsByOrderedBytes.put(orderedBytes, height);
+      committedBytes = Math.min(orderedBytes, committedBytes + (long) peerBytesPerMs * STEP_MS);
+      for (int id = 1; nowMs % 500 == 0 && id <= TestNetworks.ORGANIZATION_COUNT; id++) {
+        admission
+            .getPeerProgress()
+            .recordReport(id, heightsByOrderedBytes.floorEntry(committedBytes).getValue(), nowMs);
+      }
+      if (nowMs % 250 == 0) {
+        admission.updateThrottle(configuration, nowMs);
+      }
+      assertThat((orderedBytes - committedBytes) / peerBytesPerMs)
+          .as("lag at %d ms", nowMs)
+          .isLessThan(nowMs < 10_000 ? 4_000 : 1_500);
+    }
   }
 
   /** A fluid model in simulated time: organization 1 offers little, and the others overload. */
