@@ -10,12 +10,20 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import jdk.jfr.Event;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -27,6 +35,7 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +55,13 @@ final class RatisServerTest {
   private volatile boolean isDiskSlow;
   private volatile CompletableFuture<Void> diskRelease = CompletableFuture.completedFuture(null);
   private RaftState state;
+
+  private SyncedDirectories syncedDirectories;
+
+  @BeforeEach
+  void createSyncedDirectories(@TempDir Path linkDirectory) {
+    syncedDirectories = new SyncedDirectories(linkDirectory);
+  }
 
   @AfterEach
   void closeServer() throws IOException {
@@ -72,6 +88,84 @@ final class RatisServerTest {
 
     assertThat(state.getDurableLogEnd()).isEqualTo(new LogPosition(2, 6));
     assertThat(getSegmentFile("log_inprogress_3")).isNotEmptyFile();
+  }
+
+  @Test
+  void powerLossThatUndoesUnsyncedDirectoryChangesKeepsVotesAndEntries() throws IOException {
+    startServer(List.of(1, 2, 3));
+    appendEntries(1, 0, 5).join();
+    long term = 1;
+    for (int step = 0; step < 5; step++) {
+      long endIndex = state.getLogEnd().index();
+      // The steps are: the first segment, a vote, a new term, a truncation, and a full segment.
+      switch (step) {
+        case 0 -> {}
+        case 1 -> assertThat(requestVote(1, ++term)).isTrue();
+        case 2 -> appendEntries(++term, endIndex + 1, endIndex + 3).join();
+        case 3 -> appendEntries(++term, 3, endIndex - 1).join();
+        default -> appendEntries(term, endIndex + 1, endIndex + 1_000).join();
+      }
+      LogPosition acknowledgedEnd = state.getLogEnd();
+
+      state.close();
+      syncedDirectories.revertUnsyncedChanges(root);
+      startServer(List.of(1, 2, 3));
+
+      assertThat(state.getTerm()).isEqualTo(term);
+      assertThat(state.getDurableLogEnd()).isEqualTo(acknowledgedEnd);
+      if (step == 1) {
+        assertThat(requestVote(3, term)).isFalse();
+      }
+    }
+  }
+
+  /** Ratis bypasses {@link FileSystem}, so a flight recording observes its writes and fsyncs. */
+  @Test
+  void entriesAreSyncedBeforeTheirAcknowledgementAndAfterAStart(@TempDir Path outputDirectory)
+      throws IOException {
+    Path dump = outputDirectory.resolve("files.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileWrite").withoutThreshold().with("throttle", "off");
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      startServer(List.of(1, 2, 3));
+      isDiskSlow = true;
+      Runnable recordAcknowledgement = () -> new AcknowledgementEvent().commit();
+      appendEntries(1, 0, 5).thenRun(recordAcknowledgement).join();
+      appendEntries(1, 6, 900).thenRun(recordAcknowledgement).join();
+      appendEntries(2, 800, 802).thenRun(recordAcknowledgement).join();
+      state.close();
+      state.open();
+      recordAcknowledgement.run();
+      recording.dump(dump);
+    }
+
+    List<RecordedEvent> events = new ArrayList<>(RecordingFile.readAllEvents(dump));
+    events.sort(Comparator.comparing(RecordedEvent::getEndTime));
+    Map<String, String> lastEventsBySegment = new HashMap<>();
+    int acknowledgementCount = 0;
+    for (RecordedEvent event : events) {
+      String name = event.getEventType().getName();
+      if (name.equals(AcknowledgementEvent.class.getName())) {
+        assertThat(lastEventsBySegment.values()).containsOnly("jdk.FileForce");
+        lastEventsBySegment.clear();
+        acknowledgementCount++;
+      } else if (String.valueOf(event.getString("path")).contains("/current/log_")) {
+        lastEventsBySegment.put(event.getString("path"), name);
+      }
+    }
+    assertThat(acknowledgementCount).isEqualTo(4);
+  }
+
+  private static final class AcknowledgementEvent extends Event {}
+
+  @Test
+  void fullDiskGrantsNoVote() throws IOException {
+    startServer(List.of(1, 2, 3));
+    appendEntries(1, 0, 5).join();
+    Files.createSymbolicLink(getSegmentFile("raft-meta.tmp"), Path.of("/dev/full"));
+
+    assertThatThrownBy(() -> requestVote(1, 2)).hasStackTraceContaining("No space left on device");
   }
 
   @Test
@@ -267,6 +361,9 @@ final class RatisServerTest {
               if (!Thread.currentThread().equals(testThread)) {
                 diskRelease.join();
               }
+              if (method.getName().equals("syncDirectory")) {
+                syncedDirectories.recordSync((Path) arguments[0]);
+              }
               return method.invoke(LocalFileSystem.INSTANCE, arguments);
             });
   }
@@ -296,6 +393,12 @@ final class RatisServerTest {
     }
     state.raiseTerm(term);
     return state.appendEntries(request.build());
+  }
+
+  private boolean requestVote(int candidateId, long term) throws IOException {
+    return state
+        .getServer()
+        .requestVote(candidateId, new RaftMessage.VoteRequest(1, term, state.getLogEnd()));
   }
 
   private Path getSegmentFile(String name) {
