@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,19 @@ class RecoveryTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void powerLossesAtRandomOperationsLoseNoPublishedBlock(long seed) throws Exception {
+    runPowerLosses(seed, () -> 0);
+  }
+
+  /** Half of the starts flush the state after their first block. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void powerLossesWithRandomFlushOffsetsLoseNoPublishedBlock(long seed) throws Exception {
+    Random random = new Random(seed);
+    long maxOffsetBytes = TestLedger.FLUSH_INTERVAL_BYTES - 1;
+    runPowerLosses(seed, () -> Math.min(maxOffsetBytes, random.nextLong(2 * maxOffsetBytes)));
+  }
+
+  private void runPowerLosses(long seed, LongSupplier flushOffsets) throws Exception {
     Random random = new Random(seed);
     var generator = new RandomBlockGenerator(chain, seed);
     try (TestLedger expected = TestLedger.openInMemory(chain);
@@ -74,6 +88,7 @@ class RecoveryTest {
         var _ = catchThrowable(actual::catchUp);
         var _ = catchThrowable(actual::close);
         long publishedHeight = actual.get().getHeight();
+        actual.setFlushOffsetBytes(flushOffsets.getAsLong());
         fileSystem.crash(random);
         if (random.nextBoolean()) {
           fileSystem.failAfterOperations(random.nextInt(10));

@@ -1,7 +1,5 @@
 package org.wuhollow.system.gateway;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.File;
 import java.io.IOException;
@@ -48,7 +46,7 @@ class ConsoleTest {
       String script, Path directory, List<String> organizations, int peersPerOrganization)
       throws IOException, InterruptedException {
     Optional<String> chromium = findChromium();
-    assumeTrue(chromium.isPresent(), "chromium is not installed");
+    NodeTests.checkPrerequisite(chromium.isPresent(), "chromium is not installed");
     NodeTests.assumeInstalled();
     NetworkSpecification specification =
         new NetworkSpecification()

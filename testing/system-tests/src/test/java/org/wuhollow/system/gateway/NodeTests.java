@@ -21,8 +21,16 @@ final class NodeTests {
 
   private NodeTests() {}
 
+  /** Skips the test unless {@code isAvailable}, or fails it if all checks are required. */
+  static void checkPrerequisite(boolean isAvailable, String message) {
+    if (!System.getenv().getOrDefault("WUHOLLOW_REQUIRE_ALL_CHECKS", "").isEmpty()) {
+      assertThat(isAvailable).as(message).isTrue();
+    }
+    assumeTrue(isAvailable, message);
+  }
+
   static void assumeInstalled() {
-    assumeTrue(
+    checkPrerequisite(
         Files.isDirectory(PACKAGE_DIRECTORY.resolve("node_modules")),
         "run clients/gateway/check-web first");
   }
