@@ -5,11 +5,13 @@ import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -85,7 +87,7 @@ final class Checkpoint {
         delegationStore.loadRuns(input, locator);
       }
       return replay;
-    } catch (BadDataException | NoSuchFileException e) {
+    } catch (BadDataException | InvalidPathException | IOException e) {
       throw describeFailure(directory, e);
     }
   }
@@ -95,7 +97,7 @@ final class Checkpoint {
         "cannot use the checkpoint in %s: %s%s; name an empty directory to audit from the genesis"
             .formatted(
                 directory,
-                cause.getMessage(),
+                cause instanceof EOFException ? "a file is truncated" : cause.getMessage(),
                 cause instanceof NoSuchFileException ? " is missing" : ""),
         cause);
   }

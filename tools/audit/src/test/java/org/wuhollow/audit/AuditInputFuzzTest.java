@@ -7,13 +7,16 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.audit.format.Digest;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.replication.HeaderRecord;
 import org.wuhollow.storage.LocalFileSystem;
@@ -49,6 +52,39 @@ class AuditInputFuzzTest extends AuditTestBase {
               assertThat(report.failures()).isEmpty();
               assertThat(report.commitHash()).isEqualTo(expected.commitHash());
               assertThat(report.flagCounts()).isEqualTo(expected.flagCounts());
+            },
+            IOException.class);
+
+    assertThat(refusalCount).isPositive();
+  }
+
+  @Test
+  void mutatedCheckpointWithACorrectDigestIsAuditedOrRefused() throws IOException {
+    AuditOptions options = AuditOptions.of(cluster).withCheckpointDirectory(directory);
+    assertThat(Auditor.audit(options).isPassed()).isTrue();
+    Map<Path, ByteString> originals = new HashMap<>();
+    for (String name : LocalFileSystem.INSTANCE.listNames(directory)) {
+      Path path = directory.resolve(name);
+      originals.put(path, ByteString.copyFrom(Files.readAllBytes(path)));
+    }
+    Path file = directory.resolve("checkpoint.bin");
+
+    int refusalCount =
+        mutator.countRefusals(
+            originals.get(file).substring(0, originals.get(file).size() - Digest.BYTES),
+            200,
+            mutated -> {
+              for (Map.Entry<Path, ByteString> original : originals.entrySet()) {
+                Files.write(original.getKey(), original.getValue().toByteArray());
+              }
+              ByteString digest = Digest.compute(Digest.AUDIT_CHECKPOINT, mutated);
+              Files.write(file, mutated.concat(digest).toByteArray());
+              try {
+                Auditor.audit(options);
+              } catch (IOException e) {
+                assertThat(e).hasMessageContaining(directory.toString());
+                throw e;
+              }
             },
             IOException.class);
 

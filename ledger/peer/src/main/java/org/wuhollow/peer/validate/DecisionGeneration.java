@@ -150,10 +150,12 @@ final class DecisionGeneration {
     output.put(byId.asByteBuffer()).put(byReference.asByteBuffer());
   }
 
-  void decodeTables(ByteBuffer input) {
+  /** Returns whether the tables are well formed. */
+  boolean decodeTables(ByteBuffer input) {
     int tableBytes = input.remaining() / 2;
     byId.asByteBuffer().put(input.slice(input.position(), tableBytes));
     byReference.asByteBuffer().put(input.slice(input.position() + tableBytes, tableBytes));
+    return byId.isWellFormed(size) && byReference.isWellFormed(size);
   }
 
   void releaseTables() {

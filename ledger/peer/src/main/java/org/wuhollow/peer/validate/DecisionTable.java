@@ -60,6 +60,20 @@ final class DecisionTable<K> {
     return slots.asByteBuffer();
   }
 
+  /** Returns whether each search ends, and reads only entries below {@code entryCount}. */
+  boolean isWellFormed(int entryCount) {
+    boolean hasFreeSlot = false;
+    for (int index = 0; index <= slotMask; index++) {
+      int slot = slots.getAtIndex(SLOT, index);
+      int entryNumber = (slot & ENTRY_MASK) - 1;
+      if (slot != 0 && (entryNumber < 0 || entryNumber >= entryCount)) {
+        return false;
+      }
+      hasFreeSlot |= slot == 0;
+    }
+    return hasFreeSlot;
+  }
+
   void releaseSlots() {
     slotPool.releaseArray(slots);
   }

@@ -126,7 +126,11 @@ final class GenerationStore implements AutoCloseable {
         DecisionFile.openSealed(
             fileSystem, getPath(summary.floorPosition(), DECISIONS_SUFFIX), summary.size());
     var generation = new DecisionGeneration(summary, slotPool, decisions);
-    generation.decodeTables(input);
+    if (!generation.decodeTables(input)) {
+      generation.releaseTables();
+      decisions.close();
+      throw new IOException("a table has no free slot, or an entry number is out of range");
+    }
     return new SavedGeneration(generation, height, commitHash);
   }
 

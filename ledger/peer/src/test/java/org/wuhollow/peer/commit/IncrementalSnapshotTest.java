@@ -7,10 +7,15 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.StateStores;
 import org.wuhollow.peer.fixture.TestChain;
@@ -25,6 +30,7 @@ import org.wuhollow.peer.state.StateRow;
 import org.wuhollow.peer.state.StateStoreFactory;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.testsupport.ByteMutator;
 
 /** Applies the changes from height 2 on, a deletion among them, to a ledger that is behind. */
 class IncrementalSnapshotTest {
@@ -93,13 +99,43 @@ class IncrementalSnapshotTest {
     assertThat(target.readInteger("open/a")).isEqualTo(11);
   }
 
+  /** The snapshot's signers can give any chunk a correct hash. */
+  @ParameterizedTest
+  @MethodSource("listFuzzSeeds")
+  void mutatedChunkIsInstalledOrRefusedAndTheLedgerReachesTheHead(int seed) throws Exception {
+    boolean isRefused = false;
+    try {
+      installChunk(new ByteMutator(new SplittableRandom(seed)).mutateBytes(encoder.copyBytes()));
+    } catch (MalformedDataException e) {
+      isRefused = true;
+    }
+    target.reopen();
+    target.catchUp();
+
+    assertThat(target.get().getHead().commitHash()).isEqualTo(source.get().getHead().commitHash());
+    assertThat(listRows(target))
+        .extracting(StateRow::stateKey)
+        .doesNotHaveDuplicates()
+        .isSortedAccordingTo(StateKeys::compare);
+    if (isRefused) {
+      assertThat(listRows(target)).isEqualTo(listRows(source));
+    }
+  }
+
+  static IntStream listFuzzSeeds() {
+    return IntStream.range(0, ByteMutator.scaleIterationCount(20));
+  }
+
   private void installSnapshot() throws IOException {
+    installChunk(encoder.copyBytes());
+  }
+
+  private void installChunk(ByteString chunk) throws IOException {
     SnapshotInstaller.installSnapshot(
         target.createEnvironment(),
         manifest.build(),
         source.get()::readBlock,
-        sink ->
-            new ChunkDecoder(ChunkDecoder.Format.CHANGES).decodeChunk(encoder.copyBytes(), sink));
+        sink -> new ChunkDecoder(ChunkDecoder.Format.CHANGES).decodeChunk(chunk, sink));
   }
 
   private static List<StateRow> listRows(TestLedger ledger) {

@@ -4,16 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.FileHandle;
 import org.wuhollow.testsupport.ByteMutator;
 import org.wuhollow.testsupport.InMemoryFileSystem;
@@ -55,6 +60,46 @@ class DuplicateIndexFuzzTest implements DecisionSource {
     }
 
     assertThat(fatalErrors).isEmpty();
+  }
+
+  /** Behind a correct checksum, a well-formed table can hide a decision, but invent none. */
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void mutatedTablesWithACorrectChecksumAreSearchedOrRebuilt() throws IOException {
+    var original = new InMemoryFileSystem();
+    assertHasAllDecisions(original);
+    Path path = DIRECTORY.resolve(original.listNames(DIRECTORY).getLast());
+    var mutator = new ByteMutator(new Random(1));
+    for (int i = ByteMutator.scaleIterationCount(500); i > 0; i--) {
+      InMemoryFileSystem disk = original.copy();
+      var file = new AtomicFile(disk, path);
+      byte[] payload = file.read().orElseThrow();
+      mutator.mutateRange(payload, 0, payload.length);
+      file.write(payload);
+      try (var index = new DuplicateIndex(disk, DIRECTORY, DECISIONS.size(), fatalErrors::add)) {
+        index.loadDecisions(1, 1, this);
+        for (Decision decision : DECISIONS) {
+          assertThat(index.find(decision.transactionId(), 10)).isIn(decision, null);
+          assertThat(index.isTakenAbove(decision.takenReference(), 1)).isFalse();
+        }
+      }
+    }
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void tableWithoutAFreeSlotIsRebuilt() throws IOException {
+    var disk = new InMemoryFileSystem();
+    assertHasAllDecisions(disk);
+    var file = new AtomicFile(disk, DIRECTORY.resolve(disk.listNames(DIRECTORY).getLast()));
+    ByteBuffer payload = ByteBuffer.wrap(file.read().orElseThrow()).order(ByteOrder.LITTLE_ENDIAN);
+    for (int i = 1; i <= 4 * DECISIONS.size(); i++) {
+      payload.putInt(payload.limit() - i * Integer.BYTES, 1);
+    }
+    file.write(payload.array());
+
+    assertHasAllDecisions(disk);
   }
 
   @Override

@@ -61,6 +61,11 @@ class GatewayScenarioTest {
   }
 
   @Test
+  void mutatedPathsAndHeadersCauseNoInternalError() throws IOException {
+    RequestFuzzer.sendMutatedRequests(bank);
+  }
+
+  @Test
   void sellsAReceiptAgainstCash() {
     issueReceipt(1);
     openAccount(bank, "trader1", "sale", "");

@@ -17,8 +17,10 @@ public final class RecordStream {
   }
 
   public static Decoder readRecord(DataInputStream input) throws IOException {
-    byte[] record = new byte[input.readInt()];
-    input.readFully(record);
+    int length = input.readInt();
+    // readNBytes allocates only as much as the stream holds.
+    byte[] record = input.readNBytes(Math.max(0, length));
+    BadDataException.require(record.length == length, "a record's length is out of range");
     return new Decoder(record);
   }
 

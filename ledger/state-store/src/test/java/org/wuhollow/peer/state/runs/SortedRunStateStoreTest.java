@@ -222,6 +222,46 @@ class SortedRunStateStoreTest {
     assertThat(damageCount).isPositive();
   }
 
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void mutatedTableWithCorrectChecksumsIsCompactedOrDamaged() throws Exception {
+    Random random = new Random(1);
+    int iterationCount = ByteMutator.scaleIterationCount(150);
+    int damageCount = 0;
+    for (int i = 0; i < iterationCount; i++) {
+      TableMetadata table = createTable(5);
+      int offset = random.nextInt(4) == 0 ? table.indexOffset() : TableFormat.FILE_HEADER_BYTES;
+      changeTable(
+          table, offset, bytes -> new ByteMutator(random).mutateRange(bytes, 4, bytes.length - 4));
+      try {
+        compactTable();
+        readTable();
+      } catch (StateDamagedException e) {
+        damageCount++;
+      }
+    }
+    assertThat(damageCount).isStrictlyBetween(0, iterationCount);
+  }
+
+  private void compactTable() throws IOException, InterruptedException {
+    Path requestFile = DIRECTORY.resolve(Compactor.REQUEST_FILE_NAME);
+    StateStore store = factory.open().orElseThrow();
+    try {
+      fileSystem.openForWriting(requestFile).close();
+      store.apply(
+          ChangeBatch.copyOf(List.of(new StateChange(createKey(2), null))),
+          StateModel.encodeSavepoint(1));
+      store.startFlush();
+      while (fileSystem.exists(requestFile)) {
+        Thread.sleep(1);
+        // Throws the failure of the compaction.
+        store.apply(ChangeBatch.copyOf(List.of()), StateModel.encodeSavepoint(1));
+      }
+    } finally {
+      store.close();
+    }
+  }
+
   private TableMetadata createTable(int rowCount) throws IOException {
     var entry =
         new StateEntry(
