@@ -35,7 +35,6 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,12 +55,7 @@ final class RatisServerTest {
   private volatile CompletableFuture<Void> diskRelease = CompletableFuture.completedFuture(null);
   private RaftState state;
 
-  private SyncedDirectories syncedDirectories;
-
-  @BeforeEach
-  void createSyncedDirectories(@TempDir Path linkDirectory) {
-    syncedDirectories = new SyncedDirectories(linkDirectory);
-  }
+  private volatile SyncedDirectories syncedDirectories;
 
   @AfterEach
   void closeServer() throws IOException {
@@ -91,7 +85,9 @@ final class RatisServerTest {
   }
 
   @Test
-  void powerLossThatUndoesUnsyncedDirectoryChangesKeepsVotesAndEntries() throws IOException {
+  void powerLossThatUndoesUnsyncedDirectoryChangesKeepsVotesAndEntries(@TempDir Path linkDirectory)
+      throws IOException {
+    syncedDirectories = new SyncedDirectories(linkDirectory);
     startServer(List.of(1, 2, 3));
     appendEntries(1, 0, 5).join();
     long term = 1;
@@ -361,7 +357,7 @@ final class RatisServerTest {
               if (!Thread.currentThread().equals(testThread)) {
                 diskRelease.join();
               }
-              if (method.getName().equals("syncDirectory")) {
+              if (syncedDirectories != null && method.getName().equals("syncDirectory")) {
                 syncedDirectories.recordSync((Path) arguments[0]);
               }
               return method.invoke(LocalFileSystem.INSTANCE, arguments);
