@@ -7,6 +7,8 @@
 **Fix.** A stream whose admin key is refused waits up to 10 s for a new one, and continues at its cursor. Passing the current key to each
 check would not have sufficed: peers refuse the old key before `config submit` activates the new one.
 
-**Cost.** A stream whose key is not replaced is silent for those 10 s before it reports the refusal.
+`wuhollow events` exited for the same reason: the SDK's stream reloaded the key once, too early. It now retries for 10 s.
 
-**Test.** `WebClientsTest.eventStreamFollowsARotatedAdminKey`.
+**Cost.** A stream whose key is not replaced is silent for 10 s, or 20 s through a gateway, before it reports the refusal.
+
+**Tests.** `WebClientsTest.eventStreamFollowsARotatedAdminKey`, `ScriptedNodeReaderTest.streamWaitsForTheActivationOfARotatedAdminKey`.

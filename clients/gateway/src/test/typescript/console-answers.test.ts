@@ -351,6 +351,13 @@ test("an unsettled load-out is recognized in another unit", async () => {
   assert.match(await page.locator(".confirmation").innerText(), /was applied, once/);
 });
 
+test("a search finds a receipt whose warehouse is given by no member's name", async () => {
+  await issueReceipts([9004]);
+  const page = await openConsole("trader1", "Operations");
+  await searchFor(page, "2/9004");
+  await waitForText(page, "Receipt warehouse1/9004");
+});
+
 test("a search continues after a page that ended early", async () => {
   await issueReceipts([14]);
   const page = await openConsole("trader1", "Operations");

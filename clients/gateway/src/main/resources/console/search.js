@@ -5,6 +5,7 @@ import { createStatusColumn, GOODS_COLUMNS } from "./titles.js";
 import { createCard, createHeader, createTable } from "./widgets.js";
 
 const SEARCH_PATH = "/v1/contracts/grain/reports/search";
+const RECEIPT_PATH = "/v1/contracts/grain/queries/get_receipt";
 
 /** @typedef {{rows: Schemas["Receipt"][], next_cursor?: string}} ReceiptPage */
 
@@ -19,7 +20,11 @@ export async function renderSearch(context) {
     signal,
   } = context;
   const [, warehouse, serial] = /^([^/]+)\/(\d+)$/.exec(text) ?? [];
-  if (session.members.some((member) => member.name === warehouse)) {
+  const isMember = session.members.some((member) => member.name === warehouse);
+  if (
+    isMember ||
+    (warehouse && (await findMatch(RECEIPT_PATH, { warehouse, serial }, signal)).value)
+  ) {
     return redirectTo("receipt", { warehouse, serial });
   }
   const height = /^[1-9][\d,]*$/.test(text) && text.replaceAll(",", "");

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -193,19 +194,8 @@ final class ScriptedNodeReaderTest {
                     .filter(peer -> peer.getOrganizationId() != leaverId)
                     .toList())
             .build();
-    var update =
-        SignedConfigurationUpdate.newBuilder()
-            .setUpdate(UpdateRules.createUpdate(genesis, next).toByteString());
-    for (Organization member : genesis.getOrganizations()) {
-      update.addApprovals(
-          UpdateRules.createApproval(
-              genesis.getNetworkId(),
-              update.getUpdate(),
-              member.getId(),
-              cluster.loadOrganization(member.getName()).loadAdminKey()));
-    }
-    UpdatesFile.writeUpdates(
-        cluster.getOrganizationPath("bank1"), genesis.applyUpdate(update.build()));
+    NetworkConfiguration withoutLeaver = applyUpdate(genesis, next);
+    UpdatesFile.writeUpdates(cluster.getOrganizationPath("bank1"), withoutLeaver);
     startNode(
         "bank1-peer1", createBlockService(List.of(createBlock(leaverId))), createSessionService());
     var filter = new EventFilter(Set.of(), Set.of(), Set.of("shipper1"), Set.of(), Set.of());
@@ -227,6 +217,20 @@ final class ScriptedNodeReaderTest {
                   .describeContent(content)
                   .toString())
           .contains("\"owner\":\"shipper1\"");
+
+      int newId = next.getNextOrganizationId();
+      NetworkConfiguration withNamesake =
+          applyUpdate(
+              withoutLeaver,
+              next.toBuilder()
+                  .addOrganizations(genesis.findOrganization(leaverId).toBuilder().setId(newId))
+                  .setNextOrganizationId(newId + 1)
+                  .build());
+      assertThat(
+              TransactionDocuments.createDecoding(() -> withNamesake)
+                  .describeContent(content)
+                  .toString())
+          .contains("\"owner\":\"" + leaverId + "\"");
     }
   }
 
@@ -282,6 +286,64 @@ final class ScriptedNodeReaderTest {
                 createReferenceService(() -> Status.OK), createCredentialCheck(expected)));
 
     assertThat(reader.getReferenceStatus("r", 0).height()).isEqualTo(1);
+  }
+
+  @Test
+  void streamWaitsForTheActivationOfARotatedAdminKey() throws Exception {
+    ReaderCredential expected =
+        cluster.loadOrganization("trader1").signAdminCredential(reader.getGenesisHash());
+    for (String peer : List.of("bank1-peer1", "bank1-peer2")) {
+      startNode(
+          peer,
+          () ->
+              ServerInterceptors.intercept(
+                  createBlockService(List.of(createBlock(1))), createCredentialCheck(expected)));
+    }
+
+    try (EventStream stream = reader.openEvents(EventCursor.atEndOfBlock(0), EventFilter.ALL)) {
+      assertThat(stream.pollEvent(Duration.ofSeconds(2))).isEmpty();
+      Files.copy(
+          cluster.getOrganizationPath("trader1").resolve("keys/admin.key"),
+          cluster.getOrganizationPath("bank1").resolve("keys/admin.key"),
+          StandardCopyOption.REPLACE_EXISTING);
+      assertThat(stream.pollEvent(TestCluster.TIMEOUT)).isPresent();
+    }
+  }
+
+  @Test
+  void streamReportsASilentPeer() throws Exception {
+    startNode(
+        "bank1-peer1",
+        new DeliveryServiceGrpc.DeliveryServiceImplBase() {
+          @Override
+          public void deliverCommitted(
+              DeliverRequest request, StreamObserver<StoredBlock> responses) {}
+        });
+
+    try (EventStream stream = reader.openEvents(EventCursor.atEndOfBlock(0), EventFilter.ALL)) {
+      pollUntil(
+          () ->
+              stream.pollEvent(Duration.ZERO).isEmpty()
+                  && stream.findFailure().orElse("").contains("does not answer"));
+    }
+  }
+
+  private NetworkConfiguration applyUpdate(NetworkConfiguration current, Configuration next)
+      throws IOException {
+    var update =
+        SignedConfigurationUpdate.newBuilder()
+            .setUpdate(UpdateRules.createUpdate(current, next).toByteString());
+    Set<Organization> members = new LinkedHashSet<>(current.getOrganizations());
+    members.addAll(next.getOrganizationsList());
+    for (Organization member : members) {
+      update.addApprovals(
+          UpdateRules.createApproval(
+              current.getNetworkId(),
+              update.getUpdate(),
+              member.getId(),
+              cluster.loadOrganization(member.getName()).loadAdminKey()));
+    }
+    return current.applyUpdate(update.build());
   }
 
   private void startNode(String name, BindableService... services) throws IOException {

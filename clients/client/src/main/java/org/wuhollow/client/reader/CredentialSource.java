@@ -31,6 +31,10 @@ final class CredentialSource {
     return identityName.equals(identity.name()) && credential.equals(signCredential(identity));
   }
 
+  boolean canReloadKey() {
+    return organizationDirectory != null;
+  }
+
   /** Follows a rotation of the key in the organization's directory. */
   void reloadKey() {
     if (organizationDirectory != null) {

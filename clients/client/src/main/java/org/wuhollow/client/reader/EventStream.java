@@ -30,6 +30,9 @@ public final class EventStream implements AutoCloseable {
   /** Lets the nodes reach a cursor that came from a faster one, which has since failed. */
   private static final long CURSOR_CHECK_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** A command activates a rotated key only after the peers have begun to refuse the old one. */
+  private static final long KEY_ROTATION_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final PeerCaller caller;
   private final EventFilter filter;
   private EventCursor receivedCursor;
@@ -42,6 +45,7 @@ public final class EventStream implements AutoCloseable {
   private boolean isClosed;
 
   private int denialCount;
+  private long firstDenialNanos;
 
   EventStream(PeerCaller caller, EventCursor cursor, EventFilter filter) {
     this.caller = caller;
@@ -187,14 +191,23 @@ public final class EventStream implements AutoCloseable {
     } else {
       caller.refreshInBackground();
     }
-    // The first round of denials can precede the identity's enrollment at the peers.
-    if (status.getCode() == Status.Code.PERMISSION_DENIED && ++denialCount > peerCount) {
+    if (status.getCode() == Status.Code.PERMISSION_DENIED && recordDenial(peerCount)) {
       throw new LedgerException(ErrorCode.UNAUTHORIZED, lastFailure);
     }
 
     if (++failureCount % peerCount == 0) {
       PeerCaller.sleepBeforeRetry();
     }
+  }
+
+  /** Returns whether it is final. The first round can precede the identity's enrollment. */
+  private boolean recordDenial(int peerCount) {
+    if (denialCount++ == 0) {
+      firstDenialNanos = System.nanoTime();
+    }
+    return denialCount > peerCount
+        && (!caller.canReloadCredential()
+            || System.nanoTime() - firstDenialNanos > KEY_ROTATION_TIMEOUT_NANOS);
   }
 
   /** A peer that is cut off from the orderers keeps its stream open, but others get ahead. */
@@ -214,6 +227,10 @@ public final class EventStream implements AutoCloseable {
         peerIndex = i;
         return;
       }
+    }
+    if (heads.subList(0, peers.size()).stream().allMatch(Optional::isEmpty)) {
+      failureCount = 1;
+      lastFailure = "peer " + currentPeer.getName() + " does not answer";
     }
   }
 

@@ -100,6 +100,10 @@ final class PeerCaller {
     return credential == null ? channel : credential.getCredential().attachTo(channel);
   }
 
+  boolean canReloadCredential() {
+    return credential != null && credential.canReloadKey();
+  }
+
   void reloadCredential() {
     if (credential != null) {
       credential.reloadKey();

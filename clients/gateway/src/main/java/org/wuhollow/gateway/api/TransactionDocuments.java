@@ -35,7 +35,8 @@ public final class TransactionDocuments {
   /** Decodes the records of the network's contracts that have a formatter on the class path. */
   public static TransactionDocuments createDecoding(Supplier<NetworkConfiguration> configuration) {
     Map<String, RecordFormatter> formatters = new ConcurrentHashMap<>();
-    Map<Integer, String> formerNamesById = new ConcurrentHashMap<>();
+    record FormerMember(int id, long configurationNumber) {}
+    Map<FormerMember, String> formerNames = new ConcurrentHashMap<>();
     return new TransactionDocuments(
         contract ->
             configuration.get().findContract(contract) == null
@@ -49,7 +50,9 @@ public final class TransactionDocuments {
                   && id > 0
                   && id < current.getMessage().getNextOrganizationId();
           return isFormerMember
-              ? formerNamesById.computeIfAbsent(id, current::getLastOrganizationName)
+              ? formerNames.computeIfAbsent(
+                  new FormerMember(id, current.getNumber()),
+                  _ -> current.getLastOrganizationName(id))
               : current.getOrganizationName(id);
         });
   }

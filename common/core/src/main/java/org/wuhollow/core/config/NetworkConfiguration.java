@@ -178,14 +178,24 @@ public final class NetworkConfiguration {
     return streamAllOrganizations().map(Organization::getName).distinct().toList();
   }
 
-  /** Like {@link #getOrganizationName}, but parses the earlier updates to name a former member. */
+  /**
+   * Like {@link #getOrganizationName}, but parses the earlier updates to name a former member.
+   * Returns the decimal ID if a later member has taken the name.
+   */
   public String getLastOrganizationName(int id) {
-    return findOrganization(id) != null
-        ? getOrganizationName(id)
-        : streamAllOrganizations()
+    if (findOrganization(id) != null) {
+      return getOrganizationName(id);
+    }
+    List<Organization> organizations = streamAllOrganizations().toList();
+    String name =
+        organizations.stream()
             .filter(organization -> organization.getId() == id)
             .map(Organization::getName)
             .reduce(getOrganizationName(id), (earlier, later) -> later);
+    boolean isTaken =
+        organizations.stream()
+            .anyMatch(other -> other.getId() > id && other.getName().equals(name));
+    return isTaken ? Integer.toString(id) : name;
   }
 
   /** Returns every definition of a present or former peer or orderer. */
