@@ -2,6 +2,7 @@
 
 From entry 2 of the project's records. In the simulator, three of four `bft` orderers prepared a batch, and got empty disks in turn
 without waiting for `ready`. All four then decided it, signed its header, and waited without a reason or a remedy.
+A tester (a model) showed the same halt with real `raft` orderers, where the surviving follower had an entry without its batch. The procedure ends it there too.
 
 **Cause.** A later view must decide a prepared value, and a header was signed without its batches.
 
