@@ -45,7 +45,8 @@ skew of 0.5. The smallest organization offers 6,512 tx/s, 91% of an equal share.
   wait for the same blocks. So the own peer's report of the organization's share stays, as the only input besides delay.
 
 **A miss:** a cold validator at half speed gets three times its capacity before any delay shows. In the first
-5 s, 1.0% of the commits took over 2 s (1.6% with 1,008 clients), and the slowest 2.3 s. The test allows 2% there.
+5 s, 1.0% of the commits took over 2 s (1.6% with 1,008 clients), and the slowest 2.3 s. The test allowed 2% there, until the limit's
+half-life [fell to 1 s](loosened-checks.md).
 
 ## Node selection
 

@@ -20,7 +20,7 @@ public final class GradientLimit {
   // Lets the transactions in flight outlast a leader change.
   private static final double MAX_GRADIENT = 3;
   // A node that is slow for a moment must not cause refusals.
-  private static final double LIMIT_HALF_LIFE_MS = 1_500;
+  private static final double LIMIT_HALF_LIFE_MS = 1_000;
   // A slow leader still commits a little until it is replaced.
   private static final double STALL_THROUGHPUT_RATIO = 0.4;
   private static final double PEAK_TIME_CONSTANT_MS = 20_000;

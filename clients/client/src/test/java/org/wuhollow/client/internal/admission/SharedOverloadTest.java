@@ -121,10 +121,7 @@ class SharedOverloadTest {
     assertThat((double) Arrays.stream(commitCountsByWindow).sum())
         .isGreaterThan(0.95 * totalCapacity);
     for (int window = 0; window < commitCountsByWindow.length; window++) {
-      // A cold validator gets three times its capacity for a round trip, before any delay shows.
-      int maxLatePercent = window == 0 && initialSpeed < 1 ? 2 : 1;
-      assertThat(lateCountsByWindow[window])
-          .isLessThan(commitCountsByWindow[window] * maxLatePercent / 100);
+      assertThat(lateCountsByWindow[window]).isLessThan(commitCountsByWindow[window] / 100);
     }
     assertThat(maxRefusalLatencyMs).isBetween(1L, 1_000L);
     assertThat(members)
