@@ -10,6 +10,7 @@ quota. Another member deposited cash once a second.
 |---|---|---|---|
 | Before | 16 to 21 MB/s | 1 of 80 committed. The rest timed out after 30 s. | `recovering`, about 1,000 blocks behind |
 | After, at a load average of 160 on 32 cores | 2.3 to 3.5 MB/s | 47 of 80 committed, in at most 3.3 s. The rest were refused within 0.8 s. | `ready` |
+| After, at a load average of 90 | 2.1 to 3.5 MB/s | All committed, in at most 6.6 s. | `ready` |
 
 **Cause.** While the peers lag, `AdmissionThrottle` gives each organization an equal rate of declared transactions, and
 the network at least 500 a second. Transactions below 32 KiB are not paced, so that minimum carried the whole quota. The

@@ -15,4 +15,5 @@ A developer (a model) checked each remainder of [flooding lanes](flooding-lanes.
 | A faulty leader gets f correct lanes limited. | Speed. They still carry 2,500 tx/s each, at least one correct lane has no such limit, and refused clients move. |
 
 A member's transactions need no other member's endorser, so it can hold the peers at the throttle's lag of 600 ms. The
-others' endorsements then get a small share of each peer, and some are refused.
+others' endorsements then get a small share of each peer, and some are refused. The throttle follows the majority, so
+slower peers fall behind, as under any overload. Following a minority would let that minority slow all others.

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.peer.sync.DeliverySimulation.Measurement;
 import org.wuhollow.peer.sync.DeliverySimulation.Reporter;
 import org.wuhollow.peer.sync.SourceSelector.Reason;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Peers 3, 2, 1 and 0 of a simulation form a chain under an orderer. */
 class DeliverySimulationTest {
@@ -48,6 +49,12 @@ class DeliverySimulationTest {
     assertThat(measurement.ordererConnectionCount()).isLessThan(320);
     assertThat(measurement.peerConnectionCount()).isLessThan(40);
     assertThat(measurement.unreadyPeerCount()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("after 5% of 1,000 peers fail, a peer can have 40 or more connections")
+  void peerConnectionCountIsBoundedWithSeed20() {
+    thousandPeersSurviveThePowerLossOfFivePercentWithBoundedOrdererLoad(20);
   }
 
   @ParameterizedTest
