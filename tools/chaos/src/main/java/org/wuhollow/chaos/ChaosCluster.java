@@ -22,7 +22,7 @@ import org.wuhollow.node.NodeRole;
 final class ChaosCluster implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-  private interface Condition {
+  interface Condition {
     boolean isMet() throws IOException, InterruptedException;
   }
 
@@ -118,7 +118,7 @@ final class ChaosCluster implements AutoCloseable {
     waitUntil(() -> list.size() >= expectedSize, () -> failure);
   }
 
-  private void waitUntil(Condition condition, Supplier<String> failure)
+  void waitUntil(Condition condition, Supplier<String> failure)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.isMet()) {

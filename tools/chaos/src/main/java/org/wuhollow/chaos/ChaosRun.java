@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -66,7 +67,7 @@ public final class ChaosRun {
       try {
         runRounds(schedule, cluster, injector, writer);
         writer.stopAndCheckBalance(timeout);
-        compareServedBlocks(cluster.waitUntilCaughtUp());
+        waitUntilAllBlocksAreServed(cluster);
       } catch (RecoveryException e) {
         violations.add("round " + (recoveryTimesMs.size() + 1) + ": " + e.getMessage());
       }
@@ -157,28 +158,44 @@ public final class ChaosRun {
     }
   }
 
-  /** The audit reads files, and so cannot see a peer that serves a damaged block. */
-  private void compareServedBlocks(long lastHeight) throws InterruptedException {
+  /**
+   * The audit reads files, and so cannot see a peer that serves a damaged block. These reads also
+   * start the repair of all remaining damage in the peers' block logs.
+   */
+  private void waitUntilAllBlocksAreServed(ChaosCluster cluster)
+      throws IOException, InterruptedException {
+    long lastHeight = cluster.waitUntilCaughtUp();
     Map<Long, Hash> digests = new HashMap<>();
-    for (PeerProbe probe : probes) {
-      for (long next = 1; next <= lastHeight; next++) {
-        next =
-            probe.readBlocks(
-                next,
-                lastHeight,
-                (height, block) -> {
-                  Hash digest = digestBlock(block);
-                  if (!digests.computeIfAbsent(height, _ -> digest).equals(digest)) {
-                    violations.add(probe.getPeerName() + " serves another block " + height);
-                  }
-                });
-      }
-    }
-    if (digests.size() < lastHeight) {
-      violations.add(
-          String.format(
-              Locale.ROOT, "the peers serve only %d of %d blocks", digests.size(), lastHeight));
-    }
+    Map<String, Long> refusedHeightsByPeer = new TreeMap<>();
+    cluster.waitUntil(
+        () -> {
+          refusedHeightsByPeer.clear();
+          for (PeerProbe probe : probes) {
+            for (long next = 1; next <= lastHeight; next++) {
+              next = compareServedBlocks(probe, next, lastHeight, digests);
+              if (next <= lastHeight) {
+                refusedHeightsByPeer.putIfAbsent(probe.getPeerName(), next);
+              }
+            }
+          }
+          return refusedHeightsByPeer.isEmpty();
+        },
+        () -> "peers still refuse the blocks at these heights: " + refusedHeightsByPeer);
+  }
+
+  /** Returns the first height from {@code firstHeight} on that the peer has not served. */
+  private long compareServedBlocks(
+      PeerProbe probe, long firstHeight, long lastHeight, Map<Long, Hash> digests)
+      throws InterruptedException {
+    return probe.readBlocks(
+        firstHeight,
+        lastHeight,
+        (height, block) -> {
+          Hash digest = digestBlock(block);
+          if (!digests.computeIfAbsent(height, _ -> digest).equals(digest)) {
+            violations.add(probe.getPeerName() + " serves another block " + height);
+          }
+        });
   }
 
   /** Leaves out the orderers' signatures, which differ between correct copies. */
@@ -190,7 +207,7 @@ public final class ChaosRun {
 
   private AuditReport auditLedgers(List<FileDamage> damages) throws IOException {
     for (FileDamage damage : damages.reversed()) {
-      if (damage.revertIfUntouched()) {
+      if (!damage.isInBlockLog() && damage.revertIfUntouched()) {
         progress.accept("Reverted before the audit: " + damage);
       }
     }

@@ -86,9 +86,13 @@ final class FileDamage {
     return damage;
   }
 
+  boolean isInBlockLog() {
+    return Objects.requireNonNull(file.getParent()).endsWith("blocks");
+  }
+
   /**
    * Restores the file if the node has left it exactly as it was damaged, and returns whether so. A
-   * peer repairs a deleted segment by extending the one before it, so that counts as a change.
+   * node can replace a deleted segment by extending the one before it, so that counts as a change.
    */
   boolean revertIfUntouched() throws IOException {
     byte[] current = Files.exists(file) ? Files.readAllBytes(file) : null;
