@@ -150,10 +150,10 @@ final class ScriptedNodeReaderTest {
     startNode("bank1-peer2", createHeadService(encodeHeader(9)));
 
     try (EventStream stream = reader.openEvents(new EventCursor(1, 0), EventFilter.ALL)) {
-      while (refusedStreamCount.get() < 4) {
+      while (refusedStreamCount.get() < 4
+          || !stream.findFailure().orElse("").contains("OUT_OF_RANGE")) {
         assertThat(stream.pollEvent(Duration.ofMillis(300))).isEmpty();
       }
-      assertThat(stream.findFailure()).isPresent();
       assertThat(stream.getCursor()).isEqualTo(new EventCursor(1, 0));
     }
   }
