@@ -11,6 +11,7 @@ import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.VerifyingKey;
@@ -26,6 +27,7 @@ import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.reference.ReferenceChecker;
+import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.Failure;
@@ -193,17 +195,31 @@ public final class Endorser {
         return;
       }
       if (signed.getIsRejectionContended()) {
-        // Any member can have a call on a rival's record rejected, so it gets turns only among
-        // deltas.
-        boolean isOwn = attempt.proposal().organizationId() == organizationId;
         claims.claimKeys(
             attempt,
             RejectionRecords.listClaimedKeys(result).stream()
-                .filter(key -> isOwn || claims.hasSeenDelta(key.stateKey()))
+                .filter(
+                    key ->
+                        mayClaimForRejection(attempt.proposal().organizationId(), key.stateKey()))
                 .toList(),
             rules);
       }
       claims.withdrawOperation(attempt.proposal(), attempt.operationNumber());
+    }
+
+    /**
+     * Any member can have a call on a rival's record rejected, which must not delay that record. A
+     * guard can block its changes anyway.
+     */
+    private boolean mayClaimForRejection(int creatorId, ByteString stateKey) {
+      if (creatorId == organizationId || claims.hasSeenDelta(stateKey)) {
+        return true;
+      }
+      OrganizationSet derivedGuards =
+          configuration.getGuardRules(StateKeys.getContractId(stateKey)).deriveGuards(stateKey);
+      StateEntry entry = snapshot.get(stateKey);
+      return (derivedGuards != null && derivedGuards.contains(creatorId))
+          || (entry != null && entry.storedGuards().contains(creatorId));
     }
 
     private void checkReference(Proposal proposal) {

@@ -5,6 +5,7 @@ import static org.wuhollow.protocol.ValidityFlag.READ_CONFLICT;
 import static org.wuhollow.protocol.ValidityFlag.REJECTED;
 import static org.wuhollow.protocol.ValidityFlag.VALID;
 
+import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.SnapshotKeys;
 import org.wuhollow.contract.spi.Simulation;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.BundleEntry;
@@ -37,6 +39,7 @@ import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.ProposalOutcome;
 import org.wuhollow.protocol.SignedProposal;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.transport.Budget;
 
 /**
@@ -264,6 +267,44 @@ class RejectionRecordTest {
 
     assertThat(executeRejection(transaction, true, reads).getFailure().getCode())
         .isEqualTo(Failure.Code.KEY_BUSY);
+  }
+
+  @Test
+  void arbiterGivesATurnToTheRejectionOfAKeysGuard() throws Exception {
+    commitValid(
+        createTransaction()
+            .setRequired(1, 2)
+            .addChange("owned/2/held", new Change.Write(ByteString.EMPTY, OrganizationSet.of(1)))
+            .addWrite("owned/2/rival", 0));
+    endorserId = 2;
+    claims = createClaims(2);
+
+    executeRejection(createTransaction(), true, context -> context.get("owned/2/rival"));
+    assertThat(claims.getKeyCount()).isZero();
+    executeRejection(createTransaction(), true, context -> context.get("owned/2/held"));
+    assertThat(claims.getKeyCount()).isOne();
+  }
+
+  @Test
+  @ExpectedFailure(
+      "a rejected call on another member's record can starve while that record changes")
+  void arbiterQueuesARejectionBehindTheUpdateOfAnotherMembersRecord() {
+    endorserId = 2;
+    claims = createClaims(2);
+    var update = new Proposal(2, "admin", 1, 0, List.of(), ByteString.EMPTY, 0, 1);
+    claims.claimKeys(
+        new KeyClaims.Attempt(new Hash(1, 2, 3, 4), update, 1, new OwnRequester(), 0),
+        List.of(
+            new KeyEntry(
+                TestTransaction.createKey("owned/2/rival"),
+                0,
+                new Change.Write(ByteString.EMPTY, null))),
+        chain.getConfiguration().getGuardRules(TestChain.CONTRACT_ID));
+
+    ProposalOutcome outcome =
+        executeRejection(createTransaction(), true, context -> context.get("owned/2/rival"));
+
+    assertThat(outcome.getFailure().getCode()).isEqualTo(Failure.Code.KEY_BUSY);
   }
 
   private static KeyClaims createClaims(int organizationId) {
