@@ -32,8 +32,10 @@ Every running node has the same state in both, if member 1 lies under `bft`; `ra
 | `raft`, four or more members | The same | A vote with only two members' nodes; with up to five members, three stopped peers can be that case |
 | Three `raft` members | A vote while one member is down | A restart while one is down |
 
-Each row keeps the case with the fewest failures. A peer whose process has run throughout could prove that it was not restored. I did not build that:
-it does not help after a power loss, and votes could then no longer bypass the own peers.
+The argument shows that some wait must remain, and it assumes that a start cannot tell whether its own peers missed a vote. A reviewer (a model) found
+one case that it therefore leaves open: in the third row, only the orderer restarts, and its own peers run throughout. They could prove that they were
+not restored, if a vote that bypasses them needed both other members. That is not built, and `ThreeMemberRestartTest` has it as an expected failure.
+It would not help after a power loss.
 
 **Tests.** `MarkerQuorumsTest` (`smallRaftNetwork*`, `bareRaftQuorum*`). The waits and their remedies:
 `MarkerHolderScenarioTest.bareQuorumWithoutThePeersOfTwoMembersWaitsForTheRemedy`, `ThreeMemberRestartTest` and

@@ -96,6 +96,8 @@ class RestartTest {
         .filteredOn(id -> getStatus(id).markerState() == MarkerState.BLOCKED)
         .containsExactly(1, 3);
     cluster.orderers.get(1).vouchForDisk();
+    assertThat(isOrdering()).isFalse();
+    assertThat(getStatus(1).markerState()).isNotEqualTo(MarkerState.BLOCKED);
     cluster.orderers.get(3).vouchForDisk();
     assertThat(isOrdering()).isTrue();
   }

@@ -3,15 +3,43 @@ package org.wuhollow.orderer.marker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.TestNetworks;
 import org.wuhollow.protocol.Genesis;
+import org.wuhollow.protocol.replication.OptionalMarker;
+import org.wuhollow.protocol.replication.VoteMarker;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 class ThreeMemberRestartTest {
-  /** marker-limits.pml shows that no rule allows both. OrdererFaultTest checks the wait. */
+  /** marker-limits.pml shows that no rule allows both after a power loss. */
   @Test
   void raftOrdererThatVotesWithoutEitherMemberHasNoReadQuorumWithoutTheOther() {
+    List<Integer> stoppedNodeIds = List.of(3, 106, 107);
+    MarkerQuorums quorums = createQuorums();
+
+    assertThat(quorums.hasReadQuorum(id -> !stoppedNodeIds.contains(id)))
+        .as("read quorum of %s without %s", quorums, stoppedNodeIds)
+        .isFalse();
+    assertThat(quorums.hasWriteQuorum(id -> !List.of(2, 104, 105).contains(id))).isTrue();
+    assertThat(quorums.hasWriteQuorum(id -> !stoppedNodeIds.contains(id))).isTrue();
+    assertThat(quorums.hasReadQuorum(id -> id != 3)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("with one of three raft members down, a restarted orderer needs a vouch")
+  void ownPeersThatRanThroughoutConfirmTheDiskWithoutOneMember() {
+    VoteMarker state = VoteMarkers.create(0, 1, 1, 1);
+    OptionalMarker answer = OptionalMarker.newBuilder().setMarker(state).build();
+    Map<Integer, OptionalMarker> answers =
+        Map.of(2, answer, 102, answer, 103, answer, 104, answer, 105, answer);
+
+    assertThat(new DiskCheck(createQuorums(), state, answers).isDiskCurrent()).isTrue();
+  }
+
+  private static MarkerQuorums createQuorums() {
     Genesis.Builder genesis =
         TestNetworks.createGenesis("raft", 3, limits -> limits).getGenesis().toBuilder();
     genesis.getConfigurationBuilder().clearPeers();
@@ -21,16 +49,7 @@ class ThreeMemberRestartTest {
           .addPeers(TestNetworks.createNode(100 + 2 * id, id))
           .addPeers(TestNetworks.createNode(101 + 2 * id, id));
     }
-    List<Integer> stoppedNodeIds = List.of(3, 106, 107);
 
-    MarkerQuorums quorums =
-        MarkerQuorums.of(NetworkConfiguration.fromGenesis(genesis.build().toByteString()), 1);
-
-    assertThat(quorums.hasReadQuorum(id -> !stoppedNodeIds.contains(id)))
-        .as("read quorum of %s without %s", quorums, stoppedNodeIds)
-        .isFalse();
-    assertThat(quorums.hasWriteQuorum(id -> !List.of(2, 104, 105).contains(id))).isTrue();
-    assertThat(quorums.hasWriteQuorum(id -> !stoppedNodeIds.contains(id))).isTrue();
-    assertThat(quorums.hasReadQuorum(id -> id != 3)).isTrue();
+    return MarkerQuorums.of(NetworkConfiguration.fromGenesis(genesis.build().toByteString()), 1);
   }
 }
