@@ -12,8 +12,13 @@ it cannot, since it needs a commit of the current view and all its blocks.
 
 **Fix.** An orderer signs a header only while it holds the batches up to it, so giving the batch up leaves no proof of a fork. After 5 s it
 reports `batch`, is not `ready`, and asks the peers again, which also ends the wait if only they hold the block.
-The manual has the procedure.
+The first fix stopped there, with a manual procedure, so the tester's case still failed: `vouch --continue-from-peers` succeeded and resumed nothing.
 
-**Cost.** An orderer that must fetch a batch signs after that fetch.
+Now that vouch gives the batch up. Each orderer reports that it lacks the batch and has the vouch. When all do at one height, each discards
+its consensus state, and the epoch restarts when all have. I rejected two simpler rules. Discarding at the vouch fails because vouches
+come one after another, and the remaining log is replicated again. Skipping the decision locally depends on timing, and can fork.
+
+**Cost.** An orderer that must fetch a batch signs after that fetch. `ChainStatus` has one more field. An absent or lying orderer
+prevents the agreement, and the operators then move the directories by hand.
 
 **Test.** `LostBatchScenarioTest`.

@@ -25,10 +25,14 @@ final class EarlyMessages {
     }
   }
 
-  void drainTo(BiConsumer<Integer, OrdererMessage> consumer) {
-    List<Entry> drained = List.copyOf(entries);
+  void clear() {
     entries.clear();
     bytesBySender.clear();
+  }
+
+  void drainTo(BiConsumer<Integer, OrdererMessage> consumer) {
+    List<Entry> drained = List.copyOf(entries);
+    clear();
     drained.forEach(entry -> consumer.accept(entry.senderId(), entry.message()));
   }
 }

@@ -300,12 +300,15 @@ final class Epoch implements ConsensusApplication {
   }
 
   private DecisionProgress restrictToFinalBlocks(DecisionProgress progress) {
-    ChainTip tip = store.getTip();
-    if (tip.height() >= assembler.getTip().height()) {
+    if (areDecidedBlocksFinal()) {
       return progress;
     }
     return new DecisionProgress(
-        progress.acceptedSequence(), tip.metadata().completedPosition().sequence());
+        progress.acceptedSequence(), store.getTip().metadata().completedPosition().sequence());
+  }
+
+  boolean areDecidedBlocksFinal() {
+    return store.getTip().height() >= assembler.getTip().height();
   }
 
   /** Resigns once, and returns whether a stop would now lose no bundle and no leader. */

@@ -15,8 +15,29 @@ final class EpochDirectories {
     root = environment.dataDirectory().resolve("consensus");
   }
 
-  Path getDirectory(long epoch) {
+  private Path getDirectory(long epoch) {
     return root.resolve("epoch-" + epoch);
+  }
+
+  /** Makes the next {@link #prepareDirectory} of {@code epoch} empty it, also after a crash. */
+  void markDiscarded(long epoch) throws IOException {
+    fileSystem.openForWriting(getDiscardFile(epoch)).close();
+    fileSystem.syncDirectory(root);
+  }
+
+  /** Returns the directory for a plugin that is about to start. */
+  Path prepareDirectory(long epoch) throws IOException {
+    if (fileSystem.exists(getDiscardFile(epoch))) {
+      fileSystem.deleteRecursively(getDirectory(epoch));
+      fileSystem.syncDirectory(root);
+      fileSystem.deleteIfExists(getDiscardFile(epoch));
+      fileSystem.syncDirectory(root);
+    }
+    return getDirectory(epoch);
+  }
+
+  private Path getDiscardFile(long epoch) {
+    return root.resolve("discarded-" + epoch);
   }
 
   void deleteEpochsBefore(long epoch) throws IOException {

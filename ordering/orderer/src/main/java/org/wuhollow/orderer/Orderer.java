@@ -66,6 +66,7 @@ public final class Orderer implements AutoCloseable {
   private final Admission admission;
 
   private final StatusExchange statusExchange;
+  private final LostBatchAgreement lostBatch;
   private final NetworkClock clock;
   private final MarkerExchange markers;
   private final PeerHeadSurvey survey;
@@ -128,6 +129,7 @@ public final class Orderer implements AutoCloseable {
 
     clock = new NetworkClock(environment.selfId(), environment.scheduler());
     statusExchange = new StatusExchange(environment, store, admission.getLedgerQuota());
+    lostBatch = new LostBatchAgreement(environment.scheduler(), store, statusExchange);
     fetcher =
         new BlockFetcher(environment, store, () -> latestKnownConfiguration, this::commitBlock);
     server = new BlockServer(environment, store);
@@ -276,6 +278,7 @@ public final class Orderer implements AutoCloseable {
               .map(NodeDefinition::getName)
               .toList());
     }
+    lostBatch.setVouched(request.getContinuesFromPeers());
     LOG.warn(
         "The operator vouches that {}",
         request.getContinuesFromPeers()
@@ -378,13 +381,18 @@ public final class Orderer implements AutoCloseable {
                 .isFreshDecision(OrderingMetadata.decode(header).completedPosition());
     if (ended != null) {
       remainingVouch = isContinuation ? Vouch.NONE : ended.getGuard().getRemainingVouch();
-      carriedBundles.addAll(ended.getOwnLane().removeUnorderedBundles());
-      equivocations.addProofs(header.configurationNumber(), ended.getConsensus().getStatus());
-      closeEpoch(ended);
+      retireEpoch(ended);
     }
 
     // Deferred, so that a catch-up through several epochs starts a plugin only for the last.
     epochStartTimer.scheduleWithin(0);
+  }
+
+  /** Closes the epoch of the current configuration, and keeps its bundles and proofs. */
+  private void retireEpoch(Epoch retired) {
+    carriedBundles.addAll(retired.getOwnLane().removeUnorderedBundles());
+    equivocations.addProofs(getConfiguration().getNumber(), retired.getConsensus().getStatus());
+    closeEpoch(retired);
   }
 
   private void startEpoch() {
@@ -405,7 +413,7 @@ public final class Orderer implements AutoCloseable {
                 statusExchange,
                 new EpochHost());
         epoch = started;
-        started.start(directories.getDirectory(configuration.getNumber()), isContinuation);
+        started.start(directories.prepareDirectory(configuration.getNumber()), isContinuation);
         started.getOwnLane().addCarriedBundles(carriedBundles);
         if (remainingVouch != Vouch.NONE) {
           started.getGuard().acceptVouch(remainingVouch);
@@ -444,7 +452,9 @@ public final class Orderer implements AutoCloseable {
   private void tick() {
     deleteEndedEpochs();
     markers.confirmStoredMarkers();
-    survey.repeatSurveyDuringWait(status.currentWait() != null);
+    OrdererWait wait = epoch == null ? null : epoch.findWait();
+    giveUpLostBatch(wait != null && wait.reason() == OrdererWait.Reason.BATCH);
+    survey.repeatSurveyDuringWait(wait != null);
     survey.sendQuestions(getConfiguration());
     if (latestKnownConfiguration.getNumber() > getConfiguration().getNumber()) {
       survey.sendQuestions(latestKnownConfiguration);
@@ -460,6 +470,37 @@ public final class Orderer implements AutoCloseable {
     publishStatus();
     waitLogger.logIfDue(status, getConfiguration(), getTimeMs());
     tickTimer.scheduleWithin(TICK_MS);
+  }
+
+  private void giveUpLostBatch(boolean isBatchOverdue) {
+    if (epoch == null) {
+      Vouch vouch = pluginClosure.isDone() ? lostBatch.pollRestart() : null;
+      if (vouch != null) {
+        pluginClosure.join();
+        remainingVouch = vouch;
+        survey.restartSurvey();
+        // They can carry the discarded decisions.
+        earlyMessages.clear();
+        epochStartTimer.scheduleWithin(0);
+      }
+    } else if (lostBatch.shouldDiscardState(isBatchOverdue)) {
+      discardEpoch(epoch);
+      lostBatch.recordDiscardedState();
+    }
+  }
+
+  private void discardEpoch(Epoch discarded) {
+    LOG.warn("Discarding the decisions after block {}: a batch is lost", store.getHeight());
+    epoch = null;
+    isContinuation = false;
+    remainingVouch = Vouch.NONE;
+    retireEpoch(discarded);
+    markers.recordDiscardedState();
+    try {
+      new EpochDirectories(environment).markDiscarded(getConfiguration().getNumber());
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot discard the consensus state: " + e.getMessage(), e);
+    }
   }
 
   private void fetchMissingBlocks() {
@@ -491,11 +532,15 @@ public final class Orderer implements AutoCloseable {
     }
     isLagging = statusExchange.isLagging();
     boolean isCurrent = epoch != null && epoch.isCurrent() && !isLagging;
+    OrdererWait wait = epoch == null ? null : epoch.findWait();
     List<Integer> awaitedIds = List.of();
     if (consensusStatus != null && !consensusStatus.isRejoinComplete()) {
       awaitedIds = consensusStatus.awaitedOrdererIds();
     } else if (!isCurrent) {
       awaitedIds = statusExchange.listAwaitedIds();
+    } else if (statusExchange.isIsolated()) {
+      awaitedIds = statusExchange.listOtherIds();
+      wait = new OrdererWait(OrdererWait.Reason.ISOLATED, List.of());
     }
     if (isCurrent && !status.isCurrent()) {
       hasBeenCurrent = true;
@@ -510,7 +555,7 @@ public final class Orderer implements AutoCloseable {
             awaitedIds,
             admission.isThrottling(),
             epoch == null ? MarkerState.SUSPENDED : epoch.getDiskAttestor().getState(),
-            epoch == null ? null : epoch.findWait());
+            wait);
   }
 
   private String describeUnavailability() {
@@ -542,6 +587,9 @@ public final class Orderer implements AutoCloseable {
     @Override
     public void commitBlock(Block block) {
       Orderer.this.commitBlock(block);
+      if (epoch == null || epoch.areDecidedBlocksFinal()) {
+        lostBatch.setVouched(false);
+      }
     }
 
     @Override

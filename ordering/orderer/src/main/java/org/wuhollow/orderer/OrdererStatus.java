@@ -28,7 +28,9 @@ public record OrdererStatus(
   public boolean isReady() {
     return isCurrent
         && markerState != MarkerState.BLOCKED
-        && (currentWait == null || currentWait.reason() != OrdererWait.Reason.BATCH);
+        && (currentWait == null
+            || (currentWait.reason() != OrdererWait.Reason.BATCH
+                && currentWait.reason() != OrdererWait.Reason.ISOLATED));
   }
 
   public List<String> listAwaitedOrdererNames(NetworkConfiguration configuration) {

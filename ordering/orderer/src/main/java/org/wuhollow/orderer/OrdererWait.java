@@ -15,6 +15,9 @@ public record OrdererWait(Reason reason, List<Integer> peerIds) {
             + " nodes in waiting_for and waiting_for_peers. If that is impossible and the disk was"
             + " neither restored nor replaced, run 'wuhollow vouch'."),
     QUORUM("Too few orderers vote. Start the others, and see the status of those that run."),
+    ISOLATED(
+        "No other orderer sends its status. Start or reconnect the nodes in waiting_for. If they"
+            + " run, check with 'wuhollow config show' whether this orderer has been removed."),
     MARKER_PEERS(
         "The other orderers cannot confirm this disk, and too few holders of its vote markers have"
             + " answered. Start the nodes in waiting_for and waiting_for_peers. If that is"

@@ -74,6 +74,40 @@ class LostBatchScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void continuationFromThePeersGivesUpTheBatchOnceEveryOperatorHasVouched() {
+    loseBatch();
+
+    continueFromPeers(selectMachines(1, 2, 3));
+    events.runFor(TIMEOUT_MS);
+    assertThat(machines).noneMatch(Machine::hasDiskLostMarker);
+    assertThat(machines).allMatch(LostBatchScenarioTest::isWaitingForBatch);
+
+    continueFromPeers(selectMachines(4));
+    waitUntil(() -> machines.stream().allMatch(machine -> machine.getStatus().isReady()));
+    orderBlocks(3);
+  }
+
+  @Test
+  void ordererThatMissesTheAgreementKeepsTheOthersFromVotingUntilTheNextVouch() {
+    loseBatch();
+    Machine partitioned = machines.getLast();
+    network.addRule(
+        (_, recipient, _, _) -> recipient.equals(partitioned) ? SimulatedNetwork.Rule.DROP : 0,
+        FOREVER_MS);
+
+    continueFromPeers();
+    events.runFor(TIMEOUT_MS);
+
+    assertThat(selectMachines(1, 2, 3)).allMatch(Machine::hasDiskLostMarker);
+    stopOrderers(List.of(partitioned));
+    partitioned.eraseDisk();
+    network.clearFaults();
+    partitioned.start();
+    continueFromPeers();
+    orderBlocks(3);
+  }
+
+  @Test
   void batchThatOnlyThePeersHoldIsFetchedFromThem() {
     areCommitsDropped = false;
 
@@ -86,6 +120,17 @@ class LostBatchScenarioTest extends ScriptedScenario {
   @Override
   List<Invariant> createInvariants() {
     return List.of(new BlockAgreement(), workload);
+  }
+
+  private void loseBatch() {
+    selectMachines(1, 2, 3).forEach(this::replaceDisk);
+    network.clearFaults();
+    waitUntil(() -> machines.stream().allMatch(LostBatchScenarioTest::isWaitingForBatch));
+  }
+
+  private static boolean isWaitingForBatch(Machine machine) {
+    OrdererWait wait = machine.getStatus().currentWait();
+    return wait != null && wait.reason() == Reason.BATCH;
   }
 
   private void replaceDisk(Machine machine) {

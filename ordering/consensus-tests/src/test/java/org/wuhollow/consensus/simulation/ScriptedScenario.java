@@ -63,8 +63,12 @@ abstract class ScriptedScenario {
   }
 
   void continueFromPeers() {
+    continueFromPeers(machines);
+  }
+
+  static void continueFromPeers(List<Machine> vouched) {
     VouchRequest request = VouchRequest.newBuilder().setContinuesFromPeers(true).build();
-    machines.forEach(machine -> machine.call(orderer -> orderer.acceptVouch(request)));
+    vouched.forEach(machine -> machine.call(orderer -> orderer.acceptVouch(request)));
   }
 
   List<Invariant> createInvariants() {

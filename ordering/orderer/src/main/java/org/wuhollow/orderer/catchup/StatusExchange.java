@@ -11,12 +11,14 @@ import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockStore;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.replication.ChainStatus;
+import org.wuhollow.protocol.replication.ChainStatus.LostBatchPhase;
 import org.wuhollow.protocol.replication.OrdererMessage;
 
 /** Exchanges heights and clocks with the other orderers, whatever epoch each of them is in. */
 public final class StatusExchange {
   private static final long IDLE_INTERVAL_MS = 1_000;
   private static final long MIN_ANSWER_INTERVAL_MS = 100;
+  private static final long ISOLATION_TIMEOUT_MS = 15_000;
 
   /** How long after over f other orderers this one may finalize a block and still be current. */
   private static final long MAX_LAG_MS = 1_000;
@@ -31,6 +33,8 @@ public final class StatusExchange {
     long nonce;
     long nextAnswerTimeMs = Long.MIN_VALUE;
     boolean isDiskAccepted;
+    long height;
+    int lostBatchPhaseNumber;
 
     /** The lowest height that it reported in answer to this start's nonce. */
     long answeredHeight = Long.MAX_VALUE;
@@ -43,9 +47,11 @@ public final class StatusExchange {
   private final Map<Integer, Remote> remotes = new TreeMap<>();
   private long sentHeight = -1;
   private long sendTimeMs;
+  private long receiveTimeMs;
 
   private boolean hasCaughtUp;
   private boolean isDiskAccepted;
+  private LostBatchPhase lostBatchPhase = LostBatchPhase.NONE;
 
   public StatusExchange(OrdererEnvironment environment, BlockStore store, LedgerQuota quota) {
     this.quota = quota;
@@ -62,6 +68,9 @@ public final class StatusExchange {
         environment.scheduler().getMonotonicTimeMs());
     Remote remote = remotes.computeIfAbsent(senderId, _ -> new Remote());
     remote.isDiskAccepted = status.getIsDiskAccepted();
+    remote.height = status.getHeight();
+    remote.lostBatchPhaseNumber = status.getLostBatchPhaseValue();
+    receiveTimeMs = environment.scheduler().getMonotonicTimeMs();
     remote.unreachedReports.removeIf(report -> report.height() > status.getHeight());
     if (remote.unreachedReports.isEmpty()
         || remote.unreachedReports.getLast().height() < status.getHeight()) {
@@ -115,6 +124,29 @@ public final class StatusExchange {
     isDiskAccepted = isAccepted;
   }
 
+  public void setLostBatchPhase(LostBatchPhase phase) {
+    if (phase != lostBatchPhase) {
+      lostBatchPhase = phase;
+      listOtherIds().forEach(this::sendStatus);
+    }
+  }
+
+  /** Returns whether all others last reported at least {@code phase}, at the store's height. */
+  public boolean haveAllReached(LostBatchPhase phase) {
+    return listOtherIds().stream()
+        .map(id -> remotes.getOrDefault(id, new Remote()))
+        .allMatch(
+            remote ->
+                remote.height == store.getHeight()
+                    && remote.lostBatchPhaseNumber >= phase.getNumber());
+  }
+
+  /** Returns whether all other orderers have been silent for {@link #ISOLATION_TIMEOUT_MS}. */
+  public boolean isIsolated() {
+    return environment.scheduler().getMonotonicTimeMs() - receiveTimeMs >= ISOLATION_TIMEOUT_MS
+        && store.getConfigurations().getCurrent().getOrdererQuorum() > 1;
+  }
+
   /** Returns whether all orderers run, or a quorum, with this one, whose disks are accepted. */
   public boolean canFormQuorum() {
     List<Remote> answered =
@@ -146,7 +178,7 @@ public final class StatusExchange {
         .toList();
   }
 
-  private List<Integer> listOtherIds() {
+  public List<Integer> listOtherIds() {
     return store.getConfigurations().getCurrent().getOrderers().stream()
         .map(NodeDefinition::getId)
         .filter(id -> id != environment.selfId())
@@ -161,6 +193,7 @@ public final class StatusExchange {
             .setHeight(store.getHeight())
             .setFirstHeight(store.getFirstHeight())
             .setIsDiskAccepted(isDiskAccepted)
+            .setLostBatchPhase(lostBatchPhase)
             .addAllAdmissionRates(quota.listRates(environment.scheduler().getMonotonicTimeMs()))
             .setWallTimeMs(environment.scheduler().getWallTimeMs());
     environment

@@ -47,6 +47,11 @@ public final class MarkerExchange {
     ordererClient.acceptResponse(senderId, response);
   }
 
+  /** Keeps the answers from this process's start from confirming the emptied consensus state. */
+  public void recordDiscardedState() {
+    reader.discardAnswers();
+  }
+
   /** Confirms the other orderers' markers once the peers show that the disk was current. */
   public void confirmStoredMarkers() {
     VoteMarker state = startState;

@@ -37,6 +37,12 @@ final class MarkerReader implements MarkerClient {
     return new DiskCheck(quorums, state, answers);
   }
 
+  /** Reads every holder again, so that the markers of this process count as earlier ones. */
+  void discardAnswers() {
+    answers.clear();
+    writtenIds.clear();
+  }
+
   @Override
   public void exchangeMarker(
       int holderId, OptionalMarker request, Consumer<@Nullable OptionalMarker> callback) {
