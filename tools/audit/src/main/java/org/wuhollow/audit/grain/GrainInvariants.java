@@ -77,8 +77,12 @@ public final class GrainInvariants implements AuditObserver {
     isOpeningChecked = input.readBoolean();
     RecordStream.readEntries(
         input,
-        entry ->
-            shortfalls.put(entry.readText(), new ConcurrentSum(new BigInteger(entry.readBytes()))));
+        entry -> {
+          String name = entry.readText();
+          byte[] sum = entry.readBytes();
+          require(sum.length > 0, "a shortfall has no value");
+          shortfalls.put(name, new ConcurrentSum(new BigInteger(sum)));
+        });
   }
 
   @Override
