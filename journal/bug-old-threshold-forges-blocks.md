@@ -15,11 +15,9 @@ tolerates, or retired keys, can reach that threshold.
 peers that hold the block would stop a network whose peers all lag behind an update. My first version also counted
 peers whose copy is offline, which let one liar confirm any archived block.
 
-**Open.** The forgery still works if no reachable correct peer holds that block and enough peers are below it. It also works
-if `updates.bin` precedes the change: `peerThatMissedTheUpdateRefusesABlockOfTheFormerOrderers`. Fetching the updates at each start
-would cover a stopped peer, but not a paused one, and was not tried.
+This left [peers that lag or missed the update](bug-missed-update-forges-blocks.md) exposed, and added
+[a wait](bug-replay-waits-for-other-peers.md).
 
-**Cost.** A field in `BlockSummaryList`. During such a replay up to 22 peers of 14 members read those blocks, and it waits
-while no own peer and at most a third of the members answer.
+**Cost.** A field in `BlockSummaryList`. During such a replay up to 22 peers of 14 members read those blocks.
 
 **Test.** `SynchronizerTest.toleratedLiarCannotForgeABlockOfAnEarlierConfiguration` and `StripedReplayTest`.

@@ -1,93 +1,169 @@
 package org.wuhollow.peer.recovery;
 
-import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SignedHeader;
 
-/** Asks other peers whether a block is on their chain. One thread uses it. */
+/**
+ * Establishes the hashes of blocks whose signatures prove too little. A hash counts if so many
+ * peers or current orderers report it that one of them is correct, or if the hash chain links it to
+ * such a hash. One thread uses it.
+ */
 final class BlockConfirmer {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private final PeerConnections connections;
   private final PeerSurvey survey;
+  private final ConfigurationLearner learner;
+  private final HashChainWalker walker;
   private long firstHeight;
 
   /** The hashes of the blocks from {@link #firstHeight} on. */
-  private Map<NodeDefinition, List<ByteString>> hashesByPeer = Map.of();
-
-  private List<NodeDefinition> laggingPeers = List.of();
+  private List<Hash> confirmedHashes = List.of();
 
   BlockConfirmer(NodeContext context) {
     connections = new PeerConnections(context.getTransport());
     survey = new PeerSurvey(context.getNodeId(), context::getConfiguration, connections);
+    learner = new ConfigurationLearner(context, connections, survey);
+    walker = new HashChainWalker(connections);
   }
 
-  /**
-   * Returns true if enough peers have the block. Those below its height count too while none has
-   * another one, since only the orderers may have it yet.
-   */
-  boolean confirmBlock(long height, Hash blockHash) throws InterruptedException {
-    if (survey.getConfiguration().getPeers().size() < 2
-        || isConfirmed(height, blockHash.toByteString())) {
-      return true;
+  void learnConfiguration(Predicate<SignedHeader> mayBeDiscarded) throws InterruptedException {
+    try (connections) {
+      learner.learnConfiguration(mayBeDiscarded);
     }
-    fetchHashes(height);
-    return isConfirmed(height, blockHash.toByteString());
   }
 
-  private boolean isConfirmed(long height, ByteString blockHash) {
-    long index = height - firstHeight;
-    if (index < 0) {
+  boolean confirmBlock(long height, Hash blockHash) throws InterruptedException {
+    if (height < firstHeight || height - firstHeight >= confirmedHashes.size()) {
+      try (connections) {
+        List<Hash> peerHashes = fetchHashesOfPeers(height);
+        confirmedHashes = peerHashes.isEmpty() ? fetchHashesOfOrderersChain(height) : peerHashes;
+        firstHeight = height;
+      }
+    }
+    if (confirmedHashes.isEmpty()) {
+      Thread.sleep(RETRY_DELAY);
       return false;
     }
-    List<NodeDefinition> peers = new ArrayList<>();
-    hashesByPeer.forEach(
-        (peer, hashes) -> {
-          if (index < hashes.size() && hashes.get((int) index).equals(blockHash)) {
-            peers.add(peer);
-          }
-        });
-    if (peers.size() == hashesByPeer.size() && (index == 0 || !peers.isEmpty())) {
-      peers.addAll(laggingPeers);
-    }
-    return survey.createBlockRule().confirmsCopy(peers);
+    return confirmedHashes.get((int) (height - firstHeight)).equals(blockHash);
   }
 
-  private void fetchHashes(long height) throws InterruptedException {
-    try (connections) {
-      Map<NodeDefinition, LedgerDescription> ledgers =
-          survey.describeLedgers(survey.listCandidates(), 0);
-      List<NodeDefinition> holders =
-          SnapshotHeights.listPeers(
-              ledgers, ledger -> ledger.getFirstHeight() <= height && height <= ledger.getHeight());
-      hashesByPeer =
-          connections.callEach(
-              holders,
-              TIMEOUT,
-              peer -> createCall(height, Objects.requireNonNull(ledgers.get(peer)).getHeight()),
-              this::haveEnoughAgreed);
-      laggingPeers = SnapshotHeights.listPeers(ledgers, ledger -> ledger.getHeight() < height);
-      firstHeight = height;
-    }
+  private List<Hash> fetchHashesOfPeers(long height) throws InterruptedException {
+    return fetchAgreedHashes(
+        height,
+        survey.describeLedgers(survey.listCandidates(), 0),
+        lastHeight ->
+            stub ->
+                stub
+                    .summarizeBlocks(BlockDownload.createRange(height, lastHeight))
+                    .getBlockHashesList()
+                    .stream()
+                    .map(Hash::fromBytes)
+                    .toList(),
+        survey.createBlockRule()::confirmsCopy);
   }
 
-  private static PeerConnections.Call<List<ByteString>> createCall(long height, long lastHeight) {
+  /** Other nodes supply the part of the chain that the orderers have pruned. */
+  private List<Hash> fetchHashesOfOrderersChain(long height) throws InterruptedException {
+    NetworkConfiguration configuration = survey.getConfiguration();
+    Map<NodeDefinition, LedgerDescription> ledgers =
+        HeaderReader.readHeights(connections, configuration.getOrderers());
+    List<Long> startHeights =
+        ledgers.values().stream()
+            .map(ledger -> Math.max(height, ledger.getFirstHeight()))
+            .distinct()
+            .sorted()
+            .toList();
+    for (long startHeight : startHeights) {
+      if (startHeight > height && walker.hasConfirmedHashFrom(height)) {
+        break;
+      }
+      List<Hash> hashes =
+          fetchAgreedHashes(
+              startHeight,
+              ledgers,
+              lastHeight -> createOrdererCall(startHeight, lastHeight),
+              orderers -> orderers.size() >= configuration.getHeaderSignatureThreshold());
+      if (hashes.isEmpty()) {
+        continue;
+      }
+      if (startHeight == height) {
+        return hashes;
+      }
+      walker.addConfirmedHash(startHeight, hashes.getFirst());
+    }
+    if (!walker.hasConfirmedHashFrom(height)) {
+      return List.of();
+    }
+    ledgers.putAll(HeaderReader.readHeights(connections, survey.listAllPeers()));
+    return walker.fetchHashes(height, ledgers);
+  }
+
+  private static PeerConnections.Call<List<Hash>> createOrdererCall(long height, long lastHeight) {
+    long endHeight = height + Math.min(lastHeight - height, HeaderReader.MAX_RANGE_BLOCKS - 1);
     return stub ->
-        stub.summarizeBlocks(BlockDownload.createRange(height, lastHeight)).getBlockHashesList();
+        HeaderReader.listBlockHashes(
+            HeaderReader.createRangeCall(height, endHeight).callPeer(stub));
   }
 
-  private boolean haveEnoughAgreed(Map<NodeDefinition, List<ByteString>> answers) {
+  /** {@code calls} takes the height of the called node. */
+  private List<Hash> fetchAgreedHashes(
+      long height,
+      Map<NodeDefinition, LedgerDescription> ledgers,
+      LongFunction<PeerConnections.Call<List<Hash>>> calls,
+      Predicate<List<NodeDefinition>> includesCorrectNode)
+      throws InterruptedException {
+    List<NodeDefinition> holders = SnapshotHeights.listHolders(ledgers, height);
+    if (!includesCorrectNode.test(holders)) {
+      return List.of();
+    }
+    Map<NodeDefinition, List<Hash>> hashesByNode =
+        connections.callEach(
+            holders,
+            TIMEOUT,
+            node -> calls.apply(Objects.requireNonNull(ledgers.get(node)).getHeight()),
+            answers ->
+                findAgreedValue(answers, includesCorrectNode)
+                    .filter(hashes -> !hashes.isEmpty())
+                    .isPresent());
+    List<Hash> agreedHashes = new ArrayList<>();
+    while (true) {
+      int index = agreedHashes.size();
+      Map<NodeDefinition, Hash> hashByNode =
+          hashesByNode.entrySet().stream()
+              .filter(entry -> index < entry.getValue().size())
+              .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().get(index)));
+      Optional<Hash> hash = findAgreedValue(hashByNode, includesCorrectNode);
+      if (hash.isEmpty()) {
+        return agreedHashes;
+      }
+      agreedHashes.add(hash.get());
+    }
+  }
+
+  private static <T> Optional<T> findAgreedValue(
+      Map<NodeDefinition, T> answers, Predicate<List<NodeDefinition>> includesCorrectNode) {
     return answers.values().stream()
-        .map(
-            hashes ->
-                answers.keySet().stream().filter(peer -> hashes.equals(answers.get(peer))).toList())
-        .anyMatch(survey.createBlockRule()::confirmsCopy);
+        .filter(
+            value ->
+                includesCorrectNode.test(
+                    answers.keySet().stream()
+                        .filter(node -> value.equals(answers.get(node)))
+                        .toList()))
+        .findFirst();
   }
 }

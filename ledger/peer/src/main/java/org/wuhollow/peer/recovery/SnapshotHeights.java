@@ -78,6 +78,12 @@ final class SnapshotHeights {
         .toList();
   }
 
+  static List<NodeDefinition> listHolders(
+      Map<NodeDefinition, LedgerDescription> ledgers, long height) {
+    return listPeers(
+        ledgers, ledger -> ledger.getFirstHeight() <= height && height <= ledger.getHeight());
+  }
+
   /** Counts each organization once, so that one liar cannot move the result. */
   static long computeMedian(
       Map<NodeDefinition, LedgerDescription> ledgers, ToLongFunction<LedgerDescription> field) {

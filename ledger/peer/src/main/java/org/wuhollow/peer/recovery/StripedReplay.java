@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.BlockHeader;
@@ -43,6 +44,12 @@ final class StripedReplay implements HistorySource {
     connections = new PeerConnections(context.getTransport());
     survey = new PeerSurvey(context.getNodeId(), context::getConfiguration, connections);
     confirmer = new BlockConfirmer(context);
+  }
+
+  @Override
+  public void learnConfiguration(Predicate<SignedHeader> mayBeDiscarded)
+      throws InterruptedException {
+    confirmer.learnConfiguration(mayBeDiscarded);
   }
 
   @Override

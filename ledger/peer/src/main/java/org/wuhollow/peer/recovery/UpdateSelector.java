@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.BlockVerifier;
@@ -32,10 +33,16 @@ final class UpdateSelector {
       int ownOrganizationId,
       Map<NodeDefinition, LedgerDescription> answers) {
     var rule = new TrustRule(known.getActiveOrganizationIds(), ownOrganizationId, true);
+    // An orderer can lie, also the own organization's, so only its header counts.
+    Predicate<List<NodeDefinition>> includesTrustedPeer =
+        nodes ->
+            rule.includesTrustedPeer(
+                nodes.stream().filter(node -> known.findOrderer(node.getId()) == null).toList());
     NetworkConfiguration current = known;
     for (int index = 0; ; index++) {
       NetworkConfiguration next =
-          applyFirstValid(current, listOrderedUpdates(current, rule, answers, index));
+          applyFirstValid(
+              current, listOrderedUpdates(current, includesTrustedPeer, answers, index));
       if (next.getNumber() == current.getNumber()) {
         return current;
       }
@@ -45,12 +52,12 @@ final class UpdateSelector {
 
   private static List<ByteString> listOrderedUpdates(
       NetworkConfiguration current,
-      TrustRule rule,
+      Predicate<List<NodeDefinition>> includesTrustedPeer,
       Map<NodeDefinition, LedgerDescription> answers,
       int index) {
     List<ByteString> updates = new ArrayList<>();
     for (Map.Entry<ByteString, List<NodeDefinition>> entry : rankUpdates(answers, index)) {
-      if (rule.includesTrustedPeer(entry.getValue())
+      if (includesTrustedPeer.test(entry.getValue())
           || answers.values().stream()
               .anyMatch(answer -> provesOrdering(current, entry.getKey(), answer, index))) {
         updates.add(entry.getKey());

@@ -33,6 +33,9 @@ final class BlockReceiver implements LocalPeer {
   /** After the history source has failed, one stream serves for this long. */
   private static final long HISTORY_RETRY_DELAY_MS = 20_000;
 
+  /** After this long without a block or readiness, the orderers may have changed unnoticed. */
+  private static final long CONFIGURATION_LEASE_MS = 10_000;
+
   private sealed interface Event {}
 
   private record Received(Block block) implements Event {}
@@ -73,6 +76,7 @@ final class BlockReceiver implements LocalPeer {
 
   private volatile Subscription subscription = initialSubscription;
   private volatile long lastBlockTimeMs;
+  private volatile long configurationLeaseEndMs = Long.MIN_VALUE;
   private HistorySource history = HistorySource.NONE;
   private long nextHistoryTimeMs;
 
@@ -171,6 +175,10 @@ final class BlockReceiver implements LocalPeer {
 
   @Override
   public void setReady(boolean isReady) {
+    long nowMs = clockMs.getAsLong();
+    if (isReady && nowMs < configurationLeaseEndMs) {
+      configurationLeaseEndMs = nowMs + CONFIGURATION_LEASE_MS;
+    }
     ledger.setReady(isReady);
   }
 
@@ -258,13 +266,14 @@ final class BlockReceiver implements LocalPeer {
     if (ledger.findHalt().isPresent()) {
       return new Failed(Reason.UNAVAILABLE, "this peer is halted");
     }
+    renewConfigurationLease();
     if (needsConfirmation(block.getSignedHeader())
         && !history.confirmBlock(
             verifier.getHeight() + 1,
             BlockHeader.computeHash(block.getSignedHeader().getHeader()))) {
       return new Failed(
           Reason.UNAVAILABLE,
-          "too few members' peers confirm its block " + (verifier.getHeight() + 1));
+          "too few peers and orderers confirm its block " + (verifier.getHeight() + 1));
     }
     VerifiedBlock verified;
     try {
@@ -280,6 +289,13 @@ final class BlockReceiver implements LocalPeer {
     onVerified.accept(verified);
     ledger.submitBlock(verified, backlogBytes);
     return null;
+  }
+
+  private void renewConfigurationLease() throws InterruptedException {
+    if (clockMs.getAsLong() >= configurationLeaseEndMs) {
+      history.learnConfiguration(discardedChains::mayBeDiscarded);
+    }
+    configurationLeaseEndMs = clockMs.getAsLong() + CONFIGURATION_LEASE_MS;
   }
 
   /** Liars that the latest configuration tolerates can reach the threshold of an earlier one. */

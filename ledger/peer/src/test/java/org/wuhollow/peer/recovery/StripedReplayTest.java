@@ -80,7 +80,7 @@ class StripedReplayTest {
     assertThat(replay.confirmBlock(1, forgedHash)).isFalse();
     assertThat(replay.confirmBlock(BLOCK_COUNT + 1, forgedHash))
         .as("a block that no peer has")
-        .isTrue();
+        .isFalse();
   }
 
   @Test

@@ -6,8 +6,11 @@ import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +30,7 @@ import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Runs peer 6, whose parent is orderer 11, against scripted nodes in simulated time. */
@@ -39,6 +43,7 @@ class SynchronizerTest {
   private SimulatedSyncScheduler scheduler = new SimulatedSyncScheduler(chain);
   private ScriptedNetwork network = scheduler.getNetwork();
   private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+  private final ScriptedHistory history = new ScriptedHistory();
   private TestLedger ledger;
   private Synchronizer synchronizer;
 
@@ -506,11 +511,38 @@ class SynchronizerTest {
   }
 
   @Test
-  @ExpectedFailure("a peer that missed a change of orderers accepts blocks of the former ones")
   void peerThatMissedTheUpdateRefusesABlockOfTheFormerOrderers() throws Exception {
     replaceOrdererAfterFirstBlock();
 
     assertOtherFirstBlockIsRefused();
+  }
+
+  @Test
+  @ExpectedFailure("a peer that no node tells of a change accepts blocks of the former orderers")
+  void peerThatCannotLearnTheUpdateRefusesABlockOfTheFormerOrderers() throws Exception {
+    replaceOrdererAfterFirstBlock();
+    history.areUpdatesServed = false;
+
+    assertOtherFirstBlockIsRefused();
+  }
+
+  @Test
+  void peerAsksForUpdatesAfterAnIsolationButNotAfterIdleTime() throws Exception {
+    appendBlocks(1);
+    synchronizer.start(history);
+    waitUntilCurrent();
+    advanceTime(60_000);
+    appendBlocks(1);
+    waitUntilCurrent();
+    assertThat(history.updateRequestCount).hasValue(1);
+
+    IntStream.rangeClosed(1, 14).forEach(nodeId -> network.getNode(nodeId).isDown = true);
+    advanceTime(35_000);
+    IntStream.rangeClosed(1, 14).forEach(nodeId -> network.getNode(nodeId).isDown = false);
+    appendBlocks(1);
+    waitUntilCurrent();
+
+    assertThat(history.updateRequestCount).hasValue(2);
   }
 
   private void replaceOrdererAfterFirstBlock() {
@@ -524,18 +556,7 @@ class SynchronizerTest {
   private void assertOtherFirstBlockIsRefused() throws InterruptedException {
     Block otherBlock = createOtherChain(1).getBlock(1);
     network.getNode(PARENT_ID).blockFilter = _ -> otherBlock;
-    synchronizer.start(
-        new HistorySource() {
-          @Override
-          public void replayBlocks(
-              ChainVerifier verifier, long lastHeight, BlockAcceptor acceptor) {}
-
-          @Override
-          public boolean confirmBlock(long height, Hash blockHash) {
-            return blockHash.equals(
-                BlockHeader.computeHash(chain.getBlock(height).getSignedHeader().getHeader()));
-          }
-        });
+    synchronizer.start(history);
 
     waitUntil("a block arrives", () -> ledger.get().getHeight() > 0);
 
@@ -653,5 +674,25 @@ class SynchronizerTest {
     network.getNode(5).isDown = false;
 
     waitUntilCurrent();
+  }
+
+  private final class ScriptedHistory implements HistorySource {
+    final AtomicInteger updateRequestCount = new AtomicInteger();
+    volatile boolean areUpdatesServed = true;
+
+    @Override
+    public void replayBlocks(ChainVerifier verifier, long lastHeight, BlockAcceptor acceptor) {}
+
+    @Override
+    public void learnConfiguration(Predicate<SignedHeader> mayBeDiscarded) {
+      updateRequestCount.incrementAndGet();
+      network.areUpdatesKnown = areUpdatesServed;
+    }
+
+    @Override
+    public boolean confirmBlock(long height, Hash blockHash) {
+      return blockHash.equals(
+          BlockHeader.computeHash(chain.getBlock(height).getSignedHeader().getHeader()));
+    }
   }
 }

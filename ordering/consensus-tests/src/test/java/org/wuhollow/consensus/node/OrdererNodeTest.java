@@ -50,11 +50,13 @@ import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.DescribeLedgerRequest;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.OrderingServiceGrpc;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.RecoveryServiceGrpc;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SubmitRequest;
 import org.wuhollow.protocol.SubmitResponse;
@@ -104,6 +106,13 @@ class OrdererNodeTest {
     waitUntil(
         () -> nodes.values().stream().allMatch(running -> running.node().getStatus().epoch() == 1));
     orderBundle(3, 2);
+    assertThat(
+            RecoveryServiceGrpc.newBlockingStub(peer.getChannel(2))
+                .withWaitForReady()
+                .withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .describeLedger(DescribeLedgerRequest.getDefaultInstance())
+                .getConfigurationUpdatesList())
+        .containsExactly(createUpdate().toByteString());
 
     stopNode(4);
     LocalFileSystem.INSTANCE.deleteRecursively(getNodeDirectory(4).getDataDirectory());

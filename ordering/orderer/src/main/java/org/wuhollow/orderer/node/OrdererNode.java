@@ -33,6 +33,7 @@ import org.wuhollow.orderer.rpc.GrpcPeerLedgerClient;
 import org.wuhollow.orderer.rpc.OrderingEndpoint;
 import org.wuhollow.orderer.rpc.ReplicationEndpoint;
 import org.wuhollow.orderer.rpc.StreamMessageSender;
+import org.wuhollow.orderer.rpc.UpdateEndpoint;
 import org.wuhollow.orderer.runtime.Ed25519Signer;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.runtime.OrdererMetrics;
@@ -180,6 +181,7 @@ public final class OrdererNode implements AutoCloseable {
                   new OrderingEndpoint(orderer, bundleReceiver, loop),
                   new ReplicationEndpoint(
                       context.getNodeId(), orderer, loop, context::getConfiguration),
+                  new UpdateEndpoint(orderer.getBlockSource()),
                   delivery));
       orderer.start();
     } catch (IOException e) {

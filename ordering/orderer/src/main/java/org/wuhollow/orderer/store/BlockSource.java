@@ -14,6 +14,9 @@ public interface BlockSource {
   /** Returns the lowest height that is not pruned. */
   long getFirstHeight();
 
+  /** Returns the block that ended configuration {@code number}. It is never pruned. */
+  @Nullable Block findUpdateBlockAfter(long number);
+
   /** Returns the block if it is in memory. Does not block. */
   @Nullable Block findCachedBlock(long height);
 

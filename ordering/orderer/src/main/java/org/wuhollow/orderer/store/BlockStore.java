@@ -178,6 +178,11 @@ public final class BlockStore implements BlockSource, AutoCloseable {
     return configurations;
   }
 
+  @Override
+  public @Nullable Block findUpdateBlockAfter(long number) {
+    return configurations.getBlocksAfter(number).stream().findFirst().orElse(null);
+  }
+
   public ChainTip getTip() {
     return head.tip();
   }

@@ -3,6 +3,7 @@ package org.wuhollow.orderer.store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.block.BlockVerifier;
@@ -26,7 +27,7 @@ public final class ConfigurationChain implements AutoCloseable {
   private final List<NetworkConfiguration> configurations = new ArrayList<>();
 
   /** The block at index i installed configuration i + 1. */
-  private final List<Block> blocks = new ArrayList<>();
+  private final List<Block> blocks = new CopyOnWriteArrayList<>();
 
   ConfigurationChain(OrdererEnvironment environment) {
     log =
@@ -72,9 +73,12 @@ public final class ConfigurationChain implements AutoCloseable {
         (int) blocks.stream().filter(block -> getHeight(block) < height).count());
   }
 
-  /** Returns the blocks that installed the configurations above {@code number}, in order. */
+  /**
+   * Returns the blocks that installed the configurations above {@code number}, in order.
+   * Thread-safe.
+   */
   public List<Block> getBlocksAfter(long number) {
-    return List.copyOf(blocks.subList(Math.clamp(number, 0, blocks.size()), blocks.size()));
+    return blocks.stream().skip(Math.max(number, 0)).toList();
   }
 
   /** Returns the height at which {@code update} was installed, or 0 if it was not. */

@@ -35,6 +35,11 @@ class DeliveryEndpointTest {
     }
 
     @Override
+    public Block findUpdateBlockAfter(long number) {
+      return null;
+    }
+
+    @Override
     public long getFirstHeight() {
       return 1;
     }

@@ -33,6 +33,11 @@ final class FaultyBlockSource implements BlockSource {
   }
 
   @Override
+  public Block findUpdateBlockAfter(long number) {
+    return delegate.findUpdateBlockAfter(number);
+  }
+
+  @Override
   public long getFirstHeight() {
     return delegate.getFirstHeight();
   }
