@@ -15,9 +15,11 @@ check resolved that name. It now resolves only the names that it needs (`Reports
 
 Running an installed contract's `checkEffects` was not chosen: its default checks nothing, so the claim needs the flag anyway.
 
-**Cost.** Under rules versions 1 and 2, an admin's transaction that was in flight during its key's replacement has no proof:
-the verifier cannot tell it from a forged one. A file of 0.2.0 that was exported after such a replacement must be exported again.
-`VerifiedProof.ValidTransaction` has three more components.
+The first fix also refused true proofs, which a second tester (a model) showed on real processes: 0.2.0 exports an admin's
+transaction after `rotate-keys --admin`, and its statement does not name the block's configuration. Before rules version 3, such
+a file now verifies, and says that the signature is not proven. So does one of a transaction in flight during the rotation.
+
+**Cost.** `VerifiedProof.ValidTransaction` has three more components.
 
 **Tests.** `ProofClaimsTest`, `ReplacedAdminKeyTest`.
 

@@ -35,19 +35,28 @@ final class AuthorizationVerifier {
     proposal = Proposal.decode(transaction.getProposal());
   }
 
-  /** Throws {@link MalformedDataException} at the first broken link. */
-  void verifyChain() throws InvalidProtocolBufferException {
+  /**
+   * Throws {@link MalformedDataException} at the first broken link. Returns false for the signature
+   * of a former admin key that may have been in force when the transaction was endorsed.
+   */
+  boolean verifyChain() throws InvalidProtocolBufferException {
     Hash id =
         Proposal.computeTransactionId(
             networkId, Proposal.computeNonce(transaction.getSalt()), transaction.getProposal());
     Authorization authorization = Authorization.decode(transaction.getChain().getAuthorization());
     if (authorization instanceof Authorization.Direct(ByteString signature)) {
+      if (isAdmin()
+          && isSignedByAny(
+              listFormerAdminKeys(), SignatureDomain.PROPOSAL, id.toByteString(), signature)) {
+        return false;
+      }
       requireSignature(listIdentityKeys(), SignatureDomain.PROPOSAL, id.toByteString(), signature);
     } else if (authorization instanceof Authorization.InlineDelegation inline && !isAdmin()) {
       verifyDelegation(id, inline);
     } else {
       throw new MalformedDataException("its delegation is not inline, or is the admin's");
     }
+    return true;
   }
 
   private void verifyDelegation(Hash id, Authorization.InlineDelegation inline)
@@ -74,8 +83,7 @@ final class AuthorizationVerifier {
 
   private List<ByteString> listIdentityKeys() throws InvalidProtocolBufferException {
     if (isAdmin()) {
-      Organization creator = configurations.getLast().findOrganization(proposal.organizationId());
-      return creator == null ? List.of() : creator.getAdminKeysList();
+      return listAdminKeys(configurations.getLast());
     }
     ClientRecord client = ClientRecord.parseFrom(transaction.getChain().getIdentityRecord());
     if (client.getIsRevoked()) {
@@ -84,16 +92,41 @@ final class AuthorizationVerifier {
     return List.of(client.getPublicKey());
   }
 
+  /**
+   * Before rules version 3, a transaction stays valid after its key's replacement, and a statement
+   * of release 0.2.0 does not name its block's configuration.
+   */
+  private List<ByteString> listFormerAdminKeys() {
+    NetworkConfiguration last = configurations.getLast();
+    return last.getRulesVersion() >= 3
+        ? List.of()
+        : configurations.stream()
+            .flatMap(configuration -> listAdminKeys(configuration).stream())
+            .distinct()
+            .filter(key -> !listAdminKeys(last).contains(key))
+            .toList();
+  }
+
+  private List<ByteString> listAdminKeys(NetworkConfiguration configuration) {
+    Organization creator = configuration.findOrganization(proposal.organizationId());
+    return creator == null ? List.of() : creator.getAdminKeysList();
+  }
+
   private boolean isAdmin() {
     return proposal.identity().equals(Proposal.ADMIN_IDENTITY);
   }
 
   private void requireSignature(
       List<ByteString> keys, SignatureDomain domain, ByteString payload, ByteString signature) {
-    if (keys.stream()
-        .map(VerifyingKey::fromEnrolledBytes)
-        .noneMatch(key -> key.verify(domain, networkId, payload, signature))) {
+    if (!isSignedByAny(keys, domain, payload, signature)) {
       throw new MalformedDataException("the transaction's " + domain + " signature is wrong");
     }
+  }
+
+  private boolean isSignedByAny(
+      List<ByteString> keys, SignatureDomain domain, ByteString payload, ByteString signature) {
+    return keys.stream()
+        .map(VerifyingKey::fromEnrolledBytes)
+        .anyMatch(key -> key.verify(domain, networkId, payload, signature));
   }
 }

@@ -94,10 +94,6 @@ public final class ProofVerifier {
     }
     List<NetworkConfiguration> configurationsAtHeight =
         selectConfigurations(statement, configurations);
-    if (statement.getTransaction().hasChain()) {
-      new AuthorizationVerifier(genesisHash, statement.getTransaction(), configurationsAtHeight)
-          .verifyChain();
-    }
     return new VerifiedProof(
         configuration.getGenesis().getNetworkName(),
         genesisHash,
@@ -107,7 +103,7 @@ public final class ProofVerifier {
         statement.getHeight(),
         Hash.fromBytes(statement.getBlockHash()),
         statement.getBlockTimeMs(),
-        decodeClaim(statement, configurationsAtHeight.getLast()));
+        decodeClaim(statement, configurationsAtHeight));
   }
 
   /**
@@ -166,8 +162,13 @@ public final class ProofVerifier {
   }
 
   private static VerifiedProof.ValidTransaction decodeTransaction(
-      Statement.ValidTransaction transaction, NetworkConfiguration configuration)
+      Statement.ValidTransaction transaction, List<NetworkConfiguration> configurations)
       throws InvalidProtocolBufferException {
+    NetworkConfiguration configuration = configurations.getLast();
+    boolean isSignatureChecked =
+        transaction.hasChain()
+            && new AuthorizationVerifier(configuration.getNetworkId(), transaction, configurations)
+                .verifyChain();
     TransactionContent content =
         TransactionContent.decode(
             configuration,
@@ -191,7 +192,7 @@ public final class ProofVerifier {
     boolean isResultChecked =
         isIdentityCall || (transaction.hasChain() && isCheckedByPeers(proposal, configuration));
     return new VerifiedProof.ValidTransaction(
-        transaction.getIndex(), content, endorsers, isResultChecked, transaction.hasChain());
+        transaction.getIndex(), content, endorsers, isResultChecked, isSignatureChecked);
   }
 
   /** Peers check the result of a bundled contract's transaction function before they attest it. */
@@ -204,10 +205,10 @@ public final class ProofVerifier {
   }
 
   private static VerifiedProof.Claim decodeClaim(
-      Statement statement, NetworkConfiguration configuration)
+      Statement statement, List<NetworkConfiguration> configurations)
       throws InvalidProtocolBufferException {
     if (statement.hasTransaction()) {
-      return decodeTransaction(statement.getTransaction(), configuration);
+      return decodeTransaction(statement.getTransaction(), configurations);
     }
     if (!statement.hasReport()) {
       throw new MalformedDataException(

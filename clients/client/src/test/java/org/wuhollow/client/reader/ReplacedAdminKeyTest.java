@@ -22,25 +22,39 @@ class ReplacedAdminKeyTest {
   private static final NetworkConfiguration GENESIS = TestConfigurations.GENESIS;
   private static final SigningKey OLD_KEY = TestConfigurations.createKey(1_001);
   private static final SigningKey NEW_KEY = TestConfigurations.createKey(2_001);
-  private static final NetworkConfiguration UPDATED =
-      GENESIS.applyUpdate(
-          TestConfigurations.signUpdate(
-              GENESIS,
-              next ->
-                  next.getOrganizationsBuilder(0)
-                      .setAdminKeys(0, NEW_KEY.getVerifyingKey().getBytes())));
 
   @Test
   void proofRefusesAReplacedAdminKey() throws IOException {
-    verifyTransactionAfterUpdate(NEW_KEY);
+    assertThat(verifyTransactionAfterUpdate(GENESIS, NEW_KEY)).isTrue();
 
-    assertThat(catchThrowable(() -> verifyTransactionAfterUpdate(OLD_KEY)))
+    assertThat(catchThrowable(() -> verifyTransactionAfterUpdate(GENESIS, OLD_KEY)))
         .as("refusal of the replaced key")
         .isInstanceOf(MalformedDataException.class);
   }
 
-  private static void verifyTransactionAfterUpdate(SigningKey adminKey) throws IOException {
-    Hash networkId = GENESIS.getNetworkId();
+  @Test
+  void replacedKeyUnderEarlierRulesLeavesOnlyTheSignatureUnproven() throws IOException {
+    var message = GENESIS.getGenesis().toBuilder();
+    message.getConfigurationBuilder().setRulesVersion(2);
+    NetworkConfiguration genesis = NetworkConfiguration.fromGenesis(message.build().toByteString());
+
+    assertThat(verifyTransactionAfterUpdate(genesis, NEW_KEY)).isTrue();
+    assertThat(verifyTransactionAfterUpdate(genesis, OLD_KEY)).isFalse();
+    SigningKey otherMembersKey = TestConfigurations.createKey(1_002);
+    assertThat(catchThrowable(() -> verifyTransactionAfterUpdate(genesis, otherMembersKey)))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
+  private static boolean verifyTransactionAfterUpdate(
+      NetworkConfiguration genesis, SigningKey adminKey) throws IOException {
+    NetworkConfiguration updated =
+        genesis.applyUpdate(
+            TestConfigurations.signUpdate(
+                genesis,
+                next ->
+                    next.getOrganizationsBuilder(0)
+                        .setAdminKeys(0, NEW_KEY.getVerifyingKey().getBytes())));
+    Hash networkId = genesis.getNetworkId();
     ByteString salt = ByteString.copyFrom(new byte[Proposal.SALT_BYTES]);
     ByteString proposal =
         new Proposal(
@@ -50,7 +64,7 @@ class ReplacedAdminKeyTest {
     var transaction = Statement.ValidTransaction.newBuilder().setSalt(salt).setProposal(proposal);
     ByteString signature = adminKey.sign(SignatureDomain.PROPOSAL, networkId, id);
     transaction.getChainBuilder().setAuthorization(new Authorization.Direct(signature).encode());
-    new AuthorizationVerifier(networkId, transaction.build(), List.of(GENESIS, UPDATED))
+    return new AuthorizationVerifier(networkId, transaction.build(), List.of(genesis, updated))
         .verifyChain();
   }
 }
