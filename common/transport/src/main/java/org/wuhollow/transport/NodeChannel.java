@@ -27,6 +27,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.wuhollow.protocol.NodeDefinition;
 
 /**
@@ -42,6 +43,8 @@ final class NodeChannel extends ManagedChannel {
           .setType(MethodDescriptor.MethodType.UNARY)
           .setFullMethodName("wuhollow.Transport/Probe")
           .build();
+
+  private static final Pattern PIPELINE_NAMES = Pattern.compile("\nChannel Pipeline: .*");
 
   private final NodeDefinition node;
   private final CertificateVerifier verifier;
@@ -157,6 +160,16 @@ final class NodeChannel extends ManagedChannel {
         options.getOption(Transport.IS_IDLE_BETWEEN_REQUESTS));
   }
 
+  /**
+   * After a failed handshake, gRPC lists its Netty handlers, which would end up in users' messages.
+   */
+  private static Status removePipelineNames(Status status) {
+    String description = status.getDescription();
+    return description == null
+        ? status
+        : status.withDescription(PIPELINE_NAMES.matcher(description).replaceFirst(""));
+  }
+
   private final class MonitoredCall<I, O> extends SimpleForwardingClientCall<I, O> {
     private final boolean isIdleBetweenRequests;
 
@@ -186,7 +199,7 @@ final class NodeChannel extends ManagedChannel {
               if (status.getCode() == Status.Code.UNAUTHENTICATED) {
                 isCertificateRefused = true;
               }
-              super.onClose(status, trailers);
+              super.onClose(removePipelineNames(status), trailers);
             }
           },
           headers);

@@ -180,7 +180,8 @@ class TransportTest {
     startServer(issueNode(north, "north-peer1"));
 
     assertThatThrownBy(() -> callAs(issueNode(south, "south-peer1")))
-        .hasStackTraceContaining("expected node 1");
+        .hasStackTraceContaining("expected node 1")
+        .hasMessageNotContaining("SslHandler");
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,12 +40,16 @@ import org.wuhollow.client.reader.EventFilter;
 import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.NodeHead;
+import org.wuhollow.client.reader.ProofVerifier;
+import org.wuhollow.client.reader.ReportQuery;
 import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Proposal;
@@ -55,12 +60,15 @@ import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeStatus;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.protocol.Attestation;
+import org.wuhollow.protocol.AttestationRequest;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.InspectionServiceGrpc;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.ReferenceRequest;
 import org.wuhollow.protocol.ReferenceResponse;
@@ -69,6 +77,7 @@ import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.SessionServiceGrpc;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SignedHeader;
+import org.wuhollow.protocol.Statement;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.transport.ReaderCredential;
@@ -270,6 +279,18 @@ final class ScriptedNodeReaderTest {
   }
 
   @Test
+  void proofExportLeavesARelayThatFails() throws IOException {
+    startNode("bank1-peer1", createSessionService(), createAttestationService(false));
+    startNode("bank1-peer2", createSessionService(), createAttestationService(true));
+
+    byte[] proof =
+        reader.exportReportProof(ReportQuery.of("grain", "receipt", Map.of()).withHeight(1));
+
+    assertThat(ProofVerifier.verifyProof(proof, reader.getGenesisHash()).signers())
+        .hasSizeGreaterThan(1);
+  }
+
+  @Test
   void followsARotatedAdminKey() throws IOException {
     Path keys = cluster.getOrganizationPath("bank1").resolve("keys");
     Files.copy(
@@ -446,6 +467,39 @@ final class ScriptedNodeReaderTest {
         } else {
           responses.onError(status.asException());
         }
+      }
+    };
+  }
+
+  private BindableService createAttestationService(boolean canRelay) throws IOException {
+    NetworkConfiguration configuration = reader.getConfiguration();
+    Map<Integer, SigningKey> keysById = new HashMap<>();
+    for (NodeDefinition peer : configuration.getPeers()) {
+      keysById.put(peer.getId(), cluster.getNode(peer.getName()).loadSigningKey());
+    }
+    int ownId = configuration.findNode("bank1-peer1").getId();
+    ByteString statement =
+        Statement.newBuilder()
+            .setConfigurationHash(configuration.getHash().toByteString())
+            .setBlockHash(ID.toByteString())
+            .setReport(Statement.ReportAnswer.getDefaultInstance())
+            .build()
+            .toByteString();
+    return new InspectionServiceGrpc.InspectionServiceImplBase() {
+      @Override
+      public void attest(AttestationRequest request, StreamObserver<Attestation> responses) {
+        if (request.getSignerId() != 0 && !canRelay) {
+          responses.onError(Status.UNAVAILABLE.asException());
+          return;
+        }
+        int signerId = request.getSignerId() == 0 ? ownId : request.getSignerId();
+        ByteString signature =
+            keysById
+                .get(signerId)
+                .sign(SignatureDomain.ATTESTATION, configuration.getNetworkId(), statement);
+        responses.onNext(
+            Attestation.newBuilder().setStatement(statement).setSignature(signature).build());
+        responses.onCompleted();
       }
     };
   }

@@ -242,6 +242,9 @@ final class PeerCaller {
           default -> {
             refreshInBackground();
             peerIndexesByOrganization.put(organizationId, peerIndex + 1);
+            if (organizationId != getOrganizationId()) {
+              replaceFailedRelay(Math.min(remainingMs, HEAD_TIMEOUT_MS));
+            }
           }
         }
       }
@@ -253,6 +256,17 @@ final class PeerCaller {
             : String.join("; ", failuresByPeer.values());
     throw new LedgerException(
         ErrorCode.UNAVAILABLE, "timed out after " + timeout.toMillis() + " ms: " + causes);
+  }
+
+  /** A relayed call's status does not say which peer failed, so this probes the own one. */
+  private void replaceFailedRelay(long timeoutMs) {
+    List<NodeDefinition> peers = listPeers(getOrganizationId());
+    int peerIndex = peerIndexesByOrganization.computeIfAbsent(getOrganizationId(), id -> 0);
+    if (findHead(peers.get(peerIndex % peers.size()), timeoutMs)
+        .filter(HeadResponse::getIsCurrent)
+        .isEmpty()) {
+      peerIndexesByOrganization.replace(getOrganizationId(), peerIndex, peerIndex + 1);
+    }
   }
 
   /** Asks all own peers at once, and returns the client's height after their answers. */

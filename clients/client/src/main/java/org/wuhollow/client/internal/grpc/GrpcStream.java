@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.connection.Connector;
 import org.wuhollow.client.internal.connection.ResponseLimits;
@@ -13,6 +14,9 @@ import org.wuhollow.transport.StreamWriter;
 final class GrpcStream<Q extends MessageLite, R>
     implements Connector.RequestStream<Q>, ClientResponseObserver<Q, R> {
   private static final long MAX_QUEUED_BYTES = 16 << 20;
+
+  /** Netty's prefix of a socket error, such as "finishConnect(..) failed with error(-111): ". */
+  private static final Pattern NATIVE_CALL = Pattern.compile("\\w+\\(\\.\\.\\) failed[^:]*: ");
 
   private final Connector.StreamListener<R> listener;
   private volatile @Nullable StreamWriter<Q> writer;
@@ -25,7 +29,8 @@ final class GrpcStream<Q extends MessageLite, R>
   static String describeStatus(Status status) {
     String description = status.getDescription() == null ? "" : ": " + status.getDescription();
     String cause = status.getCause() == null ? "" : ": " + status.getCause().getMessage();
-    return ResponseLimits.truncateMessage(status.getCode() + description + cause);
+    return ResponseLimits.truncateMessage(
+        status.getCode() + description + NATIVE_CALL.matcher(cause).replaceFirst(""));
   }
 
   @Override
