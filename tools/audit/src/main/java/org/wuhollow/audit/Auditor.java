@@ -205,6 +205,7 @@ public final class Auditor {
     SortedMap<String, Long> peerHeights = comparison.finishComparison(end.height());
     for (PeerLedger peer : peers) {
       checkRequiredHeight(peer);
+      new IndexChecksums(peer, findings).checkIndexes();
       for (Path file : peer.listShortOffsetFiles()) {
         findings.addWarning(
             peer.name(), file + " lacks entries, which a peer rebuilds from the segment");
