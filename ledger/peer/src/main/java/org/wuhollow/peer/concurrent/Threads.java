@@ -1,5 +1,6 @@
 package org.wuhollow.peer.concurrent;
 
+import java.nio.channels.ClosedByInterruptException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -48,7 +49,9 @@ public final class Threads {
               } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
               } catch (RuntimeException | Error e) {
-                onFatalError.accept(e);
+                if (!(e.getCause() instanceof ClosedByInterruptException)) {
+                  onFatalError.accept(e);
+                }
               }
             });
   }
