@@ -10,9 +10,6 @@
 | A client kept using a server under a retired root. | Only servers checked a connection again. | Clients do too, and resume no TLS session. |
 | The guide's `tar` restore brought back revoked tokens. | The loss includes the record of their revocation. | The guide's backup leaves out `tokens/`. |
 
-A peer that misses the block of its removal still shows `is_in_configuration: true`, which describes its own ledger. On real
-processes it is not ready, and its log now says that its certificate is that of a removed node.
-
 **Cost.** `Organization` has a further field. A reconnection is a full handshake. A node of 0.2.0 that reuses a removed node's
 name needs `member renew`. Applications share one `tls.pem`, so a revocation makes each of them need the renewed file.
 

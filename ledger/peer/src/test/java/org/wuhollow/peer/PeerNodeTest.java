@@ -13,21 +13,58 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.peer.recovery.PeerBackup;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Runs two organizations of two peers. */
 class PeerNodeTest extends PeerNetworkTestBase {
   @BeforeEach
   void startDefaultNetwork(@TempDir Path directory) throws Exception {
     startNetwork(directory, 2, 2);
+  }
+
+  @Test
+  @ExpectedFailure("a peer that missed its removal shows is_in_configuration: true")
+  void peerThatMissedItsRemovalReportsIt() throws Exception {
+    commitBlocks(1);
+    stopPeer(leaf);
+    NetworkConfiguration genesis = chain.getGenesis();
+    var next = genesis.getMessage().toBuilder().removePeers(genesis.getPeers().indexOf(leaf));
+    var update =
+        SignedConfigurationUpdate.newBuilder()
+            .setUpdate(UpdateRules.createUpdate(genesis, next.build()).toByteString());
+    for (Organization member : genesis.getOrganizations()) {
+      update.addApprovals(
+          UpdateRules.createApproval(
+              genesis.getNetworkId(),
+              update.getUpdate(),
+              member.getId(),
+              cluster.loadOrganization(member.getName()).loadAdminKey()));
+    }
+    chain.appendSignedUpdate(update.build());
+    ordererContext.setConfiguration(chain.getConfiguration());
+    commitBlocks(1);
+
+    startPeer(leaf);
+
+    for (int pollCount = 0;
+        pollCount < 200 && getDetail(leaf, "is_in_configuration").equals(true);
+        pollCount++) {
+      Thread.sleep(100);
+    }
+    assertThat(getDetail(leaf, "is_in_configuration")).isEqualTo(false);
   }
 
   @Test
