@@ -657,19 +657,8 @@ public final class Recovery {
         && !survey.findHolders(height, log.getLastHeight()).isEmpty();
   }
 
-  /**
-   * Follows the configuration updates that other peers serve, so that a closed ledger can reach the
-   * current peers. Each update carries its approvals.
-   */
   private void learnConfiguration() throws InterruptedException {
-    long knownNumber;
-    do {
-      knownNumber = context.getConfiguration().getNumber();
-      var answers = survey.describeLedgers(survey.listCandidates(), 0);
-      context.setConfiguration(
-          UpdateSelector.applySupportedUpdates(
-              context.getConfiguration(), survey.getOwnOrganizationId(), answers));
-    } while (context.getConfiguration().getNumber() > knownNumber);
+    new ConfigurationLearner(context, connections, survey).learnConfiguration(_ -> false);
   }
 
   private List<ByteString> listKnownUpdates() {
