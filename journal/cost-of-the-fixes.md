@@ -17,5 +17,21 @@ three times for each commit, alternately. Each cluster has 4 organizations with 
 
 No cost shows on these paths. Nor is this evidence of a gain: the host was more contended in two runs of 0.2.0.
 
+The later fixes add a second fsync to [each sync of a log](bug-damage-passes-as-torn-tail.md). The same method, with four runs each:
+
+| Case | Figure | 0.2.0, 0e797012 | e4965260 |
+|---|---|---|---|
+| 10 tx/s, `bft` | p50, ms | 32; 28; 30; 31 | 34; 31; 42; 225 |
+| | p99, ms | 104; 59; 57; 76 | 76; 88; 89; 1,081 |
+| 10 tx/s, `raft` | p50, ms | 32; 29; 30; 33 | 33; 30; 41; 194 |
+| | p99, ms | 132; 55; 56; 63 | 63; 63; 75; 826 |
+| About 62,000 tx/s, `bft` | Committed tx/s | 60,840; 62,010; 62,010; 62,010 | 62,010; 62,010; 62,010; 31,677 |
+| | p99 of admitted operations, ms | 745; 188; 193; 193 | 376; 201; 435; 2,086 |
+| | Peer CPU, µs per transaction | 30; 23; 23; 23 | 25; 23; 29; 53 |
+| All | Wait of the virtual cores, s | 34; 2; 3; 7 | 5; 1; 8; 770 |
+
+The idle p50 is higher in every pair: by 1 to 3 ms in two, and by 11 ms in the third. In the last run the host
+withheld the cores for 770 s, so that run says little about the code.
+
 Not measured: the gateway, reports, installed contracts, rejections, a single orderer, and separate machines.
 Each `bug-*.md` states what its fix costs in availability, formats and protocols.

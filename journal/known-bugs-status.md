@@ -1,4 +1,4 @@
-# Status of the 49 entries from the project's records
+# Status of the 49 entries from the project's records, and of the testers' leads
 
 A model listed these entries by reading the manual and the journal of release 0.2.0. The status comes from the
 journal and the tests; "not examined" means that nobody has rerun or analyzed the case. "Speed only" rests on the
@@ -6,52 +6,90 @@ earlier measurements. A test marked (EF) shows an open bug and has `@ExpectedFai
 
 | # | Entry | Status | Journal or test |
 |---|---|---|---|
-| 1 | Old orderer disks fork | Fixed while a peer with the blocks or the markers is reachable. Impossible to fix if the markers' holders are restored too, or after a false vouch. | [bug-restored-orderers-fork](bug-restored-orderers-fork.md) |
-| 2 | Decisions vanish with all their holders | Impossible to fix if no copy survives; fixed if a peer has the block. Open: `bft` disks must be replaced one at a time. | [bug-restored-orderers-fork](bug-restored-orderers-fork.md) |
+| 1 | Old orderer disks fork | Fixed while a peer with the blocks or the markers is reachable. Impossible to fix if the markers' holders are restored too, or after a false vouch. | [bug-restored-orderers-fork](bug-restored-orderers-fork.md), [bug-orderers-without-peers-fork](bug-orderers-without-peers-fork.md), [bug-lying-marker-holders](bug-lying-marker-holders.md) |
+| 2 | Decisions vanish with all their holders | Impossible to fix if no copy survives; fixed if a peer has the block. A lost batch is never confirmed, and a vouch gives it up. | [bug-restored-orderers-fork](bug-restored-orderers-fork.md), [bug-lost-batch](bug-lost-batch.md) |
 | 3 | Unmodeled protocols | Open in part, as a test gap: no model of an epoch change, no `raft` in the simulator. | `restored-orderers.pml`, `vote-nonce.pml` |
-| 4 | Raft's syncs are untested | One defect fixed. Open as a test gap: no test cuts the power to Ratis. | [bug-raft-acknowledges-before-fsync](bug-raft-acknowledges-before-fsync.md) |
-| 5 | Damage passes as a torn tail | Fixed for a payload before an intact record. Open for a length field or the last record. | [bug-damaged-payload-log](bug-damaged-payload-log.md), `DamageAfterPowerLossTest` (EF) |
+| 4 | Raft's syncs are untested | One defect fixed; a system-call trace showed no other. Test gap: a chaos power loss is only a kill to Ratis. | [bug-raft-acknowledges-before-fsync](bug-raft-acknowledges-before-fsync.md), [raft-durability](raft-durability.md) |
+| 5 | Damage passes as a torn tail | Fixed | [bug-damaged-payload-log](bug-damaged-payload-log.md), [bug-damage-passes-as-torn-tail](bug-damage-passes-as-torn-tail.md) |
 | 6 | Contracts have no sandbox | Fixed | [bug-contract-reads-keys](bug-contract-reads-keys.md) |
 | 7 | A bank blocks a repayment and enforces | Fixed for a tender in full | [bug-enforcement-despite-tender](bug-enforcement-despite-tender.md) |
-| 8 | Colluding guards rewrite titles | Open | [grain-consent](grain-consent.md), `CollusionTest` (EF) |
-| 9 | Former keys in audits and proofs | Fixed in the audit. Impossible to fix offline: removed peer keys. Open: proofs accept a replaced admin key and do not check an installed contract's result; validators check no client signature. | [bug-audit-accepts-former-admin-key](bug-audit-accepts-former-admin-key.md), `ReplacedAdminKeyTest` (EF) |
-| 10 | Revocation and succession | Tokens fixed. Open, not attempted: one TLS certificate cannot be revoked; a successor with a majority can seize a healthy member. | [bug-revoked-access-returns](bug-revoked-access-returns.md) |
-| 11 | A missed epoch needs a vouch | Fixed, but open if the update changed the orderer's marker peers | [bug-missed-update-and-lost-disk](bug-missed-update-and-lost-disk.md), `RestartScenarioTest` (EF) |
-| 12 | A live quorum stalls without marker peers | Fixed for a small `raft` network; open in general | [bug-marker-peers-down](bug-marker-peers-down.md), `RestartScenarioTest` (EF) |
+| 8 | Colluding guards rewrite titles | Fixed for plain pledges and presented titles. Impossible to fix for a loan's collateral while validators run no contract. Open for offers. | [bug-colluders-take-pledged-title](bug-colluders-take-pledged-title.md), `CollusionTest` (EF) |
+| 9 | Former keys in audits and proofs | Fixed. Impossible to fix offline: removed peer keys. Refuted by reading: that unchecked client signatures let one member act as another. | [bug-audit-accepts-former-admin-key](bug-audit-accepts-former-admin-key.md), [bug-proof-claims-too-much](bug-proof-claims-too-much.md) |
+| 10 | Revocation and succession | Tokens and certificates are fixed. Impossible to fix, by argument: a successor with a majority can seize a healthy member. | [bug-revoked-access-returns](bug-revoked-access-returns.md), [bug-leaked-tls-keys](bug-leaked-tls-keys.md), [bug-governance-limits](bug-governance-limits.md) |
+| 11 | A missed epoch needs a vouch | Fixed, except for an orderer that the update added or that has no foreign marker peers | [bug-missed-update-and-lost-disk](bug-missed-update-and-lost-disk.md), [bug-missed-peer-replacement](bug-missed-peer-replacement.md) |
+| 12 | A live quorum stalls without marker peers | Narrowed. A fix of the rest allows a fork or another halt, by `marker-limits.pml`. | [bug-marker-peers-down](bug-marker-peers-down.md) |
 | 13 | No unattended restart | Fixed if peers fail first. Open without a read quorum of peers. | [bug-stale-suspension-records](bug-stale-suspension-records.md), `ThreeMemberRestartTest` (EF) |
-| 14 | Direct memory is exhausted | The hang and the 64 MiB responses are fixed. Open, not rerun: a heap of 88 MiB, and no bound on all responses together. | [bug-direct-memory-hang](bug-direct-memory-hang.md), [bug-large-responses](bug-large-responses.md) |
+| 14 | Direct memory is exhausted | Fixed | [bug-direct-memory-hang](bug-direct-memory-hang.md), [bug-large-responses](bug-large-responses.md), [bug-direct-memory-in-a-small-heap](bug-direct-memory-in-a-small-heap.md) |
 | 15 | `raft` elections have no backoff | Fixed. CPU starvation was not examined. | [bug-slow-fsync-prevents-elections](bug-slow-fsync-prevents-elections.md) |
 | 16 | A failed truncation is ignored | Fixed | [bug-raft-failed-truncation](bug-raft-failed-truncation.md) |
 | 17 | A peer stops instead of repairing itself | Fixed. It waits while too few members hold a block that it needs. | [bug-peer-stops-instead-of-repair](bug-peer-stops-instead-of-repair.md) |
-| 18 | One-core peers are not ready after a kill | Open, not examined | [delivery-chains](delivery-chains.md) |
-| 19 | Large query results close the session | Open | [member-budgets](member-budgets.md), `SessionServiceTest` (EF) |
+| 18 | One-core peers are not ready after a kill | Speed only, by one seed of the model | [delivery-chains](delivery-chains.md) |
+| 19 | Large query results close the session | Fixed | [bug-large-queries-close-session](bug-large-queries-close-session.md) |
 | 20 | Unexplained latencies | Speed only, not examined | [gateway-http2](gateway-http2.md), [single-machine-measurements](single-machine-measurements.md) |
-| 21 | A thousand clients time out or starve | Open, not examined | [scaling](scaling.md), [sdk-load-control](sdk-load-control.md) |
-| 22 | Delivery failover misses its limits | Speed only: 867 ms against 700, and 43 connections against 40. Not rerun. | [endorsement-latency](endorsement-latency.md) |
+| 21 | A thousand clients time out or starve | Speed only, by one scaled run of each case | [cold-clients-and-lagging-members](cold-clients-and-lagging-members.md) |
+| 22 | Delivery failover misses its limits | Speed only, open: of 25 seeds, one misses the connection limit by one. | [loosened-checks](loosened-checks.md), `DeliverySimulationTest` (EF) |
 | 23 | The slower signature provider only warns | Speed only | [release-check](release-check.md) |
 | 24 | Recovery took 46 s after a power loss | Speed only, not examined | [reference-runs](reference-runs.md) |
-| 25 | Slow snapshots are released after 30 minutes | Open, not examined | [catch-up-time](catch-up-time.md) |
+| 25 | Slow snapshots are released after 30 minutes | Fixed. Slow signers and the restarting download are speed only, by reading. | [bug-slow-snapshot-never-ends](bug-slow-snapshot-never-ends.md) |
 | 26 | An orderer's damaged block is never rewritten | Fixed. Pruning still waits for the peers' reports, which protects the only copy. | [bug-damaged-payload-log](bug-damaged-payload-log.md) |
 | 27 | A slow first start | Speed only, not examined | [warm-up](warm-up.md) |
 | 28 | Blocking calls outlast a request | Fixed | [bug-slow-calls-outlast-request](bug-slow-calls-outlast-request.md) |
-| 29 | Replaced nodes, lost keys, frozen records | Open, not examined | docs/governance.md, docs/operations.md |
-| 30 | A forged shortfall shows late | Open | `ContractIndexesTest` (EF) |
-| 31 | A restarted peer answered one block lower | Open: not reproduced, cause unknown | [chaos-and-promise-check](chaos-and-promise-check.md) |
+| 29 | Replaced nodes, lost keys, frozen records | The first is fixed. The others are impossible to fix, by argument. | [bug-outdated-updates-file](bug-outdated-updates-file.md), [bug-governance-limits](bug-governance-limits.md) |
+| 30 | A forged shortfall shows late | Fixed. Open for a forged adjustment. | [bug-forged-shortfall-shows-late](bug-forged-shortfall-shows-late.md), `EarlierHistoryTest` (EF) |
+| 31 | A restarted peer answered one block lower | Refuted for today's code, by reading and a scripted test. The original cause stays inferred. | [chaos-and-promise-check](chaos-and-promise-check.md) |
 | 32 | An empty first page | Refuted by reading: the page has a cursor. Not measured again. | [report-indexes](report-indexes.md) |
 | 33 | Both operations of a race committed | Refuted by reading: `SimulatedRun` executes calls serially. | [load-generator](load-generator.md) |
 | 34 | `80.000` becomes 80,000 | Fixed | [bug-import-guesses-notation](bug-import-guesses-notation.md) |
 | 35 | Gaps in exactly-once | Fixed. Old references still rest on the own peers' index, where reading found no wrong answer. | [bug-generated-reference-applies-after-rejection](bug-generated-reference-applies-after-rejection.md), [bug-version-1-reference-applies-twice](bug-version-1-reference-applies-twice.md) |
-| 36 | Gaps in the audit | Uncompared blocks and torn summaries are fixed. Open: state stores, indexes, and damage below a checkpoint. | [bug-audit-passes-uncompared-nodes](bug-audit-passes-uncompared-nodes.md), `DamageBelowCheckpointTest` (EF) |
+| 36 | Gaps in the audit | Fixed. Of the self-repairing indexes, the audit verifies only the checksums. | [bug-audit-passes-uncompared-nodes](bug-audit-passes-uncompared-nodes.md), [bug-audit-passes-damaged-copies](bug-audit-passes-damaged-copies.md) |
 | 37 | Forked or cut-off peers keep serving | Fixed. Several members that are cut off together still answer at their last height. | [bug-alarms-stop-nothing](bug-alarms-stop-nothing.md), [bug-cut-off-peer-stays-ready](bug-cut-off-peer-stays-ready.md) |
-| 38 | Block time steps back | Fixed in the audit. Open for daily totals. | [bug-audit-fails-after-time-steps-back](bug-audit-fails-after-time-steps-back.md), `ContractIndexesTest` (EF) |
-| 39 | Unchecked answers; console previews | False rejections are fixed. Open: a review binds nothing, and its duplicate guard is per browser. | [bug-false-rejection](bug-false-rejection.md), [bug-console-stale-review](bug-console-stale-review.md) |
+| 38 | Block time steps back | Fixed | [bug-audit-fails-after-time-steps-back](bug-audit-fails-after-time-steps-back.md), [bug-daily-position-after-step-back](bug-daily-position-after-step-back.md) |
+| 39 | Unchecked answers; console previews | Fixed. Impossible to fix: the duplicate guard across browsers. | [bug-false-rejection](bug-false-rejection.md), [bug-console-review-binds-nothing](bug-console-review-binds-nothing.md), [bug-console-repeat-in-another-unit](bug-console-repeat-in-another-unit.md) |
 | 40 | Equal operations; a single endorser | The first is fixed. Impossible to fix: under a policy of one member, nobody else executes the call. | `KeyClaimsTest` |
-| 41 | A member exceeds its share | Open. Only the quota has a test; the rest was not examined. | [flooding-lanes](flooding-lanes.md), `LedgerQuotaTest` (EF) |
-| 42 | Deleted keys are outside the read budget | Speed only. No validity rule can count them, since each peer merges them at its own time. | [read-budget](read-budget.md) |
+| 41 | A member exceeds its share | Fixed: large transactions stopped the others. Open: the quota's excess and an own orderer's bypass, which need signed bundles. The rest is speed only, by reading. | [bug-large-transactions-evade-the-throttle](bug-large-transactions-evade-the-throttle.md), [one-member-and-the-others](one-member-and-the-others.md), `LedgerQuotaTest` (EF) |
+| 42 | Deleted keys are outside the read budget | Fixed against one member. Three together can still slow blocks with deleted grain keys. | [bug-deleted-keys-slow-blocks](bug-deleted-keys-slow-blocks.md) |
 | 43 | Snapshot mode replays | Fixed | [bug-snapshot-mode-replays](bug-snapshot-mode-replays.md) |
-| 44 | Reports refuse some heights | Fixed across upgrades. Open below the index's start with over 20,000 titles. | [bug-report-heights-across-upgrades](bug-report-heights-across-upgrades.md), `UnindexedHeightTest` (EF) |
+| 44 | Reports refuse some heights | Fixed | [bug-report-heights-across-upgrades](bug-report-heights-across-upgrades.md), [bug-reports-refuse-large-states](bug-reports-refuse-large-states.md) |
 | 45 | Documented times are exceeded | Speed only, not examined | docs/performance.md |
-| 46 | An unconfirmed credit of version 1 | Open. That a credit reserves no cash is a documented rule. | [grain-consent](grain-consent.md), `VersionOneRecordsTest` (EF) |
-| 47 | The network's name; a license text | The name is open. The missing license is refuted: `distribution/src/licenses/aws-lc.txt`. | `MemberFilesTest` (EF) |
-| 48 | Inputs that are not fuzzed | Open as a test gap, not examined | [library-review](library-review.md) |
-| 49 | Loosened tests | `AuditCheckpointTest` is strict again. The rest is open, not examined. | [scaling](scaling.md), [sdk-load-control](sdk-load-control.md) |
+| 46 | An unconfirmed credit of version 1 | Impossible to fix: the stored terms of a paid and an unpaid credit are equal. That a credit reserves no cash is a documented rule. | [bug-colluders-take-pledged-title](bug-colluders-take-pledged-title.md), `VersionOneRecordsTest` (EF) |
+| 47 | The network's name; a license text | The name is fixed. The missing license is refuted: `distribution/src/licenses/aws-lc.txt`. | [bug-operator-commands](bug-operator-commands.md) |
+| 48 | Inputs that are not fuzzed | Fixed; the new tests found three defects. | [bug-malformed-content-behind-checksums](bug-malformed-content-behind-checksums.md) |
+| 49 | Loosened tests | Restored, except that chaos still reverts unread damage outside the peers' block logs | [loosened-checks](loosened-checks.md) |
+
+## Leads
+
+Testers, which are models, listed these without reproducing them. "Fixed (read)" means that a model found the lead
+covered by an earlier fix, in the code or the journal, and ran nothing. [open-leads](open-leads.md) has the unsettled ones.
+
+| Lead | Status | Journal or test |
+|---|---|---|
+| Ordering: a start without headers; a close inside a callback; a gap after a shrink; `active` without a read quorum | Fixed (read) | [bug-start-loads-all-batches](bug-start-loads-all-batches.md), [bug-catch-up-closes-running-plugin](bug-catch-up-closes-running-plugin.md), [bug-missed-shrink-stops-catch-up](bug-missed-shrink-stops-catch-up.md) |
+| Ordering: other triggers of the halt after an orderer's own vouch | Refuted in the simulator | `selfVouchedOrdererEntersAnEpochWithANewPeer` |
+| Ordering: lying marker holders; a vouch ends at an update; a blocked orderer is `current` | Fixed | [bug-lying-marker-holders](bug-lying-marker-holders.md), [bug-missed-peer-replacement](bug-missed-peer-replacement.md), [bug-lost-peer-blocks-continuation](bug-lost-peer-blocks-continuation.md) |
+| Ordering: only 5 s for reachable peers to answer | Refuted by reading: markers or a vouch accept the disk first, and late answers count |  |
+| `raft`: ready below a confirmed height; a marker beyond the disk; discarded records; the election cap; the flush index | Fixed (read) | [bug-ready-below-confirmed-height](bug-ready-below-confirmed-height.md), [bug-raft-catch-up-marker](bug-raft-catch-up-marker.md), [bug-stale-suspension-records](bug-stale-suspension-records.md), [bug-slow-fsync-prevents-elections](bug-slow-fsync-prevents-elections.md) |
+| `raft`: a kill after a truncation; the writer outlives a close | Fixed | [bug-raft-truncation-below-marker](bug-raft-truncation-below-marker.md), [bug-raft-writer-outlives-close](bug-raft-writer-outlives-close.md) |
+| `raft`: a short segment; a deadlock at a close; a refused value | Fixed (read) | [bug-raft-short-segment](bug-raft-short-segment.md), [bug-raft-close-deadlock](bug-raft-close-deadlock.md), [bug-raft-refused-value-stops-leader](bug-raft-refused-value-stops-leader.md) |
+| `raft`: an asymmetric partition; restores under load | Not reproduced, in 9 one-way cuts and two restores |  |
+| Peer: a status watch; a site streams from itself; an absent archive; cut segments | Fixed (read) | [bug-watch-stops-peer](bug-watch-stops-peer.md), [bug-site-streams-from-itself](bug-site-streams-from-itself.md), [bug-absent-archive-discards-state](bug-absent-archive-discards-state.md) |
+| Peer: an unordered update; a forged header; one claim discards the state; a liar's median; the throttle; an unreadable status index | Fixed | [bug-recovery-adopts-unordered-update](bug-recovery-adopts-unordered-update.md), [bug-forged-header-ends-replay](bug-forged-header-ends-replay.md), [bug-one-claim-discards-state](bug-one-claim-discards-state.md), [bug-slow-snapshot-never-ends](bug-slow-snapshot-never-ends.md), [bug-unreadable-status-index](bug-unreadable-status-index.md) |
+| Peer: readers outlive the ledger | Refuted by reading: the services join them first |  |
+| Peer: the signature providers differ on keys of mixed order | Refuted on 200 signatures |  |
+| Peer: an exception in a timer vanishes | Not reproduced: no input that throws is known |  |
+| Peer: the version cache; base tables; mapped index generations; a full response | Speed or space only, by reading |  |
+| Backup: copies before it checks; `lost+found`; evicted snapshots; overlaps after a backfill | Fixed | [bug-refused-backup-changes-files](bug-refused-backup-changes-files.md), [bug-slow-snapshot-never-ends](bug-slow-snapshot-never-ends.md), [bug-overlap-within-archive](bug-overlap-within-archive.md) |
+| Backup: a backfill fills the disk; a backup of 0.1.0; a killed restore | Fixed (read) | [bug-backfill-fills-disk](bug-backfill-fills-disk.md) |
+| Backup: a partly fetched snapshot; an unverified merged run | Speed only, by reading |  |
+| `restore` does not lock the backup | Refuted by reading: it verifies its copy |  |
+| Audit: a missing chunk; a deleted segment; unreadable headers | Fixed | [bug-audit-passes-damaged-copies](bug-audit-passes-damaged-copies.md) |
+| Audit: a truncated archived `.offsets`; a run during a backfill | Refuted: the peer rebuilds that file; the second by reading | `StoredCopiesTest` |
+| Governance: a removed node's TLS key; retired roots; `member sync`; the quorum probe; hidden order; `member renew` | Fixed | [bug-leaked-tls-keys](bug-leaked-tls-keys.md), [bug-peer-misses-root-rotations](bug-peer-misses-root-rotations.md), [bug-operator-commands](bug-operator-commands.md) |
+| Commands: `cluster down`; temporary key files; YAML text; a damaged JAR; a warm-up on a full disk; the systemd unit (not run) | Fixed | [bug-operator-commands](bug-operator-commands.md) |
+| Proofs: memos of 0.2.0; a forged identity transaction | Fixed | [bug-proof-claims-too-much](bug-proof-claims-too-much.md) |
+| Clients: one UNKNOWN is final; a falling height; unsent responses; a lost callback; a revoked identity's cached block | Fixed (read) | [bug-unknown-status-becomes-404](bug-unknown-status-becomes-404.md), [bug-height-falls-after-report](bug-height-falls-after-report.md), [bug-unfinished-http2-streams](bug-unfinished-http2-streams.md), [bug-rejected-callback-loses-outcome](bug-rejected-callback-loses-outcome.md), [bug-stale-enrollment-allows-reads](bug-stale-enrollment-allows-reads.md) |
+| Memory: replaced subscriptions; status watches; foreign responses | Fixed (read) | [bug-replaced-block-streams](bug-replaced-block-streams.md), [bug-outage-exhausts-gateway-heap](bug-outage-exhausts-gateway-heap.md), [bug-unbounded-foreign-responses](bug-unbounded-foreign-responses.md) |
+| Clients: a wrong expiry height | Fixed for ordered transactions; impossible to fix for others | [bug-wrong-expiry-height](bug-wrong-expiry-height.md) |
+| Gateway: `/healthz` in a flood; `+` in a key; a half-closed client | Fixed, except a half-closed client's large responses | [bug-flood-fails-health-check](bug-flood-fails-health-check.md), [bug-plus-sign-cancels-another-key](bug-plus-sign-cancels-another-key.md), [bug-half-closed-client](bug-half-closed-client.md) |
+| Grain: a loan opened at its maturity; enforcement without a turn; a correction's message; 10,001 accounts; a slow page | Fixed | [bug-loan-opened-at-maturity](bug-loan-opened-at-maturity.md), [bug-read-loses-turn-among-deltas](bug-read-loses-turn-among-deltas.md), [bug-correction-misstates-stock](bug-correction-misstates-stock.md), [bug-reports-refuse-large-states](bug-reports-refuse-large-states.md) |
+| Grain: overflow in pounds; the wall clock in reports; proofs after a departure | Fixed (read) | [bug-weight-rounded-twice](bug-weight-rounded-twice.md), [bug-report-wall-clock](bug-report-wall-clock.md), [bug-members-of-a-height](bug-members-of-a-height.md) |
+| Grain: a flood of rejected calls at a hot key | Refuted in a simulation: a delta waits at most 7 blocks | `KeyClaimsTest` |

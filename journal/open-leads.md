@@ -1,34 +1,26 @@
-# Leads that nobody has reproduced
+# Unsettled leads
 
 Testers, which are models, listed these while they tested 0.2.0 and its fixes. Each is from reading, unless stated.
+[known-bugs-status](known-bugs-status.md) has the settled ones.
 
 ## Ordering
-- Any one holder, also a lying orderer, can make a plain `vouch` fail as `old_disk`. A plain vouch ends at a fetched update.
-- Under `raft`, a kill between a truncation and the next flush leaves an intact disk below its marker.
-- A forked peer that is ahead stops an orderer. The model assumes that every reachable peer answers; the code waits 5 s.
-- Seen: after the fork procedure, `markers` stayed `suspended` after one update, against rejoin.md.
-- Seen once each: an asymmetric `raft` partition allowed 3 commits in 30 s; a blocked orderer reported `current` and `leader`.
-- A start without headers loads up to 24 MiB per lane. Ratis's log writer can outlive a close if an fsync takes over 3 s.
-- `restart-markers.pml` delays fewer requests than it did for the earlier protocol; the unbounded case did not finish.
-- Not tried: lying marker holders, and restores of orderers under load or with archived blocks.
+- An emptied orderer with an outdated `updates.bin` asks for no witnesses of old blocks (`BlockFetcher`).
+- After a fork, a peer that shows the longer, discarded chain stops starting orderers until the next update.
+- An orderer that continues from the peers may fetch the whole ledger before it prunes.
+- Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit.
+- Seen: replacing an orderer logs an error with a stack trace at the others.
+- Not tried under `bft`: restores of orderers under load.
 
 ## Peers and tools
-- Seen: the audit passes a backup without a snapshot chunk, a truncated archived `.offsets` file, and a peer whose last
-  segment was deleted. Unreadable orderer headers are only a warning.
-- A removed node's TLS key speaks for a replacement with its name. Clients keep connections under a retired root.
-- `UpdateSelector` can adopt, or stop on, an update that was approved but never ordered.
-- A forged header of a later configuration ends a striped replay without marking its source.
-- `backup` copies `updates.bin` and the reference index before it checks the chain. One peer's word satisfies `requireCopyOfAbsentLog`.
-- A backup and a recovering peer can evict each other's snapshot. `restore` refuses a `data/blocks` with only `lost+found`.
-- The systemd unit should make a linked archive read-only. The guide's `tar` restore revives revoked tokens.
-- `cluster down` returns when the locks are free, just before the processes are gone. A killed command can leave
-  `keys/.N.tmp`. YAML text such as `2026.10` becomes `2026.1`.
+- `Recovery` can learn an update of a discarded chain.
+- A clock far ahead at the first start after a halt makes live blocks need confirmation until that time.
+- Seen once: a ledger reopened in `HistoryRecoveryTest`, for an unknown reason.
+- The reference filters grow by 2 bytes of memory per reference, without a bound.
+- `BackgroundWriter` reports a failure only at the next block.
+- Attestations of all members share one thread, with at most 8 calls each; the delay is unmeasured.
+- A node with a port from 20000 to 32767 can fail to bind it during another process's warm-up.
+- Not examined: a concurrent `member sync`; a recovery key that the signers do not see; `doctor`'s network ID.
+- Not tried: certificates that really expire, systemd, `move-node`, XFS.
 
 ## Clients and contracts
-- `status ID --expiry-height H` with a wrong H can call an old committed transaction `expired`.
-- Another member's rejected calls take turns at a hot key; a flood of them is untested.
-- Proofs of 0.2.0 that give a holder's text as `memo` should still verify. A forged identity transaction gets a proof.
-- A bank can open a requested loan just before its maturity, and enforce at once (seen once).
-- A rival bank can break a member's `accounts` report with 10,001 accounts. A page that takes over 10 s never completes.
-- A flood without a token can make `/healthz` answer 503. A half-closed HTTP client gets no response (seen once).
-- `contract list` calls a damaged JAR installed.
+- A forged result of an installed contract may fail the other calls of its request.
