@@ -6,7 +6,6 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -141,7 +140,7 @@ public final class PeerNode implements AutoCloseable {
       isServing = false;
       try {
         ledger = openLedger(ledger.getHeight(), ledger.getHead().commitHash().toHex());
-      } catch (InterruptedIOException | ClosedByInterruptException e) {
+      } catch (InterruptedIOException e) {
         return;
       } catch (IOException e) {
         throw new UncheckedIOException(e.getMessage(), e);
