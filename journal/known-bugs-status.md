@@ -18,7 +18,7 @@ earlier measurements. A test marked (EF) shows an open bug and has `@ExpectedFai
 | 10 | Revocation and succession | Tokens and certificates are fixed. Impossible to fix, by argument: a successor with a majority can seize a healthy member. | [bug-revoked-access-returns](bug-revoked-access-returns.md), [bug-leaked-tls-keys](bug-leaked-tls-keys.md), [bug-governance-limits](bug-governance-limits.md) |
 | 11 | A missed epoch needs a vouch | Fixed, except for an orderer that the update added or that has no foreign marker peers | [bug-missed-update-and-lost-disk](bug-missed-update-and-lost-disk.md), [bug-missed-peer-replacement](bug-missed-peer-replacement.md) |
 | 12 | A live quorum stalls without marker peers | Narrowed. A fix of the rest allows a fork or another halt, by `marker-limits.pml`. | [bug-marker-peers-down](bug-marker-peers-down.md) |
-| 13 | No unattended restart | Fixed if peers fail first. Open without a read quorum of peers. | [bug-stale-suspension-records](bug-stale-suspension-records.md), `ThreeMemberRestartTest` (EF) |
+| 13 | No unattended restart | Fixed if peers fail first. Without a read quorum of peers: impossible to fix after a power loss, and open if the own peers ran throughout. | [bug-stale-suspension-records](bug-stale-suspension-records.md), `ThreeMemberRestartTest` (EF) |
 | 14 | Direct memory is exhausted | Fixed | [bug-direct-memory-hang](bug-direct-memory-hang.md), [bug-large-responses](bug-large-responses.md), [bug-direct-memory-in-a-small-heap](bug-direct-memory-in-a-small-heap.md) |
 | 15 | `raft` elections have no backoff | Fixed. CPU starvation was not examined. | [bug-slow-fsync-prevents-elections](bug-slow-fsync-prevents-elections.md) |
 | 16 | A failed truncation is ignored | Fixed | [bug-raft-failed-truncation](bug-raft-failed-truncation.md) |
@@ -67,6 +67,7 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | Ordering: other triggers of the halt after an orderer's own vouch | Refuted in the simulator | `selfVouchedOrdererEntersAnEpochWithANewPeer` |
 | Ordering: lying marker holders; a vouch ends at an update; a blocked orderer is `current` | Fixed | [bug-lying-marker-holders](bug-lying-marker-holders.md), [bug-missed-peer-replacement](bug-missed-peer-replacement.md), [bug-lost-peer-blocks-continuation](bug-lost-peer-blocks-continuation.md) |
 | Ordering: only 5 s for reachable peers to answer | Refuted by reading: markers or a vouch accept the disk first, and late answers count |  |
+| Ordering: an isolated orderer stays `ready` | Fixed | [bug-isolated-orderer-is-ready](bug-isolated-orderer-is-ready.md) |
 | `raft`: ready below a confirmed height; a marker beyond the disk; discarded records; the election cap; the flush index | Fixed (read) | [bug-ready-below-confirmed-height](bug-ready-below-confirmed-height.md), [bug-raft-catch-up-marker](bug-raft-catch-up-marker.md), [bug-stale-suspension-records](bug-stale-suspension-records.md), [bug-slow-fsync-prevents-elections](bug-slow-fsync-prevents-elections.md) |
 | `raft`: a kill after a truncation; the writer outlives a close | Fixed | [bug-raft-truncation-below-marker](bug-raft-truncation-below-marker.md), [bug-raft-writer-outlives-close](bug-raft-writer-outlives-close.md) |
 | `raft`: a short segment; a deadlock at a close; a refused value | Fixed (read) | [bug-raft-short-segment](bug-raft-short-segment.md), [bug-raft-close-deadlock](bug-raft-close-deadlock.md), [bug-raft-refused-value-stops-leader](bug-raft-refused-value-stops-leader.md) |
@@ -86,6 +87,7 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | Governance: a removed node's TLS key; retired roots; `member sync`; the quorum probe; hidden order; `member renew` | Fixed | [bug-leaked-tls-keys](bug-leaked-tls-keys.md), [bug-peer-misses-root-rotations](bug-peer-misses-root-rotations.md), [bug-operator-commands](bug-operator-commands.md) |
 | Commands: `cluster down`; temporary key files; YAML text; a damaged JAR; a warm-up on a full disk; the systemd unit (not run) | Fixed | [bug-operator-commands](bug-operator-commands.md) |
 | Proofs: memos of 0.2.0; a forged identity transaction | Fixed | [bug-proof-claims-too-much](bug-proof-claims-too-much.md) |
+| `proof export` fails during faults | Fixed | [bug-proof-export-keeps-dead-relay](bug-proof-export-keeps-dead-relay.md) |
 | Clients: one UNKNOWN is final; a falling height; unsent responses; a lost callback; a revoked identity's cached block | Fixed (read) | [bug-unknown-status-becomes-404](bug-unknown-status-becomes-404.md), [bug-height-falls-after-report](bug-height-falls-after-report.md), [bug-unfinished-http2-streams](bug-unfinished-http2-streams.md), [bug-rejected-callback-loses-outcome](bug-rejected-callback-loses-outcome.md), [bug-stale-enrollment-allows-reads](bug-stale-enrollment-allows-reads.md) |
 | Memory: replaced subscriptions; status watches; foreign responses | Fixed (read) | [bug-replaced-block-streams](bug-replaced-block-streams.md), [bug-outage-exhausts-gateway-heap](bug-outage-exhausts-gateway-heap.md), [bug-unbounded-foreign-responses](bug-unbounded-foreign-responses.md) |
 | Clients: a wrong expiry height | Fixed for ordered transactions; impossible to fix for others | [bug-wrong-expiry-height](bug-wrong-expiry-height.md) |

@@ -5,9 +5,10 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 
 ## Ordering
 - An emptied orderer with an outdated `updates.bin` asks for no witnesses of old blocks (`BlockFetcher`).
+- Continuing from a head within a decision of several blocks applies its `resumeIndex` to another decision (`BlockAssembler.isResumed`).
 - After a fork, a peer that shows the longer, discarded chain stops starting orderers until the next update.
 - An orderer that continues from the peers may fetch the whole ledger before it prunes.
-- Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit.
+- Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit. A second try made 14 commits in 100 s.
 - Seen: replacing an orderer logs an error with a stack trace at the others.
 - Not tried under `bft`: restores of orderers under load.
 
@@ -24,3 +25,5 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 
 ## Clients and contracts
 - A forged result of an installed contract may fail the other calls of its request.
+- `proof export` looks up the status for 10 s, whatever `--timeout-s` says.
+- Seen once: just after a peer's kill, a transaction that did not need that member failed for 10 s.
