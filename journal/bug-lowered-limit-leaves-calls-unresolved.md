@@ -11,7 +11,9 @@ Any window that was ever configured would have been simpler, but could fork peer
 could admit them under their own window. Executing the operation again without a verdict could apply it twice, since a later
 block's window reaches the old transaction.
 
-By reading, a call still ends as unresolved if `max_bundle_bytes` falls below the size of its proposal, which is a fall by more than half.
+**Open.** A call still ends as unresolved if `max_bundle_bytes` falls below the size of its proposal, which is a fall by more than half.
+Orderers refuse such a bundle too, so a fix needs a cancellation that omits the proposal; none was attempted.
+`transactionThatALoweredBundleLimitExcludesCanBeCancelled` is expected to fail. The case was not shown on real processes.
 
 **Cost.** One more number in an audit checkpoint.
 

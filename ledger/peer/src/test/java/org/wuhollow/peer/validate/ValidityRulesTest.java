@@ -51,6 +51,7 @@ import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.TransactionStatus.State;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 class ValidityRulesTest {
   private final TestChain chain = new TestChain();
@@ -363,6 +364,23 @@ class ValidityRulesTest {
     ledger.reopen();
     assertThat(ledger.commit(new TestTransaction(1, maxExpiryHeight)))
         .containsExactly(ValidityFlag.DUPLICATE);
+  }
+
+  @Test
+  @ExpectedFailure("a transaction gets no verdict once max_bundle_bytes falls below its proposal")
+  void transactionThatALoweredBundleLimitExcludesCanBeCancelled() throws Exception {
+    var large =
+        new TestTransaction(1, chain.getHeight() + 4)
+            .setArgument(ByteString.copyFrom(new byte[20_000]));
+    chain.appendUpdate(
+        next ->
+            next.setLimits(
+                next.getLimits().toBuilder()
+                    .setMaxBundleBytes(16_384)
+                    .setMaxTransactionBytes(4_096)));
+    ledger.catchUp();
+
+    assertThat(ledger.commit(large.setResult(ByteString.EMPTY))).containsExactly(CANCELLED);
   }
 
   @Test
