@@ -10,6 +10,6 @@ SDK asks the next. A stored index with a later start is discarded.
 Rejected on paper: dating each block by the lowest later time, since one block from clocks that are far behind would redate the whole
 history; the highest time so far in snapshots, which those of 0.2.0 and offline archives lack.
 
-**Cost.** A peer needs each block online once to serve `daily_position`.
+**Cost.** A peer needs each block online once to serve `daily_position`. A [later fix](bug-reports-need-whole-ledger.md) lets totals start above block 1 again.
 
 **Test.** `ContractIndexesTest.totalsOfADayAreCompleteOrRefusedAfterAStepBack`.

@@ -14,6 +14,3 @@ The other reports are paged, or bounded by records of the member that they are a
 text exceed 2,000 seeks; `get_lot` at the others still works. Neither was reproduced.
 
 A tester's find, that `holding_totals` at a height never ended over receipts with long notes, passes now that such a request ends after a second.
-
-**Still open.** A member that receives over 200,000 receipts of one commodity gets a refusal from `holding_totals`, and must sum `holdings` (`ReportsTest`,
-expected to fail). Without the limit, one request for the current state would occupy the report thread for minutes.

@@ -2,12 +2,10 @@ package org.wuhollow.grain;
 
 import java.math.BigInteger;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.grain.model.Commodity;
@@ -19,8 +17,6 @@ import org.wuhollow.grain.model.Weights;
 
 /** Reports on the titles in force. They omit a record that lacks its holder's guard. */
 final class HoldingReports {
-  private static final int MAX_TOTALED_TITLE_COUNT = 200_000;
-
   private enum Flag {
     TRUE,
     FALSE
@@ -49,25 +45,12 @@ final class HoldingReports {
   private static final class CommodityTotal {
     private final Map<WeightUnit, BigInteger> weights = new EnumMap<>(WeightUnit.class);
     private int titleCount;
-    private final Map<Shortfalls.Stock, Integer> receiptCountsByStock = new HashMap<>();
+    private int shortReceiptCount;
 
-    void addLoad(StateEntry entry, Load load) {
-      if (++titleCount > MAX_TOTALED_TITLE_COUNT) {
-        throw new ContractRejection(
-            "more than "
-                + MAX_TOTALED_TITLE_COUNT
-                + " titles of one commodity match; give the argument holder, warehouse or site");
-      }
+    void addLoad(Load load, BigInteger excess) {
+      titleCount++;
+      shortReceiptCount += excess.signum() > 0 ? 1 : 0;
       weights.merge(load.goods().unit(), BigInteger.valueOf(load.quantity()), BigInteger::add);
-      Shortfalls.findStock(entry)
-          .ifPresent(stock -> receiptCountsByStock.merge(stock, 1, Integer::sum));
-    }
-
-    int countShortReceipts(Shortfalls shortfalls) {
-      return receiptCountsByStock.entrySet().stream()
-          .filter(count -> shortfalls.computeExcess(count.getKey()).signum() > 0)
-          .mapToInt(Map.Entry::getValue)
-          .sum();
     }
   }
 
@@ -88,8 +71,10 @@ final class HoldingReports {
             (sums, entry) -> {
               Load load = Load.decode(entry);
               if (load.isInForce()) {
+                // This can end the request, so it precedes every change of the sums.
+                BigInteger excess = shortfalls.computeExcessOfTitle(entry);
                 sums.computeIfAbsent(load.goods().commodity(), _ -> new CommodityTotal())
-                    .addLoad(entry, load);
+                    .addLoad(load, excess);
               }
             });
     json.putObjects(
@@ -101,7 +86,7 @@ final class HoldingReports {
           row.putText(
               "bushels",
               Weights.sumBushels(total.getValue().weights, total.getKey()).toPlainString());
-          row.putNumber("shortfall_count", total.getValue().countShortReceipts(shortfalls), 0);
+          row.putNumber("shortfall_count", total.getValue().shortReceiptCount, 0);
         });
   }
 
@@ -177,8 +162,7 @@ final class HoldingReports {
             entryFilter.and(entry -> Load.decode(entry).isInForce())),
         (entry, row) -> {
           RecordQueries.writeTitleEntry(request.state(), entry, row);
-          BigInteger shortfall =
-              Shortfalls.findStock(entry).map(shortfalls::computeExcess).orElse(BigInteger.ZERO);
+          BigInteger shortfall = shortfalls.computeExcessOfTitle(entry);
           if (shortfall.signum() > 0) {
             row.putWeight("site_shortfall", shortfall);
           }

@@ -4,7 +4,6 @@ import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.ObjLongConsumer;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
@@ -45,13 +44,13 @@ final class Shortfalls {
         stock, _ -> source.getInvariant(stock.buildName()).subtract(readAdjustments(stock)));
   }
 
-  /** Returns the stock that backs a receipt, and nothing for a bill of lading. */
-  static Optional<Stock> findStock(StateEntry title) {
+  /** Returns the excess of the stock that backs a receipt, and 0 for a bill of lading. */
+  BigInteger computeExcessOfTitle(StateEntry title) {
     if (!title.key().startsWith(GrainIndexer.RECEIPT_PREFIX)) {
-      return Optional.empty();
+      return BigInteger.ZERO;
     }
     Goods goods = Receipt.decode(title.value()).goods();
-    return Optional.of(
+    return computeExcess(
         new Stock(
             KeySegments.parse(title.key()).getOrganizationId(1), goods.site(), goods.commodity()));
   }

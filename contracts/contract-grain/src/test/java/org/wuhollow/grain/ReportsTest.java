@@ -14,7 +14,6 @@ import org.wuhollow.contract.OrganizationNames;
 import org.wuhollow.contract.RecordFormatter;
 import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.grain.model.GrainKeys;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 class ReportsTest extends GrainTestBase {
   private static final String NO_ROWS = "{\"rows\":[]}";
@@ -170,7 +169,6 @@ class ReportsTest extends GrainTestBase {
   }
 
   @Test
-  @ExpectedFailure("another member can make holding_totals fail with 200,000 small receipts")
   void receiptsFromARivalDoNotFailTheTotals() {
     byte[] receipt = harness.findEntry(RECEIPT_KEY).orElseThrow().value();
     for (int serial = 2; serial <= 200_001; serial++) {
@@ -179,5 +177,7 @@ class ReportsTest extends GrainTestBase {
 
     assertThatCode(() -> runReport(seller, "holding_totals holder=seller"))
         .doesNotThrowAnyException();
+    assertThat(runReport(seller, "holding_totals holder=seller"))
+        .contains(formatFields("count=200001"));
   }
 }

@@ -310,6 +310,11 @@ public final class Ledger implements LedgerView, AutoCloseable {
   }
 
   @Override
+  public Optional<StoredBlock> findBlock(long height) {
+    return storage.blockLog().findBlock(height);
+  }
+
+  @Override
   public long getBacklogAgeNanos() {
     return budget.getOldestAgeNanos();
   }

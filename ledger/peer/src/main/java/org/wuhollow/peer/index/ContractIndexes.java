@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -34,6 +35,7 @@ public final class ContractIndexes implements AutoCloseable {
   }
 
   private final InvariantTracker tracker;
+  private final BlockSource blocks;
   private final Indexer indexer;
   private final LazyIndex terms;
   private final LazyIndex totals;
@@ -41,6 +43,7 @@ public final class ContractIndexes implements AutoCloseable {
 
   public ContractIndexes(IndexEnvironment environment, int contractId, Indexer indexer) {
     tracker = new InvariantTracker(environment, indexer);
+    blocks = environment.blocks();
     this.indexer = indexer;
     terms =
         new LazyIndex(
@@ -129,6 +132,14 @@ public final class ContractIndexes implements AutoCloseable {
     Generation generation = totals.acquireGeneration(height);
     if (generation.getHeight() != height) {
       throw totals.createNotReadyException();
+    }
+    if (startMs < generation.getMinTimeMs()) {
+      if (blocks.getFirstHeight() < generation.getMinHeight()) {
+        throw totals.startRebuild();
+      }
+      throw new HistoryUnavailableException(
+          "the peer lacks blocks with times before "
+              + Instant.ofEpochMilli(generation.getMinTimeMs()));
     }
     return totals.runSearch(() -> sumPostings(generation, namePrefix, startMs, endMs));
   }

@@ -45,7 +45,7 @@ final class Generation {
   private IndexBuffer buffer;
   private long height;
   private long minHeight;
-
+  private long minTimeMs;
   private long scannedPostingCount;
   private long sealedPostingCount;
   private long bufferedTransactionCount;
@@ -67,7 +67,7 @@ final class Generation {
     var generation = new Generation(environment, definition, directory);
     switch (definition.kind()) {
       case TERMS -> generation.scanState(progress);
-      case TOTALS -> {}
+      case TOTALS -> generation.skipOfflineBlocks();
       case INVARIANTS -> generation.sumInvariants(progress);
     }
     generation.writeManifest();
@@ -89,11 +89,14 @@ final class Generation {
     if (Math.max(generation.height, generation.minHeight - 1) > environment.ledger().getHeight()) {
       throw new IOException(directory + " includes blocks that the ledger does not have");
     }
-    boolean hasPartialTotals = manifest.readUvarint() != 0;
+    generation.minTimeMs = manifest.readUvarint();
     generation.scannedPostingCount = manifest.readUvarint();
     generation.sealedPostingCount = manifest.readUvarint();
     boolean hasSumsWithoutHeight = manifest.readInt() != 0;
-    if (hasPartialTotals || hasSumsWithoutHeight) {
+    boolean hasUnboundedGap =
+        generation.minTimeMs != 0
+            && !environment.summary().get().boundsTimesBelow(generation.minHeight);
+    if (hasUnboundedGap || hasSumsWithoutHeight) {
       throw new IOException(directory + " has sums of an earlier release that can be incomplete");
     }
     var _ = manifest.readUvarint();
@@ -113,19 +116,24 @@ final class Generation {
     return height;
   }
 
-  /** Returns the lowest height whose state is included. Totals have none. */
+  /** Returns the lowest height whose state, or for totals whose block, is included. */
   long getMinHeight() {
     return minHeight;
   }
 
-  /**
-   * Returns false if only a new scan can reach a later height. Totals wait for their next block.
-   */
+  /** Returns the time from which the totals are complete. */
+  long getMinTimeMs() {
+    return minTimeMs == 0
+        ? Long.MIN_VALUE
+        : Math.max(minTimeMs, environment.summary().get().maxStepBackTimeMs() + 1);
+  }
+
+  /** Returns false if only a new generation can reach a later height. */
   boolean canAdvance() {
     boolean hasNextBlock = height + 1 >= environment.blocks().getFirstHeight();
     return switch (definition.kind()) {
       case TERMS -> hasNextBlock;
-      case TOTALS -> true;
+      case TOTALS -> hasNextBlock || selectFirstTotalsHeight() == 1;
       case INVARIANTS -> hasNextBlock && definition.tracker().canContinueFrom(height);
     };
   }
@@ -282,6 +290,21 @@ final class Generation {
     return prefix.concat(ByteString.fromHex("ff"));
   }
 
+  /** Block time can step back, so an absent block whose time has no bound can be in any period. */
+  private long selectFirstTotalsHeight() {
+    long firstHeight = environment.blocks().getFirstHeight();
+    return environment.summary().get().boundsTimesBelow(firstHeight) ? firstHeight : 1;
+  }
+
+  private void skipOfflineBlocks() {
+    minHeight = selectFirstTotalsHeight();
+    height = minHeight - 1;
+    if (minHeight > 1) {
+      // A block that the peer lacks can have the same time as the first one that it holds.
+      minTimeMs = BlockSource.decodeHeader(environment.blocks().readBlock(minHeight)).timeMs() + 1;
+    }
+  }
+
   private void sealBuffer(IndexBuffer full) throws IOException {
     if (full.getPostingCount() > 0) {
       runs.add(Run.create(getNextRunPath(), full));
@@ -297,7 +320,7 @@ final class Generation {
             definition.indexer().getVersion(),
             height,
             minHeight,
-            0,
+            minTimeMs,
             scannedPostingCount,
             sealedPostingCount,
             0,

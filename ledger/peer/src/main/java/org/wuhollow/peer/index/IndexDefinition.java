@@ -9,7 +9,8 @@ record IndexDefinition(Kind kind, int contractId, Indexer indexer, InvariantTrac
     /** Starts from a scan of the state, and starts again when the log has doubled it. */
     TERMS,
     /**
-     * Starts from block 1, since block time can step back and so any block can be in any period.
+     * Starts from the first block that the peer holds if {@link BlockSummary} bounds the earlier
+     * ones, and otherwise from block 1.
      */
     TOTALS,
     /** Starts from a scan of the state, and starts again when its tracker cannot continue. */

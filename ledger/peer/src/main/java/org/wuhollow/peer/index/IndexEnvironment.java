@@ -1,10 +1,10 @@
 package org.wuhollow.peer.index;
 
 import java.nio.file.Path;
-import java.time.InstantSource;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.wuhollow.peer.ledger.LedgerView;
 
 /**
@@ -19,7 +19,7 @@ public record IndexEnvironment(
     BlockSource blocks,
     Path directory,
     int runPostingCount,
-    InstantSource clock,
+    Supplier<BlockSummary> summary,
     Executor builder,
     BooleanSupplier isClosed) {
   void checkOpen() {

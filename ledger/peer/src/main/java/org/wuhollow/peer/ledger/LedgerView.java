@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.SignedHeader;
+import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.TransactionStatus;
 
 /**
@@ -15,6 +16,9 @@ import org.wuhollow.protocol.TransactionStatus;
 public interface LedgerView {
   /** Returns the highest published height. It never decreases. */
   long getHeight();
+
+  /** Returns a block if it is readable. Starts no repair. */
+  Optional<StoredBlock> findBlock(long height);
 
   /** Returns the configuration in force after {@link #getHeight}. */
   NetworkConfiguration getConfiguration();

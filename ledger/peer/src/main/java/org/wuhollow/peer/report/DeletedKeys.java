@@ -9,10 +9,12 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.index.BlockSummary;
 import org.wuhollow.peer.index.HistoryUnavailableException;
 import org.wuhollow.peer.index.IndexNotReadyException;
 import org.wuhollow.peer.index.KeyChange;
@@ -20,7 +22,7 @@ import org.wuhollow.protocol.ContractDefinition;
 
 /**
  * Finds the deletions of one contract's keys in the blocks, since the state keeps no trace of them.
- * It reads each block once. Thread-safe.
+ * It reads each block once, unless the summary shows that it has none. Thread-safe.
  */
 final class DeletedKeys {
   private static final long MAX_REQUEST_NANOS = Duration.ofMillis(500).toNanos();
@@ -34,7 +36,12 @@ final class DeletedKeys {
   private final NavigableMap<ByteString, NavigableMap<Long, Long>> deletionsByKey =
       new TreeMap<>(StateKeys::compare);
 
+  private final Supplier<BlockSummary> summary;
   private long deletionBytes;
+
+  DeletedKeys(Supplier<BlockSummary> summary) {
+    this.summary = summary;
+  }
 
   /**
    * Returns, in order, the state keys from {@code startKey} up to but excluding {@code endKey} that
@@ -51,6 +58,7 @@ final class DeletedKeys {
       ByteString startKey,
       ByteString endKey) {
     long startNanos = System.nanoTime();
+    readHeights.add(summary.get().getHeightsWithoutDeletion(contract.getId()));
     for (long next = findUnreadHeight(height + 1);
         next <= currentHeight;
         next = findUnreadHeight(next)) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.peer.index.BlockSummary;
 
 /**
  * Remembers how far the history of a key or a range has been followed toward a height, so that a
@@ -53,9 +54,14 @@ final class HistoryCache {
   private final Cache<InvariantTarget, InvariantRollback> invariantChanges =
       CacheBuilder.newBuilder().maximumSize(MAX_INVARIANT_ROLLBACK_COUNT).build();
   private final Map<Integer, DeletedKeys> deletedKeysByContractId = new ConcurrentHashMap<>();
+  private final Supplier<BlockSummary> summary;
+
+  HistoryCache(Supplier<BlockSummary> summary) {
+    this.summary = summary;
+  }
 
   DeletedKeys getDeletedKeys(int contractId) {
-    return deletedKeysByContractId.computeIfAbsent(contractId, _ -> new DeletedKeys());
+    return deletedKeysByContractId.computeIfAbsent(contractId, _ -> new DeletedKeys(summary));
   }
 
   InvariantRollback getInvariantChanges(

@@ -22,6 +22,7 @@ import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.index.BlockSummarizer;
 import org.wuhollow.peer.index.HistoryUnavailableException;
 import org.wuhollow.peer.index.IndexEnvironment;
 import org.wuhollow.peer.index.IndexNotReadyException;
@@ -38,6 +39,8 @@ import org.wuhollow.protocol.ReferenceRequest;
 import org.wuhollow.protocol.ReferenceResponse;
 import org.wuhollow.protocol.ReportRequest;
 import org.wuhollow.protocol.ReportResponse;
+import org.wuhollow.storage.AtomicFile;
+import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.CallerIdentity;
 import org.wuhollow.transport.Transport;
 
@@ -60,6 +63,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
   private final ReferenceChecker references;
   private final Transport transport;
   private final InitialValues initialValues;
+  private final BlockSummarizer summarizer;
   private final ReportRunner runner;
   private final Attester attester;
   private final ExecutorService reportExecutor = Threads.createPool("report", 1);
@@ -81,13 +85,18 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
     transport = context.getTransport();
     int runPostingCount =
         Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_POSTING, 50_000, 1_000_000);
+    summarizer =
+        new BlockSummarizer(
+            new AtomicFile(
+                LocalFileSystem.INSTANCE, context.getDataDirectory().resolve("block-summary")),
+            ledger);
     var environment =
         new IndexEnvironment(
             ledger,
             blocks,
             context.getDataDirectory().resolve("report-index"),
             runPostingCount,
-            context.getClock(),
+            summarizer::getSummary,
             builder,
             () -> isClosed);
     initialValues =
@@ -99,6 +108,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
             () -> isClosed);
     runner = new ReportRunner(environment, initialValues, contracts, context.getClock());
     attester = new Attester(blocks, runner, initialValues, context.getSigningKey());
+    summarizer.startSummarizing();
   }
 
   @Override
@@ -158,6 +168,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
     reportExecutor.close();
     lookupExecutor.close();
     builder.close();
+    summarizer.close();
     runner.close();
     initialValues.close();
   }

@@ -33,6 +33,9 @@ final class PageSource implements ReportSource {
   /** A page that takes longer, or grows larger, ends early. */
   private static final long MAX_PAGE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** Is longer, since the rest of the reduction has to read an earlier height. */
+  static final long MAX_CURRENT_REDUCTION_NANOS = Duration.ofSeconds(3).toNanos();
+
   private static final int SCAN_ROW_COUNT = 256;
   private static final Comparator<ContractIndexes.Candidate> INDEX_ORDER =
       Comparator.comparing(ContractIndexes.Candidate::term)
@@ -46,7 +49,6 @@ final class PageSource implements ReportSource {
 
   private final HistoricalState state;
   private final @Nullable ContractIndexes indexes;
-
   private final PageCursor cursor;
   private final int rowLimit;
   private long startNanos = System.nanoTime();
@@ -55,23 +57,25 @@ final class PageSource implements ReportSource {
   private final List<PageCursor> rowCursors = new ArrayList<>();
 
   private @Nullable Reduction reduction;
+  private boolean isReductionTimedOut;
   private long valueBytes;
-
   private @Nullable PageCursor nextCursor;
 
   /** {@code indexes} is null for an attestation, which any member may ask for. */
   PageSource(
       HistoricalState state, @Nullable ContractIndexes indexes, PageCursor cursor, int rowLimit) {
-
     this.state = state;
     this.indexes = indexes;
-
     this.cursor = cursor;
     this.rowLimit = rowLimit;
   }
 
   @Nullable Reduction getReduction() {
     return reduction;
+  }
+
+  boolean isReductionTimedOut() {
+    return isReductionTimedOut;
   }
 
   /** Continues the work of a request for the same call and height. */
@@ -175,8 +179,9 @@ final class PageSource implements ReportSource {
             start.accumulator(),
             new ContractIndexes.Candidate(term, StateKeys.createSuccessor(key)),
             start.isIndexed());
-    // The next request for the current state can have another height, and could not resume.
-    if (!state.isCurrent() && System.nanoTime() - startNanos > MAX_PAGE_NANOS) {
+    if (System.nanoTime() - startNanos
+        > (state.isCurrent() ? MAX_CURRENT_REDUCTION_NANOS : MAX_PAGE_NANOS)) {
+      isReductionTimedOut = true;
       throw new IndexNotReadyException(
           "reading the state at height " + state.getHeight() + ": at " + key.toStringUtf8());
     }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,6 +54,7 @@ final class ReportRunner implements AutoCloseable {
 
   private static final int MAX_CACHED_DIRECTORY_COUNT = 16;
   private static final int MAX_INTERRUPTED_REDUCTION_COUNT = 256;
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(20);
 
   private record ReportTarget(ReportCall call, long height, ByteString cursor, int rowLimit) {}
 
@@ -63,7 +65,14 @@ final class ReportRunner implements AutoCloseable {
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_DIRECTORY_COUNT).build();
   private final Cache<ReportTarget, PageSource.Reduction> interruptedReductions =
       CacheBuilder.newBuilder().maximumSize(MAX_INTERRUPTED_REDUCTION_COUNT).build();
-  private final HistoryCache historyCache = new HistoryCache();
+  private final HistoryCache historyCache;
+
+  /** By request without its timestamp, the height and time at which a reduction continues. */
+  private final Cache<ReportRequest, PageCursor> interruptedCursors =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_INTERRUPTED_REDUCTION_COUNT)
+          .expireAfterWrite(RETRY_TIMEOUT)
+          .build();
 
   private final Map<String, Contract> contractsByName = new HashMap<>();
   private final Map<Integer, ContractIndexes> indexesByContractId = new HashMap<>();
@@ -76,6 +85,7 @@ final class ReportRunner implements AutoCloseable {
     this.environment = environment;
     this.initialValues = initialValues;
     this.clock = clock;
+    historyCache = new HistoryCache(environment.summary());
     contracts.forEach(contract -> contractsByName.put(contract.getDescriptor().name(), contract));
   }
 
@@ -87,9 +97,12 @@ final class ReportRunner implements AutoCloseable {
     }
     ReportCall call = request.getCall();
     requireHeight(snapshot, request.getMinHeight());
+    ReportRequest retryKey = request.toBuilder().clearTimestampMs().build();
+    Optional<PageCursor> interruptedCursor =
+        Optional.ofNullable(interruptedCursors.asMap().remove(retryKey));
     PageCursor cursor =
         request.getCursor().isEmpty()
-            ? createFirstCursor(snapshot, request)
+            ? interruptedCursor.orElseGet(() -> createFirstCursor(snapshot, request))
             : PageCursor.decode(request.getCursor(), call);
     requireHeight(snapshot, cursor.height());
     OrganizationDirectory organizations =
@@ -136,6 +149,9 @@ final class ReportRunner implements AutoCloseable {
     } catch (IndexNotReadyException e) {
       Optional.ofNullable(source.getReduction())
           .ifPresent(reduction -> interruptedReductions.put(target, reduction));
+      if (interruptedCursor.isPresent() || source.isReductionTimedOut()) {
+        interruptedCursors.put(retryKey, cursor);
+      }
       throw e;
     }
     PageCursor nextCursor = source.getNextCursor();

@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +31,7 @@ import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.testsupport.ByteMutator;
 
@@ -80,6 +80,7 @@ class ContractIndexesTest {
       };
 
   @TempDir private Path directory;
+  @TempDir private Path dataDirectory;
   private final TestChain chain = new TestChain();
   private final Map<String, Integer> expectedValues = new TreeMap<>();
   private final Map<String, BigInteger> expectedSums = new TreeMap<>();
@@ -87,6 +88,7 @@ class ContractIndexesTest {
   private final Random random = new Random(1);
   private TestLedger ledger;
   private ContractIndexes indexes;
+  private BlockSummarizer summarizer;
   private long firstHeight = 1;
   private long saltNumber;
 
@@ -216,11 +218,54 @@ class ContractIndexesTest {
     }
   }
 
+  @Test
+  void totalsOfLaterDaysNeedNoOfflineBlock() throws Exception {
+    assertThat(sumDay(0)).isZero();
+    commitOnDay(0, 3);
+    commitOnDay(1, 5);
+    takeEarlierBlocksOffline();
+    commitOnDay(2, 7);
+
+    assertThat(sumDay(2)).isEqualTo(7);
+    reopenIndexes();
+    assertThat(sumDay(2)).isEqualTo(7);
+    assertThatThrownBy(() -> sumDay(1)).isInstanceOf(HistoryUnavailableException.class);
+    firstHeight = 1;
+    assertThat(sumDay(0)).isEqualTo(3);
+  }
+
+  @Test
+  void totalsAreRefusedUpToTheTimeOfAnOfflineStepBack() throws Exception {
+    commitAcrossStepBack();
+    takeEarlierBlocksOffline();
+    commitOnDay(1, 1);
+    commitOnDay(2, 9);
+
+    assertThat(sumDay(2)).isEqualTo(9);
+    assertThatThrownBy(() -> sumDay(1)).isInstanceOf(HistoryUnavailableException.class);
+
+    Files.writeString(dataDirectory.resolve("block-summary"), "damaged");
+    reopenIndexes();
+    assertThatThrownBy(() -> sumDay(1)).isInstanceOf(HistoryUnavailableException.class);
+  }
+
+  private void takeEarlierBlocksOffline() {
+    for (long height = chain.getHeight(); height > 1; height--) {
+      assertThat(summarizer.extendSummary()).isTrue();
+    }
+    summarizer.close();
+    firstHeight = chain.getHeight();
+    reopenIndexes();
+  }
+
+  private void commitOnDay(int day, long amount) throws Exception {
+    chain.setClockOffsetMs(day * DAY_MS);
+    ledger.commit(createTransaction().setTimestampMs(day * DAY_MS).addDelta("open/sum0", amount));
+  }
+
   private void commitAcrossStepBack() throws Exception {
-    chain.setClockOffsetMs(DAY_MS);
-    ledger.commit(createTransaction().setTimestampMs(DAY_MS).addDelta("open/sum0", 5));
-    chain.setClockOffsetMs(0);
-    ledger.commit(createTransaction().addDelta("open/sum0", 7));
+    commitOnDay(1, 5);
+    commitOnDay(0, 7);
   }
 
   private long sumDay(int day) {
@@ -276,10 +321,20 @@ class ContractIndexesTest {
       indexes.close();
     }
     var blocks = new BlockSource(() -> firstHeight, ledger.get()::readBlock);
+    summarizer =
+        new BlockSummarizer(
+            new AtomicFile(LocalFileSystem.INSTANCE, dataDirectory.resolve("block-summary")),
+            ledger.get());
     indexes =
         new ContractIndexes(
             new IndexEnvironment(
-                ledger.get(), blocks, directory, 8, () -> Instant.EPOCH, builds::add, () -> false),
+                ledger.get(),
+                blocks,
+                directory,
+                8,
+                summarizer::getSummary,
+                builds::add,
+                () -> false),
             TestChain.CONTRACT_ID,
             INDEXER);
   }

@@ -1,19 +1,21 @@
 package org.wuhollow.peer.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,15 +29,21 @@ import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.index.BlockSummarizer;
+import org.wuhollow.peer.index.BlockSummary;
 import org.wuhollow.peer.index.ContractIndexes;
 import org.wuhollow.peer.index.IndexEnvironment;
 import org.wuhollow.peer.index.IndexNotReadyException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.storage.AtomicFile;
+import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Guards rewrite, delete and recreate records at random. Every height must keep its answers. */
 class ForgedHistoryTest {
   private static final List<String> SUM_NAMES = List.of("sum0", "sum1");
+  private static final Change RECORD = new Change.Write(ByteString.fromHex("0007"), null);
 
   /** A record's first byte selects its sum, and its second counts unless member 2 guards it. */
   private static final Indexer INDEXER =
@@ -57,7 +65,8 @@ class ForgedHistoryTest {
 
   @TempDir private Path directory;
   private final TestChain chain = new TestChain();
-  private final HistoryCache cache = new HistoryCache();
+  private HistoryCache cache = new HistoryCache(() -> BlockSummary.EMPTY);
+  private long firstHeight = 1;
   private final Map<String, Long> versionsByKey = new HashMap<>();
 
   @ParameterizedTest
@@ -83,6 +92,84 @@ class ForgedHistoryTest {
         commitRandomBlock(ledger, random);
       }
     }
+  }
+
+  @Test
+  void summarySparesTheBlocksAboveTheLastDeletion() throws Exception {
+    try (TestLedger ledger = TestLedger.openInMemory(chain);
+        ContractIndexes indexes = openIndexes(ledger)) {
+      var file = new AtomicFile(LocalFileSystem.INSTANCE, directory.resolve("block-summary"));
+      try (var summarizer = new BlockSummarizer(file, ledger.get())) {
+        commitChange(ledger, "open/1", RECORD);
+        commitChange(ledger, "open/1", new Change.Delete());
+        commitChange(ledger, "open/2", RECORD);
+        assertThat(summarizer.extendSummary()).isTrue();
+        commitChange(ledger, "open/2", new Change.Delete());
+        commitChange(ledger, "open/3", RECORD);
+        for (int index = 0; index < 4; index++) {
+          assertThat(summarizer.extendSummary()).isEqualTo(index < 3);
+        }
+      }
+      try (var reopened = new BlockSummarizer(file, ledger.get())) {
+        cache = new HistoryCache(reopened::getSummary);
+        assertThat(findEntry(ledger, indexes, 3, "open/2")).isPresent();
+        assertThat(findEntry(ledger, indexes, 1, "open/1")).isPresent();
+
+        cache = new HistoryCache(reopened::getSummary);
+        firstHeight = Long.MAX_VALUE;
+        assertThat(findEntry(ledger, indexes, 4, "open/2")).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      "below its scan, a sum needs the offline block of each value that was replaced since")
+  void sumAtAnOnlineHeightNeedsNoOfflineBlock() throws Exception {
+    try (TestLedger ledger = TestLedger.openInMemory(chain);
+        ContractIndexes indexes = openIndexes(ledger)) {
+      commitChange(ledger, "open/1", RECORD);
+      commitChange(ledger, "open/2", RECORD);
+      firstHeight = 2;
+      commitChange(ledger, "open/1", RECORD);
+
+      assertThatCode(() -> readPage(ledger, indexes, 2, source -> source.getInvariant("sum1")))
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("members that delete many keys make others' reports fail at all earlier heights")
+  void deletionsOfOtherKeysDoNotFailAReport() throws Exception {
+    try (TestLedger ledger = TestLedger.openInMemory(chain);
+        ContractIndexes indexes = openIndexes(ledger)) {
+      commitChange(ledger, "open/1", RECORD);
+      for (int height = 2; height < 270; height++) {
+        var transaction = new TestTransaction(height, height);
+        for (int index = 0; index < 100; index++) {
+          transaction.addChange("open/" + index + "x".repeat(400), new Change.Delete());
+        }
+        ledger.commit(transaction);
+      }
+
+      assertThatCode(() -> findEntry(ledger, indexes, 1, "open/2")).doesNotThrowAnyException();
+    }
+  }
+
+  private void commitChange(TestLedger ledger, String key, Change change) throws Exception {
+    long height = chain.getHeight() + 1;
+    TestTransaction transaction =
+        new TestTransaction(height, height)
+            .addRead(key, versionsByKey.getOrDefault(key, Versions.ABSENT))
+            .addChange(key, change);
+    assertThat(ledger.commit(transaction)).containsOnly(ValidityFlag.VALID);
+    versionsByKey.put(
+        key, change instanceof Change.Delete ? Versions.ABSENT : Versions.of(height, 0));
+  }
+
+  private Optional<StateEntry> findEntry(
+      TestLedger ledger, ContractIndexes indexes, long height, String key) {
+    return readPage(ledger, indexes, height, source -> source.findEntry(key));
   }
 
   private void assertState(
@@ -147,15 +234,15 @@ class ForgedHistoryTest {
             createBlockSource(ledger),
             directory,
             16,
-            () -> Instant.EPOCH,
+            () -> BlockSummary.EMPTY,
             Runnable::run,
             () -> false),
         TestChain.CONTRACT_ID,
         INDEXER);
   }
 
-  private static BlockSource createBlockSource(TestLedger ledger) {
-    return new BlockSource(() -> 1, ledger.get()::readBlock);
+  private BlockSource createBlockSource(TestLedger ledger) {
+    return new BlockSource(() -> firstHeight, ledger.get()::readBlock);
   }
 
   /** Repeats {@code handler} until its answer is one complete page. */

@@ -25,6 +25,7 @@ import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.index.BlockSummary;
 import org.wuhollow.peer.index.IndexNotReadyException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.ValidityFlag;
@@ -33,7 +34,7 @@ class HistoricalStateTest {
   private static final String KEY = "open/item";
 
   private final TestChain chain = new TestChain();
-  private final HistoryCache cache = new HistoryCache();
+  private final HistoryCache cache = new HistoryCache(() -> BlockSummary.EMPTY);
   private long version = Versions.ABSENT;
   private long saltNumber;
 

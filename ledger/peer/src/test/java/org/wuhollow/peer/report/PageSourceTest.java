@@ -10,7 +10,6 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,6 +28,7 @@ import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.index.BlockSummary;
 import org.wuhollow.peer.index.ContractIndexes;
 import org.wuhollow.peer.index.IndexEnvironment;
 import org.wuhollow.peer.index.IndexNotReadyException;
@@ -176,7 +176,7 @@ class PageSourceTest {
                 createBlockSource(),
                 directory.resolve(directoryName),
                 2 * KEY_COUNT,
-                () -> Instant.EPOCH,
+                () -> BlockSummary.EMPTY,
                 Runnable::run,
                 () -> false),
             TestChain.CONTRACT_ID,
@@ -224,7 +224,7 @@ class PageSourceTest {
                 cursor.height(),
                 createBlockSource(),
                 initialValues,
-                new HistoryCache());
+                new HistoryCache(() -> BlockSummary.EMPTY));
         source = new PageSource(state, indexes, cursor, KEY_COUNT);
         source.resumeReduction(interrupted);
         handler.accept(source);

@@ -33,6 +33,7 @@ import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.index.BlockSummary;
 import org.wuhollow.peer.index.HistoryUnavailableException;
 import org.wuhollow.peer.index.IndexEnvironment;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
@@ -122,7 +123,13 @@ class ReportHeightTest {
     runner =
         new ReportRunner(
             new IndexEnvironment(
-                ledger.get(), blocks, directory, 8, clock, Runnable::run, () -> false),
+                ledger.get(),
+                blocks,
+                directory,
+                8,
+                () -> BlockSummary.EMPTY,
+                Runnable::run,
+                () -> false),
             initialValues,
             List.of(new ReportingContract()),
             clock);

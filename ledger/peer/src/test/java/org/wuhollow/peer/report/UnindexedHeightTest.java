@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -17,6 +16,7 @@ import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.index.BlockSummary;
 import org.wuhollow.peer.index.ContractIndexes;
 import org.wuhollow.peer.index.IndexEnvironment;
 import org.wuhollow.peer.index.IndexNotReadyException;
@@ -72,12 +72,12 @@ class UnindexedHeightTest {
             blocks,
             directory.resolve("index"),
             100_000,
-            () -> Instant.EPOCH,
+            () -> BlockSummary.EMPTY,
             Runnable::run,
             () -> false);
     var indexes = new ContractIndexes(environment, TestChain.CONTRACT_ID, SINGLE_TERM_INDEXER);
     var contract = chain.getConfiguration().findContract(TestChain.CONTRACT_ID);
-    var cache = new HistoryCache();
+    var cache = new HistoryCache(() -> BlockSummary.EMPTY);
     PageSource source = null;
     for (int attempt = 0; ; attempt++) {
       PageSource.Reduction interrupted = source == null ? null : source.getReduction();

@@ -108,6 +108,11 @@ final class FakeLedger implements LedgerView, LedgerSnapshot {
   }
 
   @Override
+  public Optional<StoredBlock> findBlock(long blockHeight) {
+    return Optional.empty();
+  }
+
+  @Override
   public long getBacklogAgeNanos() {
     return 0;
   }

@@ -1,0 +1,101 @@
+package org.wuhollow.peer.index;
+
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.storage.AtomicFile;
+import org.wuhollow.storage.DamagedFileException;
+
+/**
+ * Extends the peer's {@link BlockSummary} in both directions, and stores it. It cannot wait for a
+ * report, since blocks may go offline before the first.
+ */
+public final class BlockSummarizer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockSummarizer.class);
+  private static final long MAX_STEP_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final AtomicFile file;
+  private final LedgerView ledger;
+  private final ScheduledExecutorService scheduler =
+      Executors.newSingleThreadScheduledExecutor(Threads.createFactory("block-summary"));
+  private BlockSummary storedSummary = BlockSummary.EMPTY;
+  private volatile BlockSummary summary;
+
+  public BlockSummarizer(AtomicFile file, LedgerView ledger) {
+    this.file = file;
+    this.ledger = ledger;
+    try {
+      storedSummary = file.read(BlockSummary::decode).orElse(BlockSummary.EMPTY);
+    } catch (DamagedFileException | UncheckedIOException e) {
+      LOG.warn("Summarizing the blocks again: {}", e.getMessage());
+    }
+    summary = storedSummary;
+  }
+
+  /** Thread-safe. */
+  public BlockSummary getSummary() {
+    return summary;
+  }
+
+  /** Works in the background, for about a tenth of the time at most. */
+  public void startSummarizing() {
+    var _ = scheduler.scheduleWithFixedDelay(this::runStep, 1, 1, TimeUnit.SECONDS);
+    var _ = scheduler.scheduleWithFixedDelay(this::storeSummary, 1, 1, TimeUnit.MINUTES);
+  }
+
+  /** Waits for the current step, since an interrupt would close the block log's file channel. */
+  @Override
+  public void close() {
+    scheduler.close();
+    storeSummary();
+  }
+
+  /** Adds a later block, or else an earlier one. Returns false if neither is readable. */
+  public boolean extendSummary() {
+    long height = ledger.getHeight();
+    if (summary.endHeight() == 0) {
+      summary = BlockSummary.createEmptyAt(height);
+    }
+    return (summary.endHeight() < height && addBlock(summary.endHeight() + 1))
+        || (summary.startHeight() > 1 && addBlock(summary.startHeight()));
+  }
+
+  private boolean addBlock(long height) {
+    Optional<StoredBlock> previous = ledger.findBlock(height - 1);
+    Optional<StoredBlock> block = previous.flatMap(_ -> ledger.findBlock(height));
+    block.ifPresent(stored -> summary = summary.withBlock(height, stored, previous.orElseThrow()));
+    return block.isPresent();
+  }
+
+  private void runStep() {
+    long startNanos = System.nanoTime();
+    try {
+      boolean hasMoreBlocks = ledger.isReady();
+      while (hasMoreBlocks && System.nanoTime() - startNanos < MAX_STEP_NANOS) {
+        hasMoreBlocks = extendSummary();
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("Cannot summarize a block: {}", e.toString());
+    }
+  }
+
+  private void storeSummary() {
+    BlockSummary latest = summary;
+    try {
+      if (!latest.equals(storedSummary)) {
+        file.write(latest.encode());
+        storedSummary = latest;
+      }
+    } catch (UncheckedIOException e) {
+      LOG.warn("Cannot store the summary of the blocks: {}", e.getMessage());
+    }
+  }
+}
