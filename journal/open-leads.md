@@ -27,3 +27,4 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - A forged result of an installed contract may fail the other calls of its request.
 - `proof export` looks up the status for 10 s, whatever `--timeout-s` says.
 - Seen once: just after a peer's kill, a transaction that did not need that member failed for 10 s.
+- No test rolls a report's sums back across a contract upgrade.
