@@ -33,3 +33,6 @@ other endorser to be faulty, and those can already write any value to the keys t
 What remains is inside one member: whoever holds its peer's signing key can write its identity records without the admin key.
 A signature check in the validators would not stop that, since they run no contract: any identity's signature, with that peer's
 endorsement, writes the same record. The audit reports an unsigned transaction, and none has a proof.
+
+**Follow-up.** `--json` first had the three new fields within `transaction`. The promise check failed 42 proofs, since it compares that
+object with the ledger's transaction, as a user's program may. They describe the proof, and now stand beside it.

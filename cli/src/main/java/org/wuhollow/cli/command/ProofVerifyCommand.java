@@ -79,14 +79,15 @@ final class ProofVerifyCommand implements Callable<Integer> {
         switch (proof.claim()) {
           case VerifiedProof.ValidTransaction transaction -> {
             TransactionContent content = transaction.content();
-            ObjectNode fields =
+            document.set(
+                "transaction",
                 TransactionDocuments.ENCODED
                     .describeContent(content)
-                    .put("index", transaction.index())
-                    .put("is_result_checked", transaction.isResultChecked())
-                    .put("is_signature_checked", transaction.isSignatureChecked());
-            transaction.endorsers().forEach(fields.putArray("endorsers")::add);
-            document.set("transaction", fields);
+                    .put("index", transaction.index()));
+            document
+                .put("is_result_checked", transaction.isResultChecked())
+                .put("is_signature_checked", transaction.isSignatureChecked());
+            transaction.endorsers().forEach(document.putArray("endorsers")::add);
             yield String.format(
                 Locale.ROOT,
                 "Transaction %s is valid at %s, index %d:%n%s%s",

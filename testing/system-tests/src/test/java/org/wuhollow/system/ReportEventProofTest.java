@@ -397,6 +397,9 @@ class ReportEventProofTest {
     assertThat(valid.at("/transaction/transaction_id").asText())
         .isEqualTo(transfer.transactionId().toHex());
     assertThat(valid.get("signers").size()).isGreaterThanOrEqualTo(2);
+    assertThat(valid.path("is_result_checked").asBoolean()).isTrue();
+    assertThat(valid.path("is_signature_checked").asBoolean()).isTrue();
+    assertThat(valid.path("endorsers").size()).isPositive();
 
     Path file = directory.resolve("valid");
     verifyProof(file, "0".repeat(64)).assertFailure("genesis");
