@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
@@ -195,9 +196,10 @@ public final class Endorser {
         return;
       }
       if (signed.getIsRejectionContended()) {
-        claims.claimKeys(
+        claims.claimRejectionKeys(
             attempt,
-            RejectionRecords.listClaimedKeys(result).stream()
+            result.keys().stream()
+                .filter(KeyEntry::isRead)
                 .filter(
                     key ->
                         mayClaimForRejection(attempt.proposal().organizationId(), key.stateKey()))
@@ -208,11 +210,11 @@ public final class Endorser {
     }
 
     /**
-     * Any member can have a call on a rival's record rejected, which must not delay that record. A
-     * guard can block its changes anyway.
+     * Any member can have a call on a rival's record rejected, which must not block that record, so
+     * its turns end soon after the record's last change. A guard can block the changes anyway.
      */
     private boolean mayClaimForRejection(int creatorId, ByteString stateKey) {
-      if (creatorId == organizationId || claims.hasSeenDelta(stateKey)) {
+      if (creatorId == organizationId || claims.hasRecentChange(stateKey)) {
         return true;
       }
       OrganizationSet derivedGuards =
@@ -254,9 +256,9 @@ public final class Endorser {
         if (e.getFailure().getCode() != Failure.Code.REJECTED) {
           throw e;
         }
-        TransactionResult record =
-            RejectionRecords.createRecord(e, reads, signed, call, creator.identityVersion());
-        return new EncodedResult(record, record.encode());
+        return encodeResult(
+            proposal,
+            () -> RejectionRecords.createRecord(e, reads, signed, call, creator.identityVersion()));
       }
     }
 
@@ -278,10 +280,27 @@ public final class Endorser {
               id.toByteArray(),
               state,
               budget);
-      TransactionResult result =
-          ResultConverter.convertResult(
-              simulation, contract, creator.identityVersion(), configuration);
-      return new EncodedResult(result, result.encode(proposal.arguments()));
+      return encodeResult(
+          proposal,
+          () ->
+              ResultConverter.convertResult(
+                  simulation, contract, creator.identityVersion(), configuration));
+    }
+
+    /** An installed contract can bypass the checks in its own process, and send any result. */
+    private EncodedResult encodeResult(Proposal proposal, Supplier<TransactionResult> converter) {
+      ContractDefinition contract = configuration.findContract(proposal.contractId());
+      try {
+        TransactionResult result = converter.get();
+        ByteString bytes = result.encode(proposal.arguments());
+        if (!Objects.requireNonNull(contract).getCodeHash().isEmpty()) {
+          result = TransactionResult.decode(proposal, bytes);
+        }
+        return new EncodedResult(result, bytes);
+      } catch (IllegalArgumentException | MalformedDataException e) {
+        throw new RequestFailure(
+            Failure.Code.CONTRACT_FAILED, "the contract's result is malformed: " + e.getMessage());
+      }
     }
 
     private EncodedResult requireFit(EncodedResult encoded, SignedProposal signed) {

@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
@@ -89,6 +90,7 @@ public final class KeyClaims {
   /** Kept for one more block, so that a read from an older snapshot is recognized as stale. */
   private final List<KeyQueue> drainedKeys = new ArrayList<>();
 
+  private final RecentChanges recentChanges = new RecentChanges();
   private long claimCount;
   private long meanCommitNanos = MIN_TIMEOUT_NANOS;
   private long lastBlockNanos;
@@ -117,6 +119,31 @@ public final class KeyClaims {
    * Claims all arbitrated keys that the attempt needs a turn for, or queues it and throws KEY_BUSY.
    */
   void claimKeys(Attempt attempt, List<KeyEntry> entries, GuardRules rules) {
+    List<Access> accesses = claimArbitratedKeys(attempt, entries, rules);
+    if (!accesses.isEmpty()) {
+      recordChanges(accesses);
+    }
+  }
+
+  /** Like {@link #claimKeys}, but holds each key of {@code reads} alone, as an update does. */
+  void claimRejectionKeys(Attempt attempt, List<KeyEntry> reads, GuardRules rules) {
+    List<KeyEntry> updates =
+        reads.stream()
+            .map(read -> new KeyEntry(read.stateKey(), read.readVersion(), new Change.Delete()))
+            .toList();
+    var _ = claimArbitratedKeys(attempt, updates, rules);
+  }
+
+  private synchronized void recordChanges(List<Access> accesses) {
+    for (Access access : accesses) {
+      if (access.entry().change() != null) {
+        recentChanges.recordChange(access.stateKey(), nanoTime.getAsLong());
+      }
+    }
+  }
+
+  private List<Access> claimArbitratedKeys(
+      Attempt attempt, List<KeyEntry> entries, GuardRules rules) {
     List<Access> accesses = new ArrayList<>(2);
     for (KeyEntry entry : entries) {
       if (rules.findArbiter(entry.stateKey()) == organizationId) {
@@ -127,6 +154,7 @@ public final class KeyClaims {
       claimAccesses(
           attempt, identifyOperation(attempt.proposal(), attempt.operationNumber()), accesses);
     }
+    return accesses;
   }
 
   /** Ends the wait or the turn of an operation that will not be endorsed. */
@@ -143,9 +171,8 @@ public final class KeyClaims {
     announceTurns();
   }
 
-  synchronized boolean hasSeenDelta(ByteString stateKey) {
-    KeyQueue key = keys.get(new StateKey(stateKey));
-    return key != null && key.hasSeenDelta();
+  synchronized boolean hasRecentChange(ByteString stateKey) {
+    return recentChanges.containsKey(new StateKey(stateKey), nanoTime.getAsLong());
   }
 
   public synchronized int getKeyCount() {

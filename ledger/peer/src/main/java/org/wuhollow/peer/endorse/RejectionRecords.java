@@ -75,16 +75,6 @@ final class RejectionRecords {
     return result;
   }
 
-  /**
-   * Returns the keys that {@code record} reads as if it changed them, which makes claims exclusive.
-   */
-  static List<KeyEntry> listClaimedKeys(TransactionResult record) {
-    return record.keys().stream()
-        .filter(KeyEntry::isRead)
-        .map(key -> new KeyEntry(key.stateKey(), key.readVersion(), new Change.Delete()))
-        .toList();
-  }
-
   private static SimulationResult selectConditions(
       RequestFailure rejection, RecordingStateReader reads, SignedProposal signed) {
     if (!(rejection.getCause() instanceof ConditionalRejection conditional)) {

@@ -257,6 +257,24 @@ class KeyClaimsTest {
   }
 
   @Test
+  void rejectionsDoNotExtendTheTurnsThatAChangeGivesThem() {
+    tryClaim(1, "update", UPDATE);
+    commitTransaction(1);
+    advanceTime(4_900);
+    assertThat(claims.hasRecentChange(KEY)).isTrue();
+
+    var requester = new RecordingRequester(2, turns);
+    claims.claimRejectionKeys(
+        new KeyClaims.Attempt(createId(2), createProposal("rival"), 0, requester, snapshotHeight),
+        List.of(new KeyEntry(KEY, 1, null)),
+        RULES);
+    assertThat(tryClaim(3, "next", UPDATE)).isFalse();
+    advanceTime(100);
+
+    assertThat(claims.hasRecentChange(KEY)).isFalse();
+  }
+
+  @Test
   void admitsDeltasAmongEndlessReaders() {
     tryClaim(1, "deltaA", DELTA);
     tryClaim(2, "count0", UPDATE);

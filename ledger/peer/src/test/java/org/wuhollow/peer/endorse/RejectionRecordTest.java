@@ -1,13 +1,12 @@
 package org.wuhollow.peer.endorse;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.wuhollow.peer.endorse.TestEndorser.createClaims;
 import static org.wuhollow.protocol.ValidityFlag.READ_CONFLICT;
 import static org.wuhollow.protocol.ValidityFlag.REJECTED;
 import static org.wuhollow.protocol.ValidityFlag.VALID;
 
 import com.google.protobuf.ByteString;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,26 +20,20 @@ import org.wuhollow.contract.SnapshotKeys;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.core.transaction.Authorization;
-import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.endorse.TestEndorser.OwnRequester;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
-import org.wuhollow.peer.index.BlockSource;
-import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.ProposalOutcome;
-import org.wuhollow.protocol.SignedProposal;
 import org.wuhollow.protocol.ValidityFlag;
-import org.wuhollow.testsupport.ExpectedFailure;
-import org.wuhollow.transport.Budget;
 
 /**
  * The endorser's record of a rejection, as the peer's and the audit's validators judge it later.
@@ -286,8 +279,6 @@ class RejectionRecordTest {
   }
 
   @Test
-  @ExpectedFailure(
-      "a rejected call on another member's record can starve while that record changes")
   void arbiterQueuesARejectionBehindTheUpdateOfAnotherMembersRecord() {
     endorserId = 2;
     claims = createClaims(2);
@@ -305,10 +296,6 @@ class RejectionRecordTest {
         executeRejection(createTransaction(), true, context -> context.get("owned/2/rival"));
 
     assertThat(outcome.getFailure().getCode()).isEqualTo(Failure.Code.KEY_BUSY);
-  }
-
-  private static KeyClaims createClaims(int organizationId) {
-    return new KeyClaims(organizationId, new ConflictSketch(() -> 0), () -> 0, (_, _) -> {});
   }
 
   private TestTransaction createTransaction() {
@@ -354,45 +341,11 @@ class RejectionRecordTest {
               accesses.accept(context);
               throw new ContractRejection("rejected");
             });
-    var endorser =
-        new Endorser(
-            endorserId,
-            new Authenticator(
-                InstantSource.fixed(Instant.EPOCH),
-                new BlockSource(() -> 1, ledger.get()::readBlock),
-                new Budget(1 << 20)),
-            new FunctionRunner(
-                (_, _, invocation, state) ->
-                    Simulation.runWithConditions(function, invocation, state)),
-            (_, _) -> null,
-            claims);
-    BundleEntry.Transaction entry = transaction.toEntry(chain.getGenesis().getNetworkId());
-    var signed =
-        SignedProposal.newBuilder()
-            .setNonce(Proposal.computeNonce(entry.salt()).toByteString())
-            .setProposal(entry.proposal())
-            .setSignature(((Authorization.Direct) entry.authorization()).signature())
-            .setRecordsRejection(true)
-            .setIsRejectionContended(isContended);
-    try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
-      return endorser
-          .executeProposals(
-              snapshot,
-              new OwnRequester(),
-              EndorseRequest.newBuilder().addProposals(signed).build(),
-              System.nanoTime() + Long.MAX_VALUE / 2)
-          .outcomes()
-          .getFirst();
-    }
-  }
-
-  private static final class OwnRequester implements Requester {
-    @Override
-    public int getOrganizationId() {
-      return 1;
-    }
-
-    @Override
-    public void sendKeyTurns(List<Hash> transactionIds) {}
+    var signed = TestEndorser.signProposal(chain, transaction).setIsRejectionContended(isContended);
+    return new TestEndorser(endorserId, ledger, claims)
+        .executeProposals(
+            EndorseRequest.newBuilder().addProposals(signed).build(),
+            (_, _, invocation, state) -> Simulation.runWithConditions(function, invocation, state))
+        .getFirst();
   }
 }
