@@ -84,7 +84,13 @@ public interface LedgerClient extends AutoCloseable {
    * @param expiryHeight from {@link Outcome.Unresolved}, or 0 if unknown; without it a peer cannot
    *     answer {@code EXPIRED}
    */
-  CompletableFuture<TransactionStatus> getStatus(Hash transactionId, long expiryHeight);
+  default CompletableFuture<TransactionStatus> getStatus(Hash transactionId, long expiryHeight) {
+    return getStatus(transactionId, expiryHeight, Query.DEFAULT_TIMEOUT);
+  }
+
+  /** Like {@link #getStatus(Hash, long)}, with {@code timeout} instead of a query's default. */
+  CompletableFuture<TransactionStatus> getStatus(
+      Hash transactionId, long expiryHeight, Duration timeout);
 
   /** Orders {@code update}, and completes with the height of its block. */
   CompletableFuture<Long> submitConfigurationUpdate(SignedConfigurationUpdate update);

@@ -471,6 +471,19 @@ final class ScriptedNodeReaderTest {
     };
   }
 
+  @Test
+  void proofExportAppliesItsTimeoutToItsLookups() {
+    Duration timeout = Duration.ofMillis(321);
+
+    assertThatThrownBy(() -> reader.exportTransactionProof(ID, timeout))
+        .hasMessageContaining("timed out after 321 ms");
+    assertThatThrownBy(
+            () ->
+                reader.exportReportProof(
+                    ReportQuery.of("grain", "receipt", Map.of()).withTimeout(timeout)))
+        .hasMessageContaining("timed out after 321 ms");
+  }
+
   private BindableService createAttestationService(boolean canRelay) throws IOException {
     NetworkConfiguration configuration = reader.getConfiguration();
     Map<Integer, SigningKey> keysById = new HashMap<>();

@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -21,6 +22,7 @@ import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.Query;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -144,6 +146,7 @@ public final class LedgerReader implements AutoCloseable {
     ReportRequest request =
         query.toRequest().toBuilder()
             .setMinHeight(Math.max(query.minHeight(), client.getHeight()))
+            .setCallId(UUID.randomUUID().getLeastSignificantBits())
             .build();
     ReportResponse response =
         caller.callPeer(
@@ -216,9 +219,13 @@ public final class LedgerReader implements AutoCloseable {
 
   /** Returns the height of a ready peer of this organization. */
   public long fetchHeight() {
+    return fetchHeight(DEFAULT_TIMEOUT);
+  }
+
+  private long fetchHeight(Duration callTimeout) {
     long minHeight = client.getHeight();
     return caller.callOwnPeer(
-        DEFAULT_TIMEOUT,
+        callTimeout,
         (unusedPeer, channel, timeout) ->
             caller.recordHeight(
                 PeerCaller.getHeight(fetchCurrentHead(channel, timeout, minHeight))));
@@ -257,7 +264,11 @@ public final class LedgerReader implements AutoCloseable {
    * @throws LedgerException with {@code UNAVAILABLE} if no own peer could search all blocks
    */
   public Optional<TransactionStatus> findVerdict(Hash transactionId) {
-    TransactionStatus status = PeerCaller.awaitResult(client.getStatus(transactionId, 0));
+    return findVerdict(transactionId, Query.DEFAULT_TIMEOUT);
+  }
+
+  private Optional<TransactionStatus> findVerdict(Hash transactionId, Duration timeout) {
+    TransactionStatus status = PeerCaller.awaitResult(client.getStatus(transactionId, 0, timeout));
     if (status.getState() == TransactionStatus.State.UNKNOWN && !status.getIsSearchComplete()) {
       throw new LedgerException(
           ErrorCode.UNAVAILABLE,
@@ -301,7 +312,7 @@ public final class LedgerReader implements AutoCloseable {
   /** Returns a proof file that shows that the transaction is valid. See {@link ProofVerifier}. */
   public byte[] exportTransactionProof(Hash transactionId, Duration timeout) {
     TransactionStatus status =
-        findVerdict(transactionId).orElse(TransactionStatus.getDefaultInstance());
+        findVerdict(transactionId, timeout).orElse(TransactionStatus.getDefaultInstance());
     if (status.getFlag() != ValidityFlag.VALID) {
       throw new LedgerException(
           ErrorCode.REJECTED,
@@ -324,7 +335,8 @@ public final class LedgerReader implements AutoCloseable {
    * contract's {@code receipt}. The query's row limit and cursor do not apply.
    */
   public byte[] exportReportProof(ReportQuery query) {
-    long height = query.height().orElseGet(() -> Math.max(query.minHeight(), fetchHeight()));
+    long height =
+        query.height().orElseGet(() -> Math.max(query.minHeight(), fetchHeight(query.timeout())));
     return new ProofExporter(caller, genesis, query.timeout())
         .exportProof(
             AttestationRequest.newBuilder()

@@ -141,13 +141,12 @@ public final class DefaultLedgerClient implements LedgerClient, HeightRecorder {
   }
 
   @Override
-  public CompletableFuture<TransactionStatus> getStatus(Hash transactionId, long expiryHeight) {
+  public CompletableFuture<TransactionStatus> getStatus(
+      Hash transactionId, long expiryHeight, Duration timeout) {
     if (expiryHeight < 0) {
       throw new IllegalArgumentException("expiryHeight must not be negative: " + expiryHeight);
     }
-    return startCall(
-        Query.DEFAULT_TIMEOUT,
-        call -> readService.requestStatus(transactionId, expiryHeight, call));
+    return startCall(timeout, call -> readService.requestStatus(transactionId, expiryHeight, call));
   }
 
   @Override
