@@ -8,6 +8,6 @@
 process. The chain continues at the version that the deletion read. A deletion without a read, or of an integer after a delta, is
 refused. A validity rule against deletions would not have covered stored blocks.
 
-**Cost.** Such a report decodes the blocks above its height that the [summary](bug-reports-need-whole-ledger.md) does not rule out, and is refused beyond 16 MiB of deletions.
+**Cost.** Such a report decodes the blocks above its height that the [summary](bug-reports-need-whole-ledger.md) does not rule out.
 
 **Tests.** `HistoricalStateTest.keyThatWasDeletedLaterExistsAtItsHeight`, `ForgedHistoryTest`.

@@ -25,6 +25,4 @@ true value needs all deltas since the previous write, so one adjustment would ma
 A second reader (a model) saw a fix that is left to try: `adjust_stock` could read the balance and add a delta, which cannot be forged, and reports
 could refuse any other replacement of a balance. That would not cover stored blocks, and would refuse installed versions of the older contract.
 
-**Open, caused by this fix.** With one segment offline, a restarted peer refused `holdings` two blocks below its head, because an unrelated receipt
-from that segment had changed since (`ForgedHistoryTest.sumAtAnOnlineHeightNeedsNoOfflineBlock`, expected to fail). Only the offline block tells whether
-that change was forged, so an answer could be wrong, which is worse. Following the sums on every peer from its start would cover later heights.
+**Caused by this fix:** [shortfalls needed offline blocks](bug-shortfall-needs-offline-blocks.md).

@@ -7,6 +7,6 @@ next request, which can see another height.
 
 **Fix.** The limit is gone. After 3 s the request ends, and the peer keeps its height and time for an equal request within 20 s.
 
-**Cost.** An equal request of another caller shares that height, which is still at least its minimum height.
+**Cost.** An equal request of another caller shared that height, [which was a bug](bug-later-call-gets-earlier-total.md).
 
 **Tests.** `ReportsTest.receiptsFromARivalDoNotFailTheTotals`, `LongReductionTest`.

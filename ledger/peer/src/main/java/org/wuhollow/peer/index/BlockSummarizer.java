@@ -1,14 +1,9 @@
 package org.wuhollow.peer.index;
 
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.storage.AtomicFile;
@@ -20,12 +15,9 @@ import org.wuhollow.storage.DamagedFileException;
  */
 public final class BlockSummarizer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BlockSummarizer.class);
-  private static final long MAX_STEP_NANOS = Duration.ofMillis(100).toNanos();
 
   private final AtomicFile file;
   private final LedgerView ledger;
-  private final ScheduledExecutorService scheduler =
-      Executors.newSingleThreadScheduledExecutor(Threads.createFactory("block-summary"));
   private BlockSummary storedSummary = BlockSummary.EMPTY;
   private volatile BlockSummary summary;
 
@@ -45,16 +37,8 @@ public final class BlockSummarizer implements AutoCloseable {
     return summary;
   }
 
-  /** Works in the background, for about a tenth of the time at most. */
-  public void startSummarizing() {
-    var _ = scheduler.scheduleWithFixedDelay(this::runStep, 1, 1, TimeUnit.SECONDS);
-    var _ = scheduler.scheduleWithFixedDelay(this::storeSummary, 1, 1, TimeUnit.MINUTES);
-  }
-
-  /** Waits for the current step, since an interrupt would close the block log's file channel. */
   @Override
   public void close() {
-    scheduler.close();
     storeSummary();
   }
 
@@ -75,19 +59,7 @@ public final class BlockSummarizer implements AutoCloseable {
     return block.isPresent();
   }
 
-  private void runStep() {
-    long startNanos = System.nanoTime();
-    try {
-      boolean hasMoreBlocks = ledger.isReady();
-      while (hasMoreBlocks && System.nanoTime() - startNanos < MAX_STEP_NANOS) {
-        hasMoreBlocks = extendSummary();
-      }
-    } catch (RuntimeException e) {
-      LOG.warn("Cannot summarize a block: {}", e.toString());
-    }
-  }
-
-  private void storeSummary() {
+  public void storeSummary() {
     BlockSummary latest = summary;
     try {
       if (!latest.equals(storedSummary)) {

@@ -35,6 +35,7 @@ public final class ContractIndexes implements AutoCloseable {
   }
 
   private final InvariantTracker tracker;
+  private final InvariantMonitor monitor;
   private final BlockSource blocks;
   private final Indexer indexer;
   private final LazyIndex terms;
@@ -43,6 +44,7 @@ public final class ContractIndexes implements AutoCloseable {
 
   public ContractIndexes(IndexEnvironment environment, int contractId, Indexer indexer) {
     tracker = new InvariantTracker(environment, indexer);
+    monitor = new InvariantMonitor(environment, contractId, indexer);
     blocks = environment.blocks();
     this.indexer = indexer;
     terms =
@@ -57,6 +59,11 @@ public final class ContractIndexes implements AutoCloseable {
         new LazyIndex(
             environment,
             new IndexDefinition(IndexDefinition.Kind.INVARIANTS, contractId, indexer, tracker));
+  }
+
+  /** Thread-safe. */
+  public InvariantMonitor getInvariantMonitor() {
+    return monitor;
   }
 
   public boolean hasTerm(String key, byte[] value, String term) {
@@ -159,6 +166,7 @@ public final class ContractIndexes implements AutoCloseable {
   @Override
   public void close() {
     tracker.close();
+    monitor.close();
   }
 
   private static Map<String, BigInteger> sumPostings(

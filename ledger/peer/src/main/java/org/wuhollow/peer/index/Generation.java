@@ -243,6 +243,7 @@ final class Generation {
       throw e;
     }
     definition.tracker().startTracking(snapshot);
+    definition.tracker().scheduleIdleTimeout();
   }
 
   private void sumRows(LedgerSnapshot snapshot, Consumer<String> progress) throws IOException {

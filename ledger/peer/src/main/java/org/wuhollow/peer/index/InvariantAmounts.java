@@ -5,6 +5,7 @@ import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.core.transaction.StateKeys;
@@ -28,14 +29,13 @@ public record InvariantAmounts(Indexer indexer) {
   }
 
   /** Returns, in order, the block's changes of the keys that can have amounts. */
-  public List<KeyChange> listChanges(StoredBlock block, ContractDefinition contract) {
+  public Stream<KeyChange> streamChanges(StoredBlock block, ContractDefinition contract) {
     List<ByteString> prefixes =
         indexer.getInvariantKeyPrefixes().stream()
             .map(prefix -> StateKeys.create(contract.getId(), prefix))
             .toList();
-    return KeyChange.listChanges(block, contract, new byte[0]).stream()
-        .filter(change -> IndexBuffer.hasAnyPrefix(change.entry().stateKey(), prefixes))
-        .toList();
+    return KeyChange.streamChanges(block, contract, new byte[0])
+        .filter(change -> IndexBuffer.hasAnyPrefix(change.entry().stateKey(), prefixes));
   }
 
   /**

@@ -55,6 +55,9 @@ final class InvariantTracker implements AutoCloseable {
     base = snapshot;
     height = snapshot.getHeight();
     lastUseNanos = System.nanoTime();
+  }
+
+  synchronized void scheduleIdleTimeout() {
     if (!isTimerScheduled) {
       closeWhenIdle();
     }
@@ -74,7 +77,7 @@ final class InvariantTracker implements AutoCloseable {
       }
       LedgerSnapshot end = target;
       Map<String, BigInteger> changes = new HashMap<>();
-      amounts.listChanges(block, contract).forEach(change -> addChange(change, end, changes));
+      amounts.streamChanges(block, contract).forEach(change -> addChange(change, end, changes));
       if (++height == end.getHeight()) {
         target = null;
         startTracking(end);

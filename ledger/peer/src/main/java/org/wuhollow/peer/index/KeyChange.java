@@ -2,8 +2,8 @@ package org.wuhollow.peer.index;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.core.block.StoredTransaction;
 import org.wuhollow.core.transaction.BundleEntry;
@@ -22,28 +22,35 @@ public record KeyChange(
   /** Returns, in order, the block's changes of the contract's keys with {@code keyPrefix}. */
   public static List<KeyChange> listChanges(
       StoredBlock block, ContractDefinition contract, byte[] keyPrefix) {
+    return streamChanges(block, contract, keyPrefix).toList();
+  }
+
+  /** Like {@link #listChanges}, but holds one decoded transaction at a time. */
+  static Stream<KeyChange> streamChanges(
+      StoredBlock block, ContractDefinition contract, byte[] keyPrefix) {
     ByteString stateKeyPrefix = StateKeys.create(contract.getId(), ByteString.copyFrom(keyPrefix));
-    List<KeyChange> changes = new ArrayList<>();
-    for (StoredTransaction stored : StoredTransaction.decodeAll(block)) {
-      BundleEntry.Transaction transaction = stored.findValidEntry();
-      // Searching for the prefix costs less than decoding.
-      if (transaction == null || Bytes.indexOf(transaction.result().toByteArray(), keyPrefix) < 0) {
-        continue;
-      }
-      Proposal proposal = Proposal.decode(transaction.proposal());
-      TransactionResult result = TransactionResult.decode(proposal, transaction.result());
-      for (KeyEntry entry : result.keys()) {
-        if (entry.change() != null && entry.stateKey().startsWith(stateKeyPrefix)) {
-          changes.add(
-              new KeyChange(
-                  stored.index(),
-                  getFunctionName(contract, proposal),
-                  entry,
-                  result.returnValue()));
-        }
-      }
-    }
-    return changes;
+    return StoredTransaction.decodeAll(block).stream()
+        .mapMulti(
+            (stored, changes) -> {
+              BundleEntry.Transaction transaction = stored.findValidEntry();
+              // Searching for the prefix costs less than decoding.
+              if (transaction == null
+                  || Bytes.indexOf(transaction.result().toByteArray(), keyPrefix) < 0) {
+                return;
+              }
+              Proposal proposal = Proposal.decode(transaction.proposal());
+              TransactionResult result = TransactionResult.decode(proposal, transaction.result());
+              for (KeyEntry entry : result.keys()) {
+                if (entry.change() != null && entry.stateKey().startsWith(stateKeyPrefix)) {
+                  changes.accept(
+                      new KeyChange(
+                          stored.index(),
+                          getFunctionName(contract, proposal),
+                          entry,
+                          result.returnValue()));
+                }
+              }
+            });
   }
 
   /** Returns an empty string if {@code contract} has no function with the proposal's ID. */

@@ -2,6 +2,7 @@ package org.wuhollow.peer.report;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.math.BigInteger;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -109,7 +111,7 @@ final class HistoricalState implements StateReader {
     return Stream.concat(
             snapshot.scan(toStateKey(startKey.toByteArray()), toStateKey(endKey), rowLimit).stream()
                 .map(StateRow::stateKey),
-            findDeletions(startKey.toByteArray(), endKey).keySet().stream())
+            findDeletions(startKey.toByteArray(), endKey, rowLimit).keySet().stream())
         .sorted(StateKeys::compare)
         .distinct()
         .limit(rowLimit)
@@ -158,12 +160,12 @@ final class HistoricalState implements StateReader {
   /**
    * Returns by how much the blocks above the height, up to {@code endHeight}, changed an invariant.
    */
-  BigInteger sumInvariantChanges(String name, long endHeight) {
+  BigInteger sumInvariantChanges(String name, long endHeight, RangeSet<Long> unchangedHeights) {
     return cache
         .getInvariantChanges(
             new HistoryCache.InvariantTarget(contract.getId(), endHeight, height),
             () -> new InvariantRollback(contract, indexer, endHeight, height))
-        .computeChange(name, blocks, this);
+        .computeChange(name, blocks, this, unchangedHeights);
   }
 
   /**
@@ -205,13 +207,13 @@ final class HistoricalState implements StateReader {
     if (row != null) {
       return row;
     }
-    Long deletedVersion = findDeletions(key, createSuccessor(key)).get(toStateKey(key));
+    Long deletedVersion = findDeletions(key, createSuccessor(key), 1).get(toStateKey(key));
     return deletedVersion == null
         ? null
         : searchHistory(key, requireRead(key, deletedVersion), null);
   }
 
-  private Map<ByteString, Long> findDeletions(byte[] startKey, byte[] endKey) {
+  private Map<ByteString, Long> findDeletions(byte[] startKey, byte[] endKey, int keyLimit) {
     if (isCurrent() || Arrays.compareUnsigned(startKey, endKey) >= 0) {
       return Map.of();
     }
@@ -223,7 +225,8 @@ final class HistoricalState implements StateReader {
             height,
             snapshot.getHeight(),
             toStateKey(startKey),
-            toStateKey(endKey));
+            toStateKey(endKey),
+            keyLimit);
   }
 
   /** {@code current} is null if a deletion replaced {@code newestVersion}. */
@@ -298,13 +301,18 @@ final class HistoricalState implements StateReader {
           page.stream().anyMatch(row -> hasChanged(row) && IntegerRollback.isInteger(row))
               ? rollBackRange(pageStartKey, pageEndKey, page)
               : null;
-      Map<byte[], Supplier<@Nullable Row>> readersByKey = new TreeMap<>(Arrays::compareUnsigned);
-      for (ByteString stateKey : findDeletions(pageStartKey, pageEndKey).keySet()) {
+      NavigableMap<byte[], Supplier<@Nullable Row>> readersByKey =
+          new TreeMap<>(Arrays::compareUnsigned);
+      for (ByteString stateKey : findDeletions(pageStartKey, pageEndKey, rowLimit).keySet()) {
         byte[] key = StateKeys.getContractKey(stateKey).toByteArray();
         readersByKey.put(key, () -> get(key));
       }
+      if (readersByKey.size() == rowLimit) {
+        isLastPage = false;
+        pageEndKey = createSuccessor(readersByKey.lastKey());
+      }
       page.forEach(row -> readersByKey.putIfAbsent(row.key(), () -> findEarlierRow(row, rollback)));
-      readersByKey.values().stream()
+      readersByKey.headMap(pageEndKey).values().stream()
           .map(Supplier::get)
           .filter(Objects::nonNull)
           .limit(rowLimit - rows.size())

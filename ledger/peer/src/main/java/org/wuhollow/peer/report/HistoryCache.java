@@ -3,12 +3,14 @@ package org.wuhollow.peer.report;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.peer.index.BlockSummary;
+import org.wuhollow.peer.index.DeletedKeys;
 
 /**
  * Remembers how far the history of a key or a range has been followed toward a height, so that a
@@ -55,13 +57,17 @@ final class HistoryCache {
       CacheBuilder.newBuilder().maximumSize(MAX_INVARIANT_ROLLBACK_COUNT).build();
   private final Map<Integer, DeletedKeys> deletedKeysByContractId = new ConcurrentHashMap<>();
   private final Supplier<BlockSummary> summary;
+  private final Path indexDirectory;
 
-  HistoryCache(Supplier<BlockSummary> summary) {
+  HistoryCache(Supplier<BlockSummary> summary, Path indexDirectory) {
     this.summary = summary;
+    this.indexDirectory = indexDirectory;
   }
 
   DeletedKeys getDeletedKeys(int contractId) {
-    return deletedKeysByContractId.computeIfAbsent(contractId, _ -> new DeletedKeys(summary));
+    return deletedKeysByContractId.computeIfAbsent(
+        contractId,
+        _ -> new DeletedKeys(summary, indexDirectory.resolve(contractId + "-deletions")));
   }
 
   InvariantRollback getInvariantChanges(

@@ -4,6 +4,7 @@ import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +22,7 @@ import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.peer.index.BackgroundJob;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.index.BlockSummarizer;
 import org.wuhollow.peer.index.HistoryUnavailableException;
@@ -66,6 +68,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
   private final BlockSummarizer summarizer;
   private final ReportRunner runner;
   private final Attester attester;
+  private final List<BackgroundJob> backgroundJobs;
   private final ExecutorService reportExecutor = Threads.createPool("report", 1);
   private final ExecutorService lookupExecutor = Threads.createPool("attest", 1);
   private final ExecutorService builder = Threads.createPool("report-index", 1);
@@ -108,7 +111,13 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
             () -> isClosed);
     runner = new ReportRunner(environment, initialValues, contracts, context.getClock());
     attester = new Attester(blocks, runner, initialValues, context.getSigningKey());
-    summarizer.startSummarizing();
+    backgroundJobs =
+        List.of(
+            new BackgroundJob(
+                "block-summary",
+                () -> ledger.isReady() && summarizer.extendSummary(),
+                summarizer::storeSummary),
+            new BackgroundJob("invariant-monitor", runner::advanceMonitors, runner::storeMonitors));
   }
 
   @Override
@@ -168,6 +177,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
     reportExecutor.close();
     lookupExecutor.close();
     builder.close();
+    backgroundJobs.forEach(BackgroundJob::close);
     summarizer.close();
     runner.close();
     initialValues.close();

@@ -1,5 +1,7 @@
 package org.wuhollow.peer.report;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -40,14 +42,23 @@ final class InvariantRollback {
   }
 
   /** Throws {@link IndexNotReadyException} if the pass must continue in the next request. */
-  BigInteger computeChange(String name, BlockSource blocks, HistoricalState state) {
+  BigInteger computeChange(
+      String name, BlockSource blocks, HistoricalState state, RangeSet<Long> unchangedHeights) {
     long startNanos = System.nanoTime();
     BooleanSupplier isBudgetSpent = () -> System.nanoTime() - startNanos > MAX_REQUEST_NANOS;
     while (height > targetHeight) {
       if (isBudgetSpent.getAsBoolean()) {
         throw new IndexNotReadyException("reading the history of sums: at height " + height);
       }
-      addChanges(amounts.listChanges(blocks.readBlock(height), contract), state, isBudgetSpent);
+      Range<Long> unchanged = unchangedHeights.rangeContaining(height);
+      if (unchanged != null && changeIndex == 0) {
+        height = unchanged.lowerEndpoint();
+      } else {
+        addChanges(
+            amounts.streamChanges(blocks.readBlock(height), contract).toList(),
+            state,
+            isBudgetSpent);
+      }
     }
     return changesByName.getOrDefault(name, BigInteger.ZERO);
   }

@@ -308,7 +308,13 @@ final class PageSource implements ReportSource {
     if (invariant.height() == state.getHeight()) {
       return invariant.sum();
     }
-    return invariant.sum().subtract(state.sumInvariantChanges(name, invariant.height()));
+    return invariant
+        .sum()
+        .subtract(
+            state.sumInvariantChanges(
+                name,
+                invariant.height(),
+                requireIndexes().getInvariantMonitor().getUnchangedHeights()));
   }
 
   @Override

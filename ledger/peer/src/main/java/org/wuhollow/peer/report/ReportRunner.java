@@ -11,10 +11,12 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ import org.wuhollow.peer.endorse.RequestFailure;
 import org.wuhollow.peer.index.ContractIndexes;
 import org.wuhollow.peer.index.IndexEnvironment;
 import org.wuhollow.peer.index.IndexNotReadyException;
+import org.wuhollow.peer.index.InvariantMonitor;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.NamedArgument;
@@ -75,7 +78,9 @@ final class ReportRunner implements AutoCloseable {
           .build();
 
   private final Map<String, Contract> contractsByName = new HashMap<>();
-  private final Map<Integer, ContractIndexes> indexesByContractId = new HashMap<>();
+  private final Map<Integer, ContractIndexes> indexesByContractId = new ConcurrentHashMap<>();
+  private final Set<InvariantMonitor> monitors = new HashSet<>();
+  private long monitoredConfigurationNumber = -1;
 
   ReportRunner(
       IndexEnvironment environment,
@@ -85,7 +90,7 @@ final class ReportRunner implements AutoCloseable {
     this.environment = environment;
     this.initialValues = initialValues;
     this.clock = clock;
-    historyCache = new HistoryCache(environment.summary());
+    historyCache = new HistoryCache(environment.summary(), environment.directory());
     contracts.forEach(contract -> contractsByName.put(contract.getDescriptor().name(), contract));
   }
 
@@ -119,9 +124,7 @@ final class ReportRunner implements AutoCloseable {
             .orElse(new Organization(organizationId, "", Set.of()));
     ContractDefinition definition = resolveDefinition(snapshot, call);
     Contract contract = resolveContract(snapshot, definition);
-    ContractIndexes indexes =
-        indexesByContractId.computeIfAbsent(
-            definition.getId(), id -> new ContractIndexes(environment, id, contract.getIndexer()));
+    ContractIndexes indexes = getIndexes(definition, contract);
     var state =
         new HistoricalState(
             snapshot,
@@ -149,7 +152,8 @@ final class ReportRunner implements AutoCloseable {
     } catch (IndexNotReadyException e) {
       Optional.ofNullable(source.getReduction())
           .ifPresent(reduction -> interruptedReductions.put(target, reduction));
-      if (interruptedCursor.isPresent() || source.isReductionTimedOut()) {
+      if (request.getCallId() != 0
+          && (interruptedCursor.isPresent() || source.isReductionTimedOut())) {
         interruptedCursors.put(retryKey, cursor);
       }
       throw e;
@@ -160,6 +164,35 @@ final class ReportRunner implements AutoCloseable {
         .setValue(value)
         .setNextCursor(nextCursor == null ? ByteString.EMPTY : nextCursor.encode(call))
         .build();
+  }
+
+  /** Checks one block for each contract with invariants, and returns false if there is none. */
+  boolean advanceMonitors() {
+    NetworkConfiguration configuration = environment.ledger().getConfiguration();
+    if (monitoredConfigurationNumber != configuration.getNumber()) {
+      monitoredConfigurationNumber = configuration.getNumber();
+      for (ContractDefinition definition : configuration.getContracts()) {
+        findContract(configuration, definition.getId())
+            .filter(contract -> !contract.getIndexer().getInvariantKeyPrefixes().isEmpty())
+            .ifPresent(
+                contract -> monitors.add(getIndexes(definition, contract).getInvariantMonitor()));
+      }
+    }
+    boolean hasMoreBlocks = false;
+    for (InvariantMonitor monitor : monitors) {
+      hasMoreBlocks |= monitor.checkNextBlock();
+    }
+    return hasMoreBlocks;
+  }
+
+  /** For the thread that calls {@link #advanceMonitors}. */
+  void storeMonitors() {
+    monitors.forEach(InvariantMonitor::storeHeights);
+  }
+
+  private ContractIndexes getIndexes(ContractDefinition definition, Contract contract) {
+    return indexesByContractId.computeIfAbsent(
+        definition.getId(), id -> new ContractIndexes(environment, id, contract.getIndexer()));
   }
 
   /**

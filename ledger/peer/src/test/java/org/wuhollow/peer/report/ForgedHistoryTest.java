@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +16,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,9 +68,14 @@ class ForgedHistoryTest {
 
   @TempDir private Path directory;
   private final TestChain chain = new TestChain();
-  private HistoryCache cache = new HistoryCache(() -> BlockSummary.EMPTY);
+  private HistoryCache cache;
   private long firstHeight = 1;
   private final Map<String, Long> versionsByKey = new HashMap<>();
+
+  @BeforeEach
+  void createCache() {
+    cache = new HistoryCache(() -> BlockSummary.EMPTY, directory);
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -111,11 +119,11 @@ class ForgedHistoryTest {
         }
       }
       try (var reopened = new BlockSummarizer(file, ledger.get())) {
-        cache = new HistoryCache(reopened::getSummary);
+        cache = new HistoryCache(reopened::getSummary, directory);
         assertThat(findEntry(ledger, indexes, 3, "open/2")).isPresent();
         assertThat(findEntry(ledger, indexes, 1, "open/1")).isPresent();
 
-        cache = new HistoryCache(reopened::getSummary);
+        cache = new HistoryCache(reopened::getSummary, directory);
         firstHeight = Long.MAX_VALUE;
         assertThat(findEntry(ledger, indexes, 4, "open/2")).isEmpty();
       }
@@ -123,9 +131,28 @@ class ForgedHistoryTest {
   }
 
   @Test
-  @ExpectedFailure(
-      "below its scan, a sum needs the offline block of each value that was replaced since")
   void sumAtAnOnlineHeightNeedsNoOfflineBlock() throws Exception {
+    try (TestLedger ledger = TestLedger.openInMemory(chain)) {
+      commitChange(ledger, "open/1", RECORD);
+      commitChange(ledger, "open/2", RECORD);
+      firstHeight = 2;
+      try (ContractIndexes indexes = openIndexes(ledger)) {
+        assertThat(indexes.getInvariantMonitor().checkNextBlock()).isFalse();
+        commitChange(ledger, "open/1", RECORD);
+        assertThat(indexes.getInvariantMonitor().checkNextBlock()).isTrue();
+      }
+
+      try (ContractIndexes reopened = openIndexes(ledger)) {
+        BigInteger sum = readPage(ledger, reopened, 2, source -> source.getInvariant("sum0"));
+        assertThat(sum).isEqualTo(14);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      "a block that the monitor missed needs the blocks of the values that it replaced")
+  void sumBelowAnUnmonitoredBlockNeedsNoOfflineBlock() throws Exception {
     try (TestLedger ledger = TestLedger.openInMemory(chain);
         ContractIndexes indexes = openIndexes(ledger)) {
       commitChange(ledger, "open/1", RECORD);
@@ -139,7 +166,32 @@ class ForgedHistoryTest {
   }
 
   @Test
-  @ExpectedFailure("members that delete many keys make others' reports fail at all earlier heights")
+  void monitorHidesNoChangeOfASum() throws Exception {
+    var random = new Random(1);
+    try (TestLedger ledger = TestLedger.openInMemory(chain);
+        ContractIndexes indexes = openIndexes(ledger)) {
+      List<List<StateEntry>> entriesByHeight = new ArrayList<>(List.of(List.of()));
+      for (int height = 1; height <= 60; height++) {
+        byte[] value = {(byte) random.nextInt(2), 7};
+        commitChange(
+            ledger,
+            "open/" + random.nextInt(4),
+            new Change.Write(ByteString.copyFrom(value), null));
+        entriesByHeight.add(readPage(ledger, indexes, height, ForgedHistoryTest::scanEntries));
+        for (int stepCount = random.nextInt(4); stepCount > 0; stepCount--) {
+          indexes.getInvariantMonitor().checkNextBlock();
+        }
+      }
+
+      assertThat(indexes.getInvariantMonitor().getUnchangedHeights().asRanges())
+          .hasSizeGreaterThan(3);
+      for (int height = 0; height <= 60; height++) {
+        assertState(ledger, indexes, height, entriesByHeight.get(height));
+      }
+    }
+  }
+
+  @Test
   void deletionsOfOtherKeysDoNotFailAReport() throws Exception {
     try (TestLedger ledger = TestLedger.openInMemory(chain);
         ContractIndexes indexes = openIndexes(ledger)) {
@@ -153,6 +205,99 @@ class ForgedHistoryTest {
       }
 
       assertThatCode(() -> findEntry(ledger, indexes, 1, "open/2")).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void manyDeletedKeysExistAtTheirHeightDespiteADamagedRun() throws Exception {
+    try (TestLedger ledger = TestLedger.openInMemory(chain);
+        ContractIndexes indexes = openIndexes(ledger)) {
+      List<String> keys =
+          IntStream.range(0, 30_000)
+              .mapToObj(index -> "open/" + index + "x".repeat(400))
+              .sorted()
+              .toList();
+      for (int height = 1; height <= 600; height++) {
+        var transaction = new TestTransaction(height, height);
+        int firstIndex = (height - 1) % 300 * 100;
+        for (int index = firstIndex; index < firstIndex + 100; index++) {
+          String key = keys.get(index);
+          if (height <= 300) {
+            transaction.addRead(key, Versions.ABSENT).addChange(key, RECORD);
+          } else if (index % 50 != 0) {
+            transaction
+                .addRead(key, Versions.of(height - 300, 0))
+                .addChange(key, new Change.Delete());
+          }
+        }
+        assertThat(ledger.commit(transaction)).containsOnly(ValidityFlag.VALID);
+      }
+
+      // The first prefix is in the run, and the second in the buffer.
+      for (String prefix : List.of("open/1", "open/9")) {
+        List<StateEntry> page =
+            readPage(
+                ledger, indexes, 300, source -> source.listEntries(List.of(prefix + "99"), 200));
+        assertThat(page)
+            .extracting(StateEntry::key)
+            .isNotEmpty()
+            .isEqualTo(keys.stream().filter(key -> key.startsWith(prefix + "99")).toList());
+        Path run = directory.resolve("1-deletions/1.run");
+        assertThat(run).isNotEmptyFile();
+        Files.write(run, new byte[0]);
+      }
+    }
+  }
+
+  @Test
+  void scanPassesMoreDeletedKeysThanItsLimit() throws Exception {
+    try (TestLedger ledger = TestLedger.openInMemory(chain);
+        ContractIndexes indexes = openIndexes(ledger)) {
+      for (String key : List.of("open/8", "open/9", "open/1", "open/2", "open/3", "open/4")) {
+        commitChange(ledger, key, RECORD);
+      }
+      for (String key : List.of("open/8", "open/1", "open/2", "open/3", "open/4")) {
+        commitChange(ledger, key, new Change.Delete());
+      }
+
+      List<StateEntry> page =
+          readPage(ledger, indexes, 2, source -> source.listEntries(List.of("open/"), 2));
+      assertThat(page).extracting(StateEntry::key).containsExactly("open/8", "open/9");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void sumsAreRolledBackAcrossContractUpgrades(int lastVersion) throws Exception {
+    try (TestLedger ledger = TestLedger.openInMemory(chain);
+        ContractIndexes indexes = openIndexes(ledger)) {
+      ledger.commit(
+          new TestTransaction(0, 1)
+              .addRead("open/total", Versions.ABSENT)
+              .addWrite("open/total", 0));
+      Map<Long, Integer> sumsByHeight = new HashMap<>();
+      for (int version : IntStream.rangeClosed(1, lastVersion).toArray()) {
+        if (version > 1) {
+          chain.appendUpdate(
+              next -> next.setContracts(1, next.getContracts(1).toBuilder().setVersion(version)));
+          ledger.catchUp();
+        }
+        sumsByHeight.put(chain.getHeight(), -5 * (version - 1));
+        ledger.commit(
+            new TestTransaction(version, chain.getHeight() + 1)
+                .setContractVersion(version)
+                .addDelta("open/total", 5));
+        sumsByHeight.put(chain.getHeight(), -5 * version);
+      }
+
+      sumsByHeight.forEach(
+          (height, expected) -> {
+            BigInteger sum =
+                readPage(ledger, indexes, height, source -> source.getInvariant("sum0"));
+            assertThat(sum)
+                .as("the sum at height %d", height)
+                .isEqualTo(BigInteger.valueOf(expected));
+          });
     }
   }
 

@@ -34,7 +34,7 @@ class HistoricalStateTest {
   private static final String KEY = "open/item";
 
   private final TestChain chain = new TestChain();
-  private final HistoryCache cache = new HistoryCache(() -> BlockSummary.EMPTY);
+  private final HistoryCache cache = new HistoryCache(() -> BlockSummary.EMPTY, Path.of("unused"));
   private long version = Versions.ABSENT;
   private long saltNumber;
 

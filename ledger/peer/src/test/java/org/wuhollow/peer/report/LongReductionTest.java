@@ -102,22 +102,26 @@ class LongReductionTest {
                 List.of(new CountingContract()),
                 () -> Instant.EPOCH)) {
       ledger.commit(new TestTransaction(1, 5).addWrite("open/a", 1).addWrite("open/b", 1));
-      assertThatThrownBy(() -> runReport(ledger, runner))
+      assertThatThrownBy(() -> runReport(ledger, runner, 1))
           .hasMessageContaining("building the index");
-      assertThatThrownBy(() -> runReport(ledger, runner)).hasMessageContaining("at height 1");
+      assertThatThrownBy(() -> runReport(ledger, runner, 1)).hasMessageContaining("at height 1");
       ledger.commit(new TestTransaction(2, 5).addRead("open/c", 0).addWrite("open/c", 1));
 
-      ReportResponse response = completeReport(ledger, runner);
+      ReportResponse laterResponse = completeReport(ledger, runner, 2);
+      ReportResponse response = completeReport(ledger, runner, 1);
 
+      assertThat(laterResponse.getHeight()).as("the height of a later call").isEqualTo(2);
+      assertThat(laterResponse.getValue().toStringUtf8()).isEqualTo("3");
       assertThat(response.getHeight()).isEqualTo(1);
       assertThat(response.getValue().toStringUtf8()).isEqualTo("2");
     }
   }
 
-  private static ReportResponse completeReport(TestLedger ledger, ReportRunner runner) {
+  private static ReportResponse completeReport(
+      TestLedger ledger, ReportRunner runner, long callId) {
     for (int attempt = 0; attempt < 5; attempt++) {
       try {
-        return runReport(ledger, runner);
+        return runReport(ledger, runner, callId);
       } catch (IndexNotReadyException _) {
         // The next attempt continues the work.
       }
@@ -125,13 +129,14 @@ class LongReductionTest {
     throw new AssertionError("the report never completed");
   }
 
-  private static ReportResponse runReport(TestLedger ledger, ReportRunner runner) {
+  private static ReportResponse runReport(TestLedger ledger, ReportRunner runner, long callId) {
     try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
       return runner.runReport(
           snapshot,
           1,
           ReportRequest.newBuilder()
               .setRowLimit(1)
+              .setCallId(callId)
               .setCall(ReportCall.newBuilder().setContract("test").setReport("count"))
               .build());
     }

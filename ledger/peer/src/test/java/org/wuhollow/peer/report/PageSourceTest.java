@@ -168,6 +168,16 @@ class PageSourceTest {
                 .isEqualTo(expected));
   }
 
+  @Test
+  void pageBelowAContractUpgradeHasAllKeys() throws Exception {
+    PageCursor cursor = createFirstCursor();
+    chain.appendUpdate(
+        next -> next.setContracts(1, next.getContracts(1).toBuilder().setVersion(2)));
+    ledger.catchUp();
+
+    assertThat(listKeys(cursor, KEY_COUNT)).hasSize(KEY_COUNT);
+  }
+
   private void openIndexes(String directoryName) {
     indexes =
         new ContractIndexes(
@@ -224,7 +234,7 @@ class PageSourceTest {
                 cursor.height(),
                 createBlockSource(),
                 initialValues,
-                new HistoryCache(() -> BlockSummary.EMPTY));
+                new HistoryCache(() -> BlockSummary.EMPTY, directory));
         source = new PageSource(state, indexes, cursor, KEY_COUNT);
         source.resumeReduction(interrupted);
         handler.accept(source);

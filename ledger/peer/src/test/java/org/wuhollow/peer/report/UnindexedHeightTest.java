@@ -77,7 +77,7 @@ class UnindexedHeightTest {
             () -> false);
     var indexes = new ContractIndexes(environment, TestChain.CONTRACT_ID, SINGLE_TERM_INDEXER);
     var contract = chain.getConfiguration().findContract(TestChain.CONTRACT_ID);
-    var cache = new HistoryCache(() -> BlockSummary.EMPTY);
+    var cache = new HistoryCache(() -> BlockSummary.EMPTY, directory);
     PageSource source = null;
     for (int attempt = 0; ; attempt++) {
       PageSource.Reduction interrupted = source == null ? null : source.getReduction();

@@ -1,0 +1,9 @@
+# A new call got the height of an earlier one
+
+**Found** by a model, by reading. A `holding_totals` of over 3 s kept its height for any equal request. A call that began after later commits were confirmed got the old total, so the peer answered below an earlier height.
+
+**Fix.** The SDK sends a random `call_id`, and only that call continues at the height.
+
+**Cost.** A new request field. With an older SDK, such a total restarts after each block.
+
+**Test.** `LongReductionTest`. Not run on real processes.

@@ -1,0 +1,13 @@
+# A shortfall at an earlier height was slow, or needed offline blocks
+
+**Found** by a tester (a model), on real processes. A restarted peer refused `holdings` two blocks below its head, because an unrelated receipt from an offline segment had changed since.
+
+**Cause.** Whether a write changed a sum depends on the value that it replaced, which was read from its block.
+
+**Fix.** `InvariantMonitor` compares each new block with a snapshot in the background, and stores the heights that changed no sum. The rollback skips them.
+
+**Cost.** Up to a tenth of a core on every peer, and a snapshot that is up to 10 s old. The effect on throughput was not measured.
+
+**Open.** A block that the monitor missed is read as before (`sumBelowAnUnmonitoredBlockNeedsNoOfflineBlock`, expected to fail). Once it is missed, no right answer is possible: the replaced value is only in the offline block. For blocks of an earlier release or a snapshot that cannot be avoided. Checking on the commit path would cover overload and crashes; it was not tried.
+
+**Tests.** `ForgedHistoryTest.sumAtAnOnlineHeightNeedsNoOfflineBlock`, `monitorHidesNoChangeOfASum`.
